@@ -4,7 +4,7 @@
 
 **Symptom.** It returned with a shard's only replica, and acknowledged 6 writes that were then lost.
 
-**Cause.** Only a Raft message of the new epoch removed the replica. That came late, or never if the shard had moved elsewhere.
+**Cause.** Only a Raft message of the new epoch removed the replica. That came late, or never if the two nodes had no link.
 
 **Fix.** A node deletes each replica whose shard has a later epoch in the metadata. Before it serves, it reads the metadata of the running
 peers that have no vote in one of its shards. While it knows no metadata leader, it asks one peer per second.

@@ -11,4 +11,4 @@ majority of the other members is half of the one list that its removal adds.
 
 **Test.** `revocation_needs_no_drained_node_while_a_member_is_down`.
 
-**Cost.** Drained nodes leave one at a time, about 0.3 s apart.
+**Cost.** Drained nodes leave one at a time, each after the next clearing of the lists, which is tried every 0.2 s.

@@ -241,10 +241,13 @@ fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contac
         cluster.simulation.sleep(Duration::from_secs(5)).await;
         recover_groups(&survivor, &[lost.id], true).await.unwrap();
         cluster.simulation.sleep(Duration::from_secs(10)).await;
+        let has_replica = |member: &Member| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(1)).is_some();
+        let holder = cluster.list_members().into_iter().find(|it| it.id != lost.id && has_replica(it)).unwrap();
         cluster.simulation.get_network().heal();
+        cut_link(cluster, &lost, &holder);
         cluster.simulation.sleep(Duration::from_secs(10)).await;
-        let replica = cluster.get_multiraft(lost.id).unwrap().get_replica(GroupId(1));
-        assert!(replica.is_none_or(|handle| get_epoch(handle.get_commit_index()) == 1));
+        assert!(!has_replica(&lost));
+        cluster.simulation.get_network().heal();
         assert_eq!(get_write_epoch(cluster, &lost).await, 1);
     });
 }
