@@ -104,3 +104,42 @@ def test_node_survives_errors_while_the_wal_opens_a_segment(system_call):
         wait_until(lambda: cluster.send(1, "PUT", path, {"text": "resumed"}).status == 200)
         cluster.restart_node(1, signal.SIGKILL)
         assert cluster.send_checked(1, "GET", path)["text"] == "resumed"
+
+
+def damage_marker(cluster, node, marker):
+    """Flip one byte of `marker` in each file of `node` that has it."""
+    directory = cluster.get_data_directory(node)
+    for name in wait_until(lambda: find_files_containing(directory, marker), 0):
+        flip_byte(directory / name, (directory / name).read_bytes().index(marker.encode()))
+
+
+def test_segment_from_before_a_change_to_one_replica_is_repaired():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": "Stored Text"}, {"id": "2"}])
+        cluster.write_bulk(collection, [{"op": "delete", "id": "2"}])
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
+        cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
+
+        def list_storing_nodes():
+            return [node for node in cluster.nodes if find_files_containing(cluster.get_data_directory(node), "Stored")]
+
+        (node,) = wait_until(lambda: len(nodes := list_storing_nodes()) == 1 and nodes)
+        cluster.stop_node(node, signal.SIGTERM)
+        damage_marker(cluster, node, "Stored Text")
+        cluster.start_node(node)
+        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", node), 10), cluster.get_health()
+
+
+@pytest.mark.parametrize(("node_count", "later_write_count"), [(1, 0), (1, 3), (3, 3)])
+def test_only_replica_survives_a_damaged_log_record(node_count, later_write_count):
+    with Cluster(node_count) as cluster:
+        collection = cluster.create_collection(replicas=1)
+        node = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        cluster.write_bulk(collection, [{"id": "1", "text": "acknowledged"}])
+        for _ in range(later_write_count):
+            cluster.write_bulk(collection, [{"id": "2"}])
+        cluster.stop_node(node)
+        damage_marker(cluster, node, "acknowledged")
+        cluster.start_node(node)
+        assert wait_until(lambda: cluster.read_json(f"{collection}/documents/1"))["text"] == "acknowledged"

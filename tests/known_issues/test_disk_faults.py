@@ -24,44 +24,6 @@ def fill_volume(volume):
                 file.write(bytes(1 << 20))
 
 
-def damage_marker(cluster, node, marker):
-    """Flip one byte of `marker` in each file of `node` that has it."""
-    directory = cluster.get_data_directory(node)
-    for name in wait_until(lambda: find_files_containing(directory, marker), 0):
-        flip_byte(directory / name, (directory / name).read_bytes().index(marker.encode()))
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the log's end is saved only after 250 ms of idleness")
-def test_one_node_detects_damage_to_the_batch_just_before_a_crash():
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "text": "acknowledged"}])
-        cluster.stop_node(1)
-        damage_marker(cluster, 1, "acknowledged")
-        cluster.start_node(1)
-        poll_until(lambda: cluster.get_exit_codes() or cluster.send(1, "GET", "/ready").status == 200, 20)
-        assert cluster.send(1, "GET", f"{collection}/documents/1").status != 404
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a file gets parity only when it is next rewritten")
-def test_segment_from_before_a_change_to_one_replica_is_repaired():
-    with Cluster() as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "text": "Stored Text"}, {"id": "2"}])
-        cluster.write_bulk(collection, [{"op": "delete", "id": "2"}])
-        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
-        cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
-
-        def list_storing_nodes():
-            return [node for node in cluster.nodes if find_files_containing(cluster.get_data_directory(node), "Stored")]
-
-        (node,) = wait_until(lambda: len(nodes := list_storing_nodes()) == 1 and nodes)
-        cluster.stop_node(node, signal.SIGTERM)
-        damage_marker(cluster, node, "Stored Text")
-        cluster.start_node(node)
-        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", node), 10), cluster.get_health()
-
-
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a WAL batch above the reserve cannot be withdrawn")
 def test_delete_succeeds_behind_a_large_write_on_a_disk_that_just_filled():
     volume = MemoryVolume(256)

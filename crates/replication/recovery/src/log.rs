@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{Pool, SpaceLevel};
 use raftsearch_transport::NodeId;
 use raftsearch_wal::{Batch, Record, RecordLocation, RefusedBatch, SegmentInfo, Sequence, WalError};
@@ -104,6 +105,22 @@ impl Log {
         self.boot.runtime.run_blocking(Pool::Log, job).await
     }
 
+    /// Sets whether the log has records that no peer has. From cluster version 3 on, it then stores two copies.
+    pub fn set_irreplaceable(&self, is_irreplaceable: bool) {
+        let version = self.boot.state.lock().identity.cluster_version;
+        self.boot.wal.set_mirroring(is_irreplaceable && version >= FormatVersion::V3);
+    }
+
+    /// Returns the position below which an irreplaceable log should be released, because it has only one copy there.
+    pub fn find_unmirrored_end(&self) -> Option<u64> {
+        self.boot.wal.find_unmirrored_end()
+    }
+
+    /// Returns how many copies of its batch the next append writes at most.
+    pub fn count_copies(&self) -> u64 {
+        self.boot.wal.count_copies()
+    }
+
     /// Returns the segments, oldest first. The last one is being written.
     pub fn list_segments(&self) -> Vec<SegmentInfo> {
         self.boot.wal.list_segments()
@@ -168,7 +185,7 @@ fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocati
     if result.as_ref().is_err_and(RefusedBatch::is_disk_full)
         && let Err(RefusedBatch { batch, .. }) = result
     {
-        boot.config.disk_budget.release_reserve_file(batch.get_byte_count() as u64);
+        boot.config.disk_budget.release_reserve_file(batch.get_byte_count() as u64 * boot.wal.count_copies());
         result = boot.wal.append(batch)?;
         measure_space(boot);
     }

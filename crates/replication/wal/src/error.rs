@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::format::FORMAT_VERSION;
+use crate::format::{FORMAT_VERSION, MIRRORED_FORMAT_VERSION};
 use crate::writer::is_out_of_space;
 use crate::{Batch, Sequence};
 
@@ -39,7 +39,9 @@ pub enum WalError {
         reason: &'static str,
     },
     /// A segment was written in another format.
-    #[error("log segment {path} has format version {version}, but this program reads version {FORMAT_VERSION}")]
+    #[error(
+        "log segment {path} has format version {version}, but this program reads versions {FORMAT_VERSION} and {MIRRORED_FORMAT_VERSION}"
+    )]
     UnsupportedVersion {
         /// The segment file.
         path: PathBuf,

@@ -14,6 +14,8 @@ use bytes::{Buf, BufMut};
 use crate::Sequence;
 
 pub(crate) const FORMAT_VERSION: u32 = 1;
+/// The version of a segment in the layout of [`crate::mirror`].
+pub(crate) const MIRRORED_FORMAT_VERSION: u32 = 3;
 /// The unit that a disk writes atomically. Batches never share one, so a torn write cannot damage an earlier batch.
 pub(crate) const SECTOR_BYTES: usize = 512;
 /// The unit in which a file system reads, and so the extent of one unreadable sector.
@@ -29,12 +31,13 @@ const MAGIC: &[u8; 8] = b"RSWALSEG";
 pub(crate) struct SegmentHeader {
     pub first_sequence: Sequence,
     pub salt: u64,
+    pub is_mirrored: bool,
 }
 
 impl SegmentHeader {
     pub fn encode(&self) -> Vec<u8> {
         let mut sector = MAGIC.to_vec();
-        sector.put_u32_le(FORMAT_VERSION);
+        sector.put_u32_le(if self.is_mirrored { MIRRORED_FORMAT_VERSION } else { FORMAT_VERSION });
         sector.put_u64_le(self.first_sequence);
         sector.put_u64_le(self.salt);
         sector.put_u32_le(crc32fast::hash(&sector));
@@ -47,7 +50,8 @@ impl SegmentHeader {
         let (content, mut checksum) = sector[..SEGMENT_HEADER_BYTES].split_at(SEGMENT_HEADER_BYTES - CHECKSUM_BYTES);
         let mut fields = content.strip_prefix(MAGIC)?;
         let version = fields.get_u32_le();
-        let header = Self { first_sequence: fields.get_u64_le(), salt: fields.get_u64_le() };
+        let is_mirrored = version == MIRRORED_FORMAT_VERSION;
+        let header = Self { first_sequence: fields.get_u64_le(), salt: fields.get_u64_le(), is_mirrored };
         (checksum.get_u32_le() == crc32fast::hash(content)).then_some((header, version))
     }
 }

@@ -10,6 +10,7 @@
 //! - A batch is written only after the previous one is durable. An invalid batch that is followed by a valid one is
 //!   therefore corruption, and any other invalid batch is a torn tail. Damage to the very last batch looks like a torn
 //!   tail; only a record kept elsewhere of how far the log had reached can expose it.
+//! - In a mirrored segment, a batch is valid if either of its two copies is, so damage to one block loses nothing.
 //! - A file has a segment's name only while its header is durable.
 //! - Every use of a segment file has a new random salt in all its checksums, so neither old content nor a payload can
 //!   pass as a batch.
@@ -20,6 +21,7 @@ mod batch;
 mod error;
 mod format;
 mod log;
+mod mirror;
 mod replay;
 mod segments;
 mod writer;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use metrics::{Counter, Gauge, Histogram};
 use parking_lot::Mutex;
-use raftsearch_runtime::{Instant, Runtime};
+use raftsearch_runtime::{File, Instant, Runtime};
 
 use crate::format::{self, RECORD_HEADER_BYTES, SECTOR_BYTES};
 use crate::replay::ReplayedSegment;
@@ -152,13 +152,32 @@ impl Wal {
         let writer = guard.as_mut().ok_or_else(|| io::Error::other("the write-ahead log has failed"))?;
         let result = writer.begin_clean_segment(&self.segments);
         let end_position = writer.get_end_position();
-        let result = result.map(|()| (writer.get_synced_sequence() + 1, end_position - SECTOR_BYTES as u64));
+        let result = result.map(|()| (writer.get_synced_sequence() + 1, writer.get_base_position()));
         match &result {
             Ok(_) => self.end_position.store(end_position, Ordering::Release),
             Err(error) if is_sync_error(error) => self.abort_process(&mut guard, error),
             Err(_) => {}
         }
         result
+    }
+
+    /// Makes the log store two copies of each block, from its next append on unless the last segment is empty. Turning it
+    /// off takes effect with the next segment.
+    pub fn set_mirroring(&self, is_mirroring: bool) {
+        self.segments.is_mirroring.store(is_mirroring, Ordering::Relaxed);
+    }
+
+    /// Returns the position after the last segment that lacks the second copy which [`Self::set_mirroring`] asks for.
+    pub fn find_unmirrored_end(&self) -> Option<u64> {
+        let live = self.segments.is_mirroring.load(Ordering::Relaxed).then(|| self.segments.live.lock())?;
+        let index = live.iter().rposition(|segment| !segment.header.is_mirrored)?;
+        Some(live.get(index + 1).map_or(self.get_end_position(), |next| next.base_position))
+    }
+
+    /// Returns how many copies of its batch the next append writes at most. Does not block.
+    pub fn count_copies(&self) -> u64 {
+        let last_count = self.segments.live.lock().back().map_or(1, |segment| segment.count_copies());
+        last_count.max(1 + u64::from(self.segments.is_mirroring.load(Ordering::Relaxed)))
     }
 
     fn abort_process(&self, writer: &mut Option<Writer>, error: &io::Error) {
@@ -171,20 +190,23 @@ impl Wal {
         let find_segment =
             || self.segments.find_segment(location.position).ok_or(WalError::Released { sequence: location.sequence });
         let segment = find_segment()?;
-        let offset = location.position - segment.base_position;
-        let mut record = vec![0; RECORD_HEADER_BYTES + location.length as usize];
-        match segment.file.read_exact_at(&mut record, offset) {
-            Ok(()) if format::verify_record(segment.header.salt, location.sequence, &record).is_some() => {
-                Ok(Bytes::from(record).slice(RECORD_HEADER_BYTES..))
+        let offset = (location.position - segment.base_position) / segment.count_copies();
+        let read_copy = |file: &dyn File| {
+            let mut record = vec![0; RECORD_HEADER_BYTES + location.length as usize];
+            match file.read_exact_at(&mut record, offset) {
+                Ok(()) if format::verify_record(segment.header.salt, location.sequence, &record).is_some() => {
+                    Ok(Bytes::from(record).slice(RECORD_HEADER_BYTES..))
+                }
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+                _ => {
+                    // The segment may have been recycled during the read.
+                    find_segment()?;
+                    let reason = "a record does not match its checksum";
+                    Err(WalError::Corruption { path: segment.path.clone(), offset, reason })
+                }
             }
-            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
-            _ => {
-                // The segment may have been recycled during the read.
-                find_segment()?;
-                let reason = "a record does not match its checksum";
-                Err(WalError::Corruption { path: segment.path.clone(), offset, reason })
-            }
-        }
+        };
+        read_copy(&*segment.file).or_else(|error| segment.mirror.as_deref().map_or(Err(error), read_copy))
     }
 
     /// Returns whether [`Self::release_below`] would release a segment. Does not block.

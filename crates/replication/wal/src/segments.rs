@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use raftsearch_runtime::{Directory, File, Runtime};
 
 use crate::format::SegmentHeader;
+use crate::mirror::open_copies;
 use crate::{Sequence, WalConfig};
 
 pub(crate) const SEGMENT_SUFFIX: &str = ".wal";
@@ -24,7 +25,39 @@ pub(crate) struct Segment {
     /// The log position of the file's offset 0.
     pub base_position: u64,
     pub path: PathBuf,
+    /// In a mirrored segment, it reads the first copy and writes both.
     pub file: Box<dyn File>,
+    /// The second copy.
+    pub mirror: Option<Box<dyn File>>,
+}
+
+impl Segment {
+    pub fn new(header: SegmentHeader, base_position: u64, path: PathBuf, file: Box<dyn File>) -> Arc<Self> {
+        let (file, mirror) = if header.is_mirrored {
+            let [file, mirror] = open_copies(file);
+            (file, Some(mirror))
+        } else {
+            (file, None)
+        };
+        Arc::new(Self { header, base_position, path, file, mirror })
+    }
+
+    pub fn iterate_copies(&self) -> impl Iterator<Item = &dyn File> {
+        std::iter::once(&*self.file).chain(self.mirror.as_deref())
+    }
+
+    pub fn count_copies(&self) -> u64 {
+        1 + u64::from(self.header.is_mirrored)
+    }
+
+    /// Returns the log position of `offset`. Positions count all copies, so that their differences are disk space.
+    pub fn get_position(&self, offset: u64) -> u64 {
+        self.base_position + offset * self.count_copies()
+    }
+}
+
+pub(crate) fn format_segment_name(first_sequence: Sequence) -> String {
+    format!("{first_sequence:020}{SEGMENT_SUFFIX}")
 }
 
 /// The segments in use and the spare files. No lock is held during I/O.
@@ -38,6 +71,8 @@ pub(crate) struct Segments {
     pub spares: Mutex<Vec<PathBuf>>,
     /// A segment that begins below this sequence is removed instead of recycled.
     purged_below: AtomicU64,
+    /// Whether new segments are mirrored.
+    pub is_mirroring: AtomicBool,
 }
 
 impl Segments {
@@ -50,6 +85,7 @@ impl Segments {
             live: Mutex::default(),
             spares: Mutex::default(),
             purged_below: AtomicU64::new(0),
+            is_mirroring: AtomicBool::new(false),
         })
     }
 
@@ -83,8 +119,11 @@ impl Segments {
         base_position: u64,
     ) -> io::Result<(Arc<Segment>, u64)> {
         let disk = &self.runtime.disk;
-        let header = SegmentHeader { first_sequence, salt: self.runtime.random.generate_u64() };
-        let path = self.directory.join(format!("{first_sequence:020}{SEGMENT_SUFFIX}"));
+        let is_mirrored = self.is_mirroring.load(Ordering::Relaxed);
+        let header = SegmentHeader { first_sequence, salt: self.runtime.random.generate_u64(), is_mirrored };
+        let path = self.directory.join(format_segment_name(first_sequence));
+        let segment = Segment::new(header, base_position, path.clone(), file);
+        let file = &segment.file;
         let file_length = file
             .write_all_at(&header.encode(), 0)
             .and_then(|()| file.sync().map_err(create_sync_error))
@@ -92,7 +131,6 @@ impl Segments {
             .and_then(|length| disk.rename(&spare_path, &path).map(|()| length))
             .inspect_err(|_| self.spares.lock().push(spare_path))?;
         self.open_directory.sync().map_err(create_sync_error)?;
-        let segment = Arc::new(Segment { header, base_position, path, file });
         self.live.lock().push_back(Arc::clone(&segment));
         Ok((segment, file_length))
     }
@@ -107,7 +145,8 @@ impl Segments {
                 _ => return Ok(false),
             }
         };
-        let is_oversized = segment.file.get_length()? > 2 * u64::from(self.config.segment_bytes);
+        let is_oversized =
+            segment.file.get_length()? * segment.count_copies() > 2 * u64::from(self.config.segment_bytes);
         let spare_path = self.create_spare_path();
         let is_purged = segment.header.first_sequence < self.purged_below.load(Ordering::Relaxed);
         let is_reusable = !is_oversized && !is_purged && self.spares.lock().len() < self.config.spare_segment_count;

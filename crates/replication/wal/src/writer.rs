@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use crate::format::SECTOR_BYTES;
 use crate::segments::{Segment, Segments, Spare, create_sync_error};
@@ -47,7 +48,15 @@ impl Writer {
     }
 
     pub fn get_end_position(&self) -> u64 {
-        self.segment.base_position + self.offset
+        self.segment.get_position(self.offset)
+    }
+
+    pub fn get_base_position(&self) -> u64 {
+        self.segment.base_position
+    }
+
+    fn get_max_offset(&self) -> u64 {
+        self.segment_bytes / self.segment.count_copies()
     }
 
     pub fn get_synced_sequence(&self) -> Sequence {
@@ -58,7 +67,8 @@ impl Writer {
     pub fn append(&mut self, segments: &Segments, batch: &mut Batch) -> io::Result<Vec<RecordLocation>> {
         let length = batch.get_padded_byte_count() as u64;
         self.finish_failed_operation(segments)?;
-        if self.offset + length > self.segment_bytes && self.offset > SECTOR_BYTES as u64 {
+        let lacks_mirror = segments.is_mirroring.load(Ordering::Relaxed) && !self.segment.header.is_mirrored;
+        if (lacks_mirror || self.offset + length > self.get_max_offset()) && self.offset > SECTOR_BYTES as u64 {
             match segments.open_spare() {
                 // The present segment grows until a file descriptor is free.
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
@@ -66,7 +76,8 @@ impl Writer {
             }
         }
         let end_offset = self.offset + length;
-        let (bytes, locations) = batch.seal(self.segment.header.salt, self.next_sequence, self.get_end_position());
+        let (bytes, mut locations) = batch.seal(self.segment.header.salt, self.next_sequence, self.offset);
+        locations.iter_mut().for_each(|location| location.position = self.segment.get_position(location.position));
         if let Err(error) = self.segment.file.write_all_at(bytes, self.offset) {
             self.must_erase_batch = true;
             self.finish_failed_operation(segments)?;
@@ -116,10 +127,10 @@ impl Writer {
     /// Writes zeros past the end of the file if little room is left after `end_offset`. A failure is no error here: the
     /// remaining room is the reserve for a full disk.
     fn extend_file(&mut self, end_offset: u64) {
-        if self.file_length >= self.segment_bytes.min(end_offset + EXTENSION_BYTES as u64 / 2) {
+        if self.file_length >= self.get_max_offset().min(end_offset + EXTENSION_BYTES as u64 / 2) {
             return;
         }
-        let length = (self.segment_bytes - self.file_length).min(EXTENSION_BYTES as u64);
+        let length = (self.get_max_offset() - self.file_length).min(EXTENSION_BYTES as u64);
         if self.segment.file.write_all_at(&ZEROS[..length as usize], self.file_length).is_ok() {
             self.file_length += length;
         }

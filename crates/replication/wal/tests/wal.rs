@@ -15,6 +15,7 @@ struct Fixture {
     simulation: Simulation,
     host: Host,
     segment_bytes: u32,
+    is_mirroring: bool,
 }
 
 impl Fixture {
@@ -24,13 +25,14 @@ impl Fixture {
         let disk = host.start().disk;
         disk.create_directory(Path::new(DIRECTORY)).unwrap();
         disk.sync_directory(Path::new("/")).unwrap();
-        Self { simulation, host, segment_bytes }
+        Self { simulation, host, segment_bytes, is_mirroring: false }
     }
 
     /// Starts a new process and opens the log.
     fn open_log(&self) -> Result<(Wal, Vec<Record>), WalError> {
         let config = WalConfig { segment_bytes: self.segment_bytes, spare_segment_count: 2 };
         open_with_records(&self.host.start(), Path::new(DIRECTORY), config)
+            .inspect(|(wal, _)| wal.set_mirroring(self.is_mirroring))
     }
 
     fn list_files(&self, extension: &str) -> Vec<PathBuf> {
@@ -199,9 +201,10 @@ fn released_segments_are_recycled_and_their_old_content_is_ignored() {
 #[test]
 fn crash_at_every_disk_operation_loses_no_acknowledged_record() {
     use rand::Rng;
-    for (seed, exit) in (0..12).zip([Exit::PowerLoss, Exit::Killed].into_iter().cycle()) {
+    for (seed, exit) in (0..24).zip([Exit::PowerLoss, Exit::Killed].into_iter().cycle()) {
         for operation_count in 0..120 {
-            let fixture = Fixture::new(seed * 1_000 + operation_count, SEGMENT_BYTES);
+            let fixture =
+                Fixture { is_mirroring: seed >= 12, ..Fixture::new(seed * 1_000 + operation_count, SEGMENT_BYTES) };
             let mut generator = fixture.simulation.create_generator();
             let (mut durable_sequence, mut released_below) = (0, 1);
             for crash_after in [operation_count, generator.random_range(0..30), 20] {
@@ -229,8 +232,8 @@ fn crash_at_every_disk_operation_loses_no_acknowledged_record() {
 
 #[test]
 fn full_disk_returns_the_batch_and_recovers() {
-    for available_bytes in (0..12_000).step_by(250) {
-        let fixture = Fixture::new(available_bytes, SEGMENT_BYTES);
+    for (available_bytes, is_mirroring) in (0..24_000).step_by(250).flat_map(|bytes| [(bytes, false), (bytes, true)]) {
+        let fixture = Fixture { is_mirroring, ..Fixture::new(available_bytes, SEGMENT_BYTES) };
         let (wal, _) = fixture.open_log().unwrap();
         fixture.host.get_disk().set_available_bytes(Some(available_bytes));
         let refused =
@@ -397,4 +400,39 @@ fn write_errors_that_last_for_a_minute_abort_the_process() {
         assert_eq!(fixture.host.is_running(), is_running);
         fixture.simulation.block_on(fixture.simulation.sleep(std::time::Duration::from_secs(40)));
     }
+}
+
+/// Leaves one mirrored segment with three records, the last of which ends in its third block.
+fn create_mirrored_log() -> (Fixture, Wal, Vec<RecordLocation>) {
+    let fixture = Fixture { is_mirroring: true, ..Fixture::new(1, 32 << 10) };
+    let (wal, _) = fixture.open_log().unwrap();
+    append_records(&wal, &[10]);
+    let locations = [100, 9_000, 100].map(|length| append_records(&wal, &[length])[0]);
+    assert_eq!(wal.find_unmirrored_end(), Some(2 * SECTOR_BYTES as u64));
+    wal.release_below(2).unwrap();
+    assert_eq!(wal.find_unmirrored_end(), None);
+    (fixture, wal, locations.into())
+}
+
+#[test]
+fn mirrored_log_survives_the_loss_of_any_block() {
+    for (offset, is_unreadable) in (0..32 << 10).step_by(4096).flat_map(|offset| [(offset, false), (offset, true)]) {
+        let (fixture, wal, locations) = create_mirrored_log();
+        if is_unreadable {
+            fixture.host.get_disk().set_unreadable_offset(&fixture.list_files("wal")[0], offset as u64).unwrap();
+        } else {
+            fixture.modify_segment(0, |content| content[offset..offset + 4096].fill(0));
+        }
+        assert!(locations.into_iter().all(|location| wal.read_record(location).is_ok()));
+        fixture.host.cut_power();
+        let (wal, records) = fixture.open_log().unwrap();
+        assert_eq!(check_records(&wal, &records), 3, "offset {offset}");
+    }
+}
+
+#[test]
+fn damage_to_both_copies_of_a_batch_is_corruption() {
+    let (fixture, ..) = create_mirrored_log();
+    fixture.modify_segment(0, |content| [600, 4096 + 600].into_iter().for_each(|offset| content[offset] ^= 1));
+    assert!(matches!(fixture.open_log(), Err(WalError::Corruption { .. })));
 }

@@ -19,11 +19,11 @@ fn has_quarantine(directory: &Path) -> bool {
 }
 
 /// Changes one bit of the first document's text in the log.
-fn corrupt_log(directory: &Path) {
+fn corrupt_log(directory: &Path, copy_count: usize) {
     let segment = list_paths(&directory.join("data/wal")).min().unwrap();
     let mut content = fs::read(&segment).unwrap();
     let offset = content.windows(6).position(|window| window == b"ticket").unwrap();
-    content[offset] ^= 1;
+    (0..copy_count).for_each(|copy| content[offset + copy * 4096] ^= 1);
     fs::write(segment, content).unwrap();
 }
 
@@ -39,7 +39,7 @@ fn corrupt_log_is_repaired_from_peers() {
         if id > 1 {
             assert!(has_quarantine(&cluster.get_data_directory(id - 1)));
         }
-        corrupt_log(&cluster.get_data_directory(id));
+        corrupt_log(&cluster.get_data_directory(id), 1);
         cluster.start_all().unwrap();
         assert_eq!(count_tickets(&collections[id as usize - 1]), 10 * id as usize);
         collections[0].wait_until_converged(3);
@@ -52,7 +52,8 @@ fn single_node_with_a_corrupt_log_exits_and_keeps_its_files() {
     let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
     (1..=2).for_each(|count| drop(collection.load(generate_tickets(count))));
     cluster.kill_node(1).unwrap();
-    corrupt_log(&cluster.get_data_directory(1));
+    // The log of a single node has two copies of each block.
+    corrupt_log(&cluster.get_data_directory(1), 2);
     let error = format!("{:#}", cluster.start_all().unwrap_err());
     assert!(error.contains("no peer is known to repair it from"), "{error}");
     assert!(!has_quarantine(&cluster.get_data_directory(1)));

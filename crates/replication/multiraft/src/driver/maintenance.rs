@@ -253,13 +253,15 @@ impl Driver {
             && self.context.tick >= self.maintenance.rewrite_tick + QUIESCENCE_DELAY_TICKS;
         let rewrite_interval_bytes = u64::from(tuning.wal_segment_bytes).min(limits.retained_bytes / 4);
         let purge_position = self.maintenance.purge_position;
-        let is_purging = self.is_purging();
+        let unmirrored_end = writer.get_log().find_unmirrored_end();
+        let release_position = purge_position.max(unmirrored_end.unwrap_or(0));
+        let is_purging = self.is_purging() || unmirrored_end.is_some();
         let is_purge_overdue =
             self.context.tick >= self.maintenance.purge_tick + PURGE_QUORUM_TIMEOUTS * self.context.quorum_ticks;
         Horizons {
-            checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(purge_position),
-            retention_position: end_position.saturating_sub(limits.retained_bytes).max(purge_position),
-            backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
+            checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(release_position),
+            retention_position: end_position.saturating_sub(limits.retained_bytes).max(release_position),
+            backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(release_position),
             is_purging,
             rewrite_budget_bytes: self.context.space.free_bytes / REWRITE_DIVISOR,
             limit_position: end_position.saturating_sub(limit_bytes).max(if is_purge_overdue {
@@ -284,8 +286,14 @@ impl Driver {
         groups.map(|group| group.request_new_checkpoint()).collect()
     }
 
+    /// No peer could restore the log of a group that is meant to have one voter.
+    pub(super) fn update_log_mirroring(&self) {
+        self.context.writer.get_log().set_irreplaceable(self.groups.values().any(|group| group.is_only_replica()));
+    }
+
     /// Starts checkpoints, compacts logs, and releases the WAL segments that no group needs.
     pub(super) fn maintain_logs(&mut self) {
+        self.update_log_mirroring();
         let mut horizons = self.compute_horizons();
         let writer = &self.context.writer;
         if let Some((_, sequence)) = self.maintenance.pending_release.take_if(|(batch, _)| writer.is_durable(*batch)) {

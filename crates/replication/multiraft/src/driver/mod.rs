@@ -353,7 +353,11 @@ impl Driver {
             }
         }
         self.start_fetches();
-        self.context.shared.disk_budget.set_queued_log_bytes(self.context.writer.get_pending_bytes());
+        if self.is_registry_stale {
+            self.update_log_mirroring();
+        }
+        let Context { writer, shared, .. } = &self.context;
+        shared.disk_budget.set_queued_log_bytes(writer.get_pending_bytes() * writer.get_log().count_copies());
         self.flush_output(has_synced);
         self.publish_changes();
     }

@@ -94,6 +94,10 @@ impl Group {
         self.checkpoints.retry_tick.is_some() || (self.is_checkpoint_running() && is_overdue)
     }
 
+    pub fn is_only_replica(&self) -> bool {
+        self.configuration.target.voters == [self.handle.shared.node]
+    }
+
     pub fn get_cache_bytes(&self) -> u64 {
         self.raft.store().get_cache_bytes()
     }
