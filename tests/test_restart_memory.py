@@ -3,10 +3,11 @@
 import contextlib
 import json
 import random
+import signal
 import string
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume
+from support.disks import MemoryVolume, attach_strace
 from support.requests import encode_lines
 from support.system import wait_until
 
@@ -41,3 +42,21 @@ def test_documents_of_distinct_compounds_stay_within_the_memory_limit():
         wait_until(lambda: cluster.read_metric(1, "raftsearch_index_built_rows_total") > 0, 180)
         assert cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="memtables"}') < 512 << 20
         assert cluster.read_memory_mib(1, "VmHWM") < 1600
+
+
+def test_start_does_not_load_the_entries_of_a_replica_whose_checkpoints_failed():
+    with Cluster(2) as cluster:
+        path = f"{cluster.create_collection()}/documents/1"
+        body = json.dumps({"text": "refund" + " " * (2 << 20)}).encode()
+        # A checkpoint ends by opening this directory for a sync.
+        directory = cluster.get_data_directory(1) / "data/groups"
+        options = ["-e", "trace=openat", "-e", "inject=openat:error=EIO", f"-P{directory}"]
+        with attach_strace(cluster, 1, *options):
+            for _ in range(300):
+                wait_until(lambda: cluster.send(2, "PUT", path, body).status == 200)
+            version = cluster.send_checked(2, "GET", path)["version"]
+            assert cluster.read_metric(1, "raftsearch_wal_size_bytes") > 550 << 20
+            cluster.signal_node(1, signal.SIGSTOP)
+        cluster.restart_node(1, signal.SIGKILL)
+        assert cluster.read_memory_mib(1, "VmHWM") < 500
+        assert wait_until(lambda: cluster.read_json(path))["version"] == version

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_model::LogIndex;
+use raftsearch_recovery::Log;
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation, SpaceLevel};
 
 use crate::driver::Command;
 use crate::log::LogEntry;
-use crate::record::StoredCheckpoint;
+use crate::record::{StoredCheckpoint, read_entry};
 use crate::shared::{GROUPS_DIRECTORY, Shared};
 use crate::snapshot::move_received_files;
 use crate::wire::Position;
@@ -49,6 +50,7 @@ struct DirectoryError(io::Error);
 struct Applier {
     handle: Arc<ReplicaHandle>,
     shared: Arc<Shared>,
+    log: Log,
     applied: Position,
     /// The configuration at `applied`.
     configuration: Arc<Configuration>,
@@ -60,10 +62,11 @@ struct Applier {
 }
 
 /// Opens the state machine at `checkpoint`, and runs it until `handle` is closed or damaged.
-pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, checkpoint: Arc<StoredCheckpoint>) {
+pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, log: Log, checkpoint: Arc<StoredCheckpoint>) {
     let mut applier = Applier {
         shared: handle.shared.clone(),
         handle,
+        log,
         applied: Position { index: checkpoint.index, term: checkpoint.term },
         configuration: checkpoint.configuration.clone(),
         checkpoints: vec![Arc::downgrade(&checkpoint)],
@@ -114,8 +117,7 @@ impl Applier {
             let mut has_backlog = false;
             // On a full disk, the pressure falls only after deletions. Few writes can precede them.
             if pressure != Pressure::PauseApply || self.shared.disk_budget.get_status().level >= SpaceLevel::Full {
-                let (entries, commit_index) =
-                    self.handle.update_tail(|tail| (tail.copy_committed(MAX_BATCH_BYTES), tail.commit_index));
+                let (entries, commit_index) = self.load_batch().await?;
                 if !entries.is_empty() {
                     machine = self.apply_batch(machine, entries).await?;
                     pressure = machine.get_pressure();
@@ -155,6 +157,23 @@ impl Applier {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the next committed entries, and the commit index.
+    async fn load_batch(&mut self) -> anyhow::Result<(Vec<LogEntry>, LogIndex)> {
+        let (locations, entries, commit_index) = self.handle.update_tail(|tail| {
+            (tail.list_evicted(MAX_BATCH_BYTES), tail.copy_committed(MAX_BATCH_BYTES), tail.commit_index)
+        });
+        if locations.is_empty() {
+            return Ok((entries, commit_index));
+        }
+        let (log, group, indexes) = (self.log.clone(), self.handle.get_group(), self.applied.index + 1..);
+        let read_entries = move || -> anyhow::Result<Vec<LogEntry>> {
+            indexes.zip(locations).map(|(index, location)| read_entry(&log, group, index, location)).collect()
+        };
+        let entries = self.shared.runtime.run_blocking(Pool::Disk, read_entries).await;
+        // The WAL does not keep the entries of a closed replica.
+        Ok((if self.must_stop() { Vec::new() } else { entries? }, commit_index))
     }
 
     async fn apply_batch(&mut self, mut machine: Machine, mut entries: Vec<LogEntry>) -> anyhow::Result<Machine> {

@@ -352,11 +352,12 @@ impl ReplicaHandle {
     /// the tail only once it is published.
     ///
     /// Returns `None` if the replica must abstain, because it is not a voter, or is not open, damaged, halted or closed.
+    /// It also abstains while such a command is only in the WAL.
     pub fn inspect_tail(&self, position: LogIndex, mut visit: impl FnMut(LogIndex, &Bytes)) -> Option<TailSummary> {
         let tail = self.tail.lock();
         let configuration = self.configuration.load();
         let is_usable = self.reader.get().is_some() && !self.is_closed() && !self.is_damaged() && !self.is_halted();
-        if !is_usable || !configuration.is_voter(self.replica) {
+        if !is_usable || !configuration.is_voter(self.replica) || tail.has_evicted_entry_above(position) {
             return None;
         }
         let mut configuration_index = configuration.index;

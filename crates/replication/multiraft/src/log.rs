@@ -1,6 +1,7 @@
 //! The in-memory index of one replica's log.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, EntryType, Snapshot};
@@ -47,7 +48,8 @@ struct Slot {
 
 /// The term and WAL location of every retained entry, and the data of the newest ones.
 ///
-/// The cache is a suffix of the log that includes every unapplied entry. The WAL positions of the slots increase.
+/// The cache is a suffix of the log that includes every entry that is not both committed and durable. The WAL
+/// positions of the slots increase.
 #[derive(Default)]
 pub(crate) struct ReplicaLog {
     /// The index and term of the entry before the first slot.
@@ -56,6 +58,8 @@ pub(crate) struct ReplicaLog {
     slots: VecDeque<Slot>,
     cache: VecDeque<LogEntry>,
     cache_bytes: u64,
+    /// The data of the retained configuration entries, evicted or not.
+    configurations: BTreeMap<LogIndex, Bytes>,
     /// What `raft-rs` reads once, at its construction.
     pub initial_state: RaftState,
 }
@@ -122,14 +126,38 @@ impl ReplicaLog {
         }
         assert_eq!(index, self.get_last_index() + 1, "log entries must be contiguous");
         self.slots.push_back(Slot { term: entry.term, location: None });
+        self.replace_configurations(index, &entry);
         self.cache_bytes += entry.get_size();
         self.cache.push_back(entry);
     }
 
     /// Appends a stored entry, without its data, to a log that caches nothing. Removes the previous entries from `index` on.
-    pub fn append_evicted(&mut self, index: LogIndex, term: u64, location: RecordLocation) {
+    pub fn append_evicted(&mut self, index: LogIndex, entry: &LogEntry, location: RecordLocation) {
         self.slots.truncate((index - self.start_index - 1) as usize);
-        self.slots.push_back(Slot { term, location: Some(location) });
+        self.slots.push_back(Slot { term: entry.term, location: Some(location) });
+        self.replace_configurations(index, entry);
+    }
+
+    /// Notes that `entry` at `index` is the last one.
+    fn replace_configurations(&mut self, index: LogIndex, entry: &LogEntry) {
+        while let Some(replaced) = self.configurations.last_entry().filter(|last| *last.key() >= index) {
+            replaced.remove();
+        }
+        if entry.is_configuration {
+            // The data shares its allocation with a whole batch or frame.
+            self.configurations.insert(index, Bytes::copy_from_slice(&entry.data));
+        }
+    }
+
+    /// Returns the data of the configuration entries at `indexes`.
+    pub fn list_configurations(&self, indexes: RangeInclusive<LogIndex>) -> Vec<Bytes> {
+        self.configurations.range(indexes).map(|(_, data)| data.clone()).collect()
+    }
+
+    /// Returns the term and the location of each evicted entry from `first_index`.
+    pub fn iter_evicted(&self, first_index: LogIndex) -> impl Iterator<Item = (u64, RecordLocation)> {
+        (first_index..self.get_first_cached_index())
+            .map_while(|index| self.get_term(index).zip(self.get_location(index)))
     }
 
     /// Puts back the data of the entries that directly precede the cache.
@@ -153,6 +181,7 @@ impl ReplicaLog {
     pub fn compact_through(&mut self, index: LogIndex) {
         let Some(term) = self.get_term(index).filter(|_| index > self.start_index) else { return };
         self.evict_through(index);
+        self.configurations = self.configurations.split_off(&(index + 1));
         self.slots.drain(..(index - self.start_index) as usize);
         (self.start_index, self.start_term) = (index, term);
         if self.slots.len() < self.slots.capacity() / 4 {
@@ -168,6 +197,20 @@ impl ReplicaLog {
         }
         self.start_index + self.slots.partition_point(is_below) as u64
     }
+}
+
+/// Returns the locations of the first of `entries`, through the one that reaches `max_bytes`.
+pub(crate) fn take_locations(
+    entries: impl Iterator<Item = (u64, RecordLocation)>,
+    max_bytes: u64,
+) -> Vec<RecordLocation> {
+    let mut bytes = 0;
+    let locations = entries.map(|(_, location)| location).take_while(|location| {
+        let is_below_limit = bytes < max_bytes;
+        bytes += u64::from(location.length);
+        is_below_limit
+    });
+    locations.collect()
 }
 
 impl Storage for ReplicaLog {

@@ -7,7 +7,7 @@ use raftsearch_model::LogIndex;
 use raftsearch_recovery::Log;
 use raftsearch_wal::{Record, RecordLocation};
 
-use crate::log::ReplicaLog;
+use crate::log::{LogEntry, ReplicaLog};
 use crate::record::{HardState, ReplicaRecord, WalRecord, read_entry};
 use crate::{GroupId, ReplicaId};
 
@@ -37,7 +37,8 @@ struct ReplayedGroup {
 }
 
 impl ReplayedGroup {
-    fn add_entry(&mut self, index: LogIndex, term: u64, location: RecordLocation) {
+    fn add_entry(&mut self, index: LogIndex, entry: &LogEntry, location: RecordLocation) {
+        let term = entry.term;
         if !(self.log.get_start_index() + 1..=self.log.get_last_index() + 1).contains(&index) {
             self.log = ReplicaLog::new(index - 1, 0);
         }
@@ -45,7 +46,7 @@ impl ReplayedGroup {
             // The entry was written again so that its old segment could be released.
             self.log.set_location(index, term, location);
         } else {
-            self.log.append_evicted(index, term, location);
+            self.log.append_evicted(index, entry, location);
         }
     }
 
@@ -88,11 +89,11 @@ impl Replay {
     pub fn add_record(&mut self, Record { location, kind, payload }: Record) -> anyhow::Result<()> {
         let (Self { groups, node }, sequence) = (self, location.sequence);
         match WalRecord::decode(kind, &payload).with_context(|| format!("WAL record {sequence} is invalid"))? {
-            WalRecord::Entry(header, _) => {
+            WalRecord::Entry(header, data) => {
                 ensure!(header.index > 0, "WAL record {sequence} has the log index 0");
                 let group = groups.entry(header.group).or_default();
                 group.hard_state.commit_index = group.hard_state.commit_index.max(header.commit_index);
-                group.add_entry(header.index, header.term, location);
+                group.add_entry(header.index, &header.create_entry(data), location);
             }
             WalRecord::HardState(group, state) => groups.entry(group).or_default().set_hard_state(state),
             WalRecord::Replica(record) => {
@@ -129,7 +130,7 @@ impl Replay {
     }
 }
 
-/// Returns the replicas and tombstones that `wal` describes, with the entries that no checkpoint covers. It blocks.
+/// Returns the replicas and tombstones that `wal` describes, with the data of the uncommitted entries. It blocks.
 pub(crate) fn replay_log(wal: &Log) -> anyhow::Result<RestoredNode> {
     let (mut replay, mut result) = (Replay::default(), Ok(()));
     wal.replay_records(|record| {
@@ -139,7 +140,7 @@ pub(crate) fn replay_log(wal: &Log) -> anyhow::Result<RestoredNode> {
     })?;
     let mut node = result.and_then(|()| replay.finish())?;
     for RestoredReplica { record, log, .. } in &mut node.replicas {
-        let entries = (record.checkpoint.index + 1..=log.get_last_index()).map(|index| {
+        let entries = (record.hard_state.commit_index + 1..=log.get_last_index()).map(|index| {
             read_entry(wal, record.group, index, log.get_location(index).expect("a replayed entry has a location"))
         });
         log.extend_cache_backward(entries.collect::<anyhow::Result<_>>()?);

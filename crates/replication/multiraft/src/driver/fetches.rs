@@ -167,7 +167,7 @@ impl Driver {
             Some(group) if group.handle.is_damaged() => {
                 min_index = min_index.max(group.get_min_snapshot_index());
                 if self.fetches.take_reopening_attempt(&self.context, id) {
-                    own_snapshot = group.prepare_reopening(&mut self.context);
+                    own_snapshot = group.prepare_reopening();
                 }
                 LocalFiles::Unverified
             }

@@ -214,7 +214,8 @@ impl Driver {
 
     pub(super) fn start_applier(&mut self, id: GroupId) {
         if let Some(group) = self.groups.get(&id) {
-            self.spawn_in_directory(id, run_applier(group.handle.clone(), group.get_checkpoint().clone()));
+            let log = self.context.writer.get_log().clone();
+            self.spawn_in_directory(id, run_applier(group.handle.clone(), log, group.get_checkpoint().clone()));
         }
     }
 

@@ -21,7 +21,8 @@ const MAX_EPOCH: u64 = 1 << (60 - EPOCH_SHIFT);
 impl Group {
     /// Returns the lowest checkpoint index from which the entries in memory continue.
     pub fn get_min_snapshot_index(&self) -> LogIndex {
-        self.handle.get_applied_index().max(self.get_checkpoint().index)
+        let last_evicted_index = self.raft.store().get_first_cached_index() - 1;
+        self.handle.get_applied_index().max(self.get_checkpoint().index).max(last_evicted_index)
     }
 
     /// Asks for a snapshot from the live members in turn, or from this node if there is none.
@@ -37,13 +38,12 @@ impl Group {
         }
     }
 
-    /// Returns the checkpoint from which a damaged replica can reopen as after a restart, and loads the later entries.
-    pub fn prepare_reopening(&mut self, context: &mut Context) -> Option<Snapshot> {
+    /// Returns the checkpoint from which a damaged replica can reopen as after a restart.
+    pub fn prepare_reopening(&mut self) -> Option<Snapshot> {
         if self.handle.requires_snapshot.load(Relaxed) {
             return None;
         }
         self.has_reloaded_entries = false;
-        self.reload_evicted_entries(context);
         Some(Snapshot { descriptor: self.handle.get_descriptor().clone(), checkpoint: self.get_checkpoint().clone() })
     }
 
@@ -57,8 +57,7 @@ impl Group {
         checkpoint: Arc<StoredCheckpoint>,
     ) -> Option<(ReplicaRecord, ReplicaLog)> {
         let commit_index = self.raft.raft_log.committed;
-        let can_reopen = Arc::ptr_eq(&checkpoint, self.get_checkpoint())
-            && self.raft.store().get_first_cached_index() <= checkpoint.index + 1;
+        let can_reopen = Arc::ptr_eq(&checkpoint, self.get_checkpoint());
         let is_useful = checkpoint.index > commit_index
             || (self.handle.is_damaged() && (can_reopen || checkpoint.index >= self.get_min_snapshot_index()));
         if !is_useful || self.handle.is_halted() {

@@ -158,7 +158,7 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// Creates the group's state from `record` and `log`, whose cache must cover everything above the checkpoint.
+    /// Creates the group's state from `record` and `log`, whose cache must cover everything above the commit index.
     pub fn new(context: &mut Context, record: &ReplicaRecord, mut log: ReplicaLog) -> raft::Result<Self> {
         let checkpoint = &record.checkpoint;
         let handle = Arc::new(ReplicaHandle::new(context.shared.clone(), record));
@@ -176,7 +176,10 @@ impl Group {
         };
         let raft = Raft::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))?;
         handle.update_tail(|tail| {
-            raft.store().iter_cached(checkpoint.index + 1).for_each(|(index, entry)| tail.append(index, entry.clone()));
+            let log = raft.store();
+            log.iter_evicted(checkpoint.index + 1).for_each(|(term, location)| tail.append_evicted(term, location));
+            log.iter_cached(tail.get_last_evicted_index() + 1)
+                .for_each(|(index, entry)| tail.append(index, entry.clone()));
         });
         let mut group = Self {
             id: record.group,
@@ -308,10 +311,7 @@ impl Group {
             if first_index > last_index {
                 break;
             }
-            let entries = log.store.iter_cached(first_index).take_while(|&(index, _)| index <= last_index);
-            let changes: Vec<_> =
-                entries.filter(|(_, entry)| entry.is_configuration).map(|(_, entry)| entry.data.clone()).collect();
-            for data in changes {
+            for data in log.store.list_configurations(first_index..=last_index) {
                 if let Err(error) = self.apply_configuration(context, &data) {
                     self.halt(context, &format!("a configuration entry cannot be applied: {error:#}"));
                 }

@@ -11,7 +11,7 @@ use raftsearch_wal::{RecordLocation, WalError};
 use super::{Context, Group};
 use crate::ReplicaId;
 use crate::driver::{Command, WalRead};
-use crate::log::LogEntry;
+use crate::log::{LogEntry, take_locations};
 use crate::record::read_entry;
 use crate::wire::{Body, Envelope};
 
@@ -146,16 +146,8 @@ impl Group {
     }
 
     fn start_wal_read(&mut self, context: &mut Context, replica: ReplicaId, first_index: LogIndex) {
-        let log = self.raft.store();
-        let mut bytes = 0;
-        let locations: Vec<RecordLocation> = (first_index..log.get_first_cached_index())
-            .map_while(|index| log.get_location(index))
-            .take_while(|location| {
-                let is_below_limit = bytes < context.shared.tuning.max_append_bytes;
-                bytes += u64::from(location.length);
-                is_below_limit
-            })
-            .collect();
+        let entries = self.raft.store().iter_evicted(first_index);
+        let locations = take_locations(entries, context.shared.tuning.max_append_bytes);
         let Some(follower) = self.find_follower(self.raft.term, replica).filter(|_| !locations.is_empty()) else {
             return;
         };
@@ -164,12 +156,14 @@ impl Group {
     }
 
     /// Reads the evicted entries above the checkpoint of a damaged replica back into memory. No checkpoint can replace
-    /// them, so they must be written again before the WAL can advance.
+    /// them, so they must be written again before the WAL can advance. If they exceed the memory for entries, the WAL keeps them.
     pub(super) fn reload_evicted_entries(&mut self, context: &mut Context) {
         let (log, first_index) = (self.raft.store(), self.get_checkpoint().index + 1);
-        let locations =
-            (first_index..log.get_first_cached_index()).map_while(|index| log.get_location(index)).collect();
-        if !std::mem::replace(&mut self.has_reloaded_entries, true) {
+        if std::mem::replace(&mut self.has_reloaded_entries, true) {
+            return;
+        }
+        let locations = take_locations(log.iter_evicted(first_index), context.shared.tuning.max_node_unapplied_bytes);
+        if first_index + locations.len() as u64 == log.get_first_cached_index() {
             self.spawn_wal_read(context, self.raft.id, first_index, locations);
         }
     }
@@ -204,7 +198,9 @@ impl Group {
     pub fn finish_wal_read(&mut self, read: WalRead) {
         if read.replica == self.raft.id {
             let log = self.raft.mut_store();
-            if read.first_index > log.get_start_index()
+            // The applier of a reopened replica reads the entries at their present locations.
+            if self.handle.is_damaged()
+                && read.first_index > log.get_start_index()
                 && read.first_index + read.entries.len() as u64 == log.get_first_cached_index()
             {
                 log.extend_cache_backward(read.entries);
