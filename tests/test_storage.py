@@ -1,5 +1,6 @@
 """Purges beside membership changes, damaged files and read errors."""
 
+import os
 import random
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -113,11 +114,12 @@ def damage_marker(cluster, node, marker):
         flip_byte(directory / name, (directory / name).read_bytes().index(marker.encode()))
 
 
-def test_segment_from_before_a_change_to_one_replica_is_repaired():
+def test_files_from_before_a_change_to_one_replica_are_repaired():
     with Cluster() as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1", "text": "Stored Text"}, {"id": "2"}])
-        cluster.write_bulk(collection, [{"op": "delete", "id": "2"}])
+        lines = [{"op": "delete", "id": str(id), "external_version": 2} for id in range(2, 4000)]
+        cluster.write_bulk(collection, lines)
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
         cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
 
@@ -125,8 +127,13 @@ def test_segment_from_before_a_change_to_one_replica_is_repaired():
             return [node for node in cluster.nodes if find_files_containing(cluster.get_data_directory(node), "Stored")]
 
         (node,) = wait_until(lambda: len(nodes := list_storing_nodes()) == 1 and nodes)
+        directory = cluster.get_data_directory(node)
+        chunk = next(directory.glob("data/groups/*/versions-" + "?" * 32))
+        # The node rewrites the files in the background.
+        wait_until(lambda: set(os.listdir(chunk.parent)) == set(find_files_containing(chunk.parent, "parity")))
         cluster.stop_node(node, signal.SIGTERM)
         damage_marker(cluster, node, "Stored Text")
+        flip_byte(chunk, 10)
         cluster.start_node(node)
         assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", node), 10), cluster.get_health()
 

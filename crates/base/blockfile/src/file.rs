@@ -28,7 +28,7 @@ impl BlockFile {
 
     /// Returns whether the file has parity blocks.
     pub fn has_parity(&self) -> bool {
-        self.0.reader.list_sections().any(|(name, _)| name == crate::parity::PARITY_SECTION)
+        self.0.reader.has_parity()
     }
 
     /// Returns the file's length in bytes.

@@ -49,6 +49,11 @@ impl BlockReader {
         self.tail.directory.sections.iter().map(|entry| (entry.name.as_str(), entry.length))
     }
 
+    /// Returns whether the file has parity blocks.
+    pub fn has_parity(&self) -> bool {
+        self.list_sections().any(|(name, _)| name == PARITY_SECTION)
+    }
+
     /// Returns the byte range in the file of the section called `name`.
     pub fn find_section(&self, name: &str) -> Result<Range<usize>, Corruption> {
         let SectionEntry { offset, length, .. } =

@@ -1,5 +1,6 @@
 //! Full chunks of the records of a queue, and their files.
 
+use std::borrow::Cow;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,12 +20,20 @@ pub(crate) struct Chunk {
     byte_count: usize,
     file_name: String,
     is_durable: AtomicBool,
+    /// Whether the durable file has parity blocks.
+    has_parity: AtomicBool,
 }
 
 impl Chunk {
     pub(crate) fn new(file_prefix: &str, records: Vec<u8>) -> Self {
         let file_name = format!("{file_prefix}{:032x}", xxh3_128(&records));
-        Self { byte_count: records.len(), records: records.into(), file_name, is_durable: AtomicBool::new(false) }
+        Self {
+            byte_count: records.len(),
+            records: records.into(),
+            file_name,
+            is_durable: AtomicBool::new(false),
+            has_parity: AtomicBool::new(false),
+        }
     }
 
     pub(crate) fn load(
@@ -39,7 +48,7 @@ impl Chunk {
             .or_else(|error| BlockReader::open(&file_name, repair_file(runtime, &path).ok_or(error)?))?;
         let chunk = Self::new(file_prefix, reader.read_section(SECTION_NAME)?);
         anyhow::ensure!(chunk.file_name == file_name, "{file_name} has the content of {}", chunk.file_name);
-        Ok(Self { is_durable: AtomicBool::new(true), ..chunk })
+        Ok(Self { is_durable: AtomicBool::new(true), has_parity: reader.has_parity().into(), ..chunk })
     }
 
     pub(crate) fn is_durable(&self) -> bool {
@@ -53,6 +62,7 @@ impl Chunk {
             byte_count: self.byte_count,
             file_name: self.file_name.clone(),
             is_durable: AtomicBool::new(true),
+            has_parity: self.has_parity.load(Ordering::Relaxed).into(),
         }
     }
 
@@ -68,14 +78,15 @@ impl Chunk {
         &self.file_name
     }
 
-    /// Makes the file of each of `chunks` durable, unless it already is. It blocks.
+    /// Makes the file of each of `chunks` durable, unless it already is and needs no added parity. It blocks.
     pub(crate) fn store_all<'a>(
         runtime: &Runtime,
         directory: &Path,
         chunks: impl Iterator<Item = &'a Self>,
         has_parity: bool,
     ) -> io::Result<()> {
-        let new_chunks: Vec<_> = chunks.filter(|chunk| !chunk.is_durable()).collect();
+        let lacks_parity = |chunk: &Self| has_parity && !chunk.has_parity.load(Ordering::Relaxed);
+        let new_chunks: Vec<_> = chunks.filter(|chunk| !chunk.is_durable() || lacks_parity(chunk)).collect();
         if new_chunks.is_empty() {
             return Ok(());
         }
@@ -84,13 +95,26 @@ impl Chunk {
             let temporary_path =
                 directory.join(format!("{}-{:016x}.tmp", chunk.file_name, runtime.random.generate_u64()));
             let mut writer = BlockFileWriter::new(runtime.disk.create_file(&temporary_path)?).with_parity(has_parity);
-            writer.write_section(SECTION_NAME, &chunk.records)?;
+            writer.write_section(SECTION_NAME, &chunk.read_records(runtime, directory)?)?;
             writer.finish()?.0.sync()?;
             runtime.disk.rename(&temporary_path, &directory.join(&chunk.file_name))?;
         }
         runtime.disk.sync_directory(directory)?;
-        new_chunks.iter().for_each(|chunk| chunk.is_durable.store(true, Ordering::Release));
+        for chunk in new_chunks {
+            chunk.has_parity.store(has_parity, Ordering::Relaxed);
+            chunk.is_durable.store(true, Ordering::Release);
+        }
         Ok(())
+    }
+
+    /// Returns the records, from the file if only that has them. It blocks.
+    fn read_records(&self, runtime: &Runtime, directory: &Path) -> io::Result<Cow<'_, [u8]>> {
+        if self.records.len() == self.byte_count {
+            return Ok(Cow::Borrowed(&self.records));
+        }
+        let reader = BlockReader::open(&self.file_name, runtime.disk.open_file(&directory.join(&self.file_name))?);
+        let records = reader.and_then(|reader| reader.read_section(SECTION_NAME));
+        records.map(Cow::Owned).map_err(|cause| io::Error::new(io::ErrorKind::InvalidData, cause))
     }
 }
 

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, plan_step};
+use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegment, NO_ROW};
 use crate::source::{Counts, Snapshot};
@@ -38,6 +39,34 @@ impl State {
             pool: if self.is_delaying_searches() { Pool::Search } else { Pool::Background },
         }
         .spawn(&self.builder.directory.runtime);
+    }
+
+    /// Rewrites the finished files that lack the parity which an only replica needs. They keep their deleted rows, because
+    /// the log has not called for these builds, and so the sizes in the layout must not change.
+    pub(super) fn add_missing_parity(&mut self) {
+        if !self.builder.needs_parity() {
+            return;
+        }
+        for index in 0..self.layout.segments.len() {
+            let (segment, inputs) =
+                (&self.layout.segments[index], &self.snapshots[self.get_snapshot_range(index..index + 1)]);
+            let is_finished = segment.build.as_ref().is_none_or(|build| build.is_settled);
+            if !is_finished || segment.format_version < FormatVersion::V2 || !inputs.iter().any(lacks_parity) {
+                continue;
+            }
+            let build = PendingBuild {
+                input_counts: inputs
+                    .iter()
+                    .map(|input| Counts { rows: input.counts.rows, ..Counts::default() })
+                    .collect(),
+                compresses_text: self.policy.compresses_text(&segment.size),
+                is_cancelled: Arc::default(),
+                is_settled: false,
+                is_bulk: false,
+            };
+            self.start_build(&build);
+            self.layout.segments[index].build = Some(build);
+        }
     }
 
     /// Returns whether this is a combined index whose seals have fallen behind. With a backlog it would stop following
@@ -81,9 +110,13 @@ impl State {
         build
             .input_counts
             .splice(step, output.as_ref().map(|output| Counts { rows: output.counts.rows, ..Counts::default() }));
+        if self.builder.needs_parity() && self.snapshots[inputs.clone()].iter().any(lacks_parity) {
+            self.checkpoint_request.store(true, Ordering::Relaxed);
+        }
         self.replace_snapshots(inputs, output);
         self.layout.segments[index].build = (!is_last_step).then_some(build);
         self.is_disk_full = false;
+        self.add_missing_parity();
         self.publish_between_entries();
         Ok(!is_last_step)
     }
@@ -93,6 +126,7 @@ impl State {
         let Some((index, build)) = self.find_build(job) else { return };
         self.layout.segments[index].build =
             (build.input_counts.len() > 1).then(|| PendingBuild { is_settled: true, ..build.clone() });
+        self.add_missing_parity();
         self.publish_between_entries();
     }
 
@@ -179,7 +213,7 @@ impl BuildJob {
         let max_file_bytes = options.disk_budget.get_max_file_bytes();
         let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {
             let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
-            plan_step(&inputs, candidates, builder.format_version, max_file_bytes, share_bytes / 3 * 2, estimate_memory)
+            plan_step(&inputs, candidates, &builder, max_file_bytes, share_bytes / 3 * 2, estimate_memory)
         });
         let step = match planned_step {
             Ok(Some(step)) => step,

@@ -283,9 +283,14 @@ impl Index {
         }
     }
 
-    /// Gives later files parity blocks or not. Initially they have them if the settings have one replica.
+    /// Gives all files parity blocks, or later files none. Initially they have them if the settings have one replica.
     pub fn set_only_replica(&mut self, is_only_replica: bool) {
-        self.state.lock().builder.is_only_replica = is_only_replica;
+        let mut state = self.state.lock();
+        let was_only_replica = std::mem::replace(&mut state.builder.is_only_replica, is_only_replica);
+        if is_only_replica && !was_only_replica && state.log_index > 0 {
+            state.add_missing_parity();
+            state.checkpoint_request.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
     }
 
     /// Returns whether new files get parity blocks.

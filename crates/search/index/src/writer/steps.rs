@@ -6,16 +6,20 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::FormatVersion;
 
 use super::space::estimate_output_bytes;
-use crate::build::MemoryEstimate;
+use crate::build::{Builder, MemoryEstimate};
 use crate::source::Snapshot;
 
 /// Consecutive inputs that become one file.
 pub(super) struct Step {
     pub inputs: Range<usize>,
     pub memory: MemoryEstimate,
+}
+
+/// Returns whether `input` is a file without parity blocks.
+pub(super) fn lacks_parity(input: &Snapshot) -> bool {
+    input.as_segment().is_some_and(|segment| !segment.blocks.has_parity())
 }
 
 /// Returns whether memtables yield more than half of the output of `inputs`.
@@ -48,7 +52,7 @@ pub(super) fn find_urgent_memtables(inputs: &[Snapshot], large_build_bytes: u64)
 pub(super) fn plan_step(
     inputs: &[Snapshot],
     candidates: Range<usize>,
-    format_version: FormatVersion,
+    builder: &Builder,
     max_file_bytes: u64,
     max_bytes: u64,
     estimate_memory: impl Fn(&Snapshot) -> Result<MemoryEstimate, Corruption>,
@@ -56,7 +60,8 @@ pub(super) fn plan_step(
     let is_finished = |step: &Step| match &inputs[step.inputs.clone()] {
         [] => true,
         [input] => {
-            input.as_segment().is_some_and(|segment| segment.format_version == format_version)
+            input.as_segment().is_some_and(|segment| segment.format_version == builder.format_version)
+                && !(builder.needs_parity() && lacks_parity(input))
                 && (input.counts.deletions, input.counts.patches) == (0, 0)
         }
         _ => false,

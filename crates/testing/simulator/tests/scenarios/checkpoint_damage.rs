@@ -86,6 +86,22 @@ fn files_have_parity_after_a_change_to_one_replica() {
 }
 
 #[test]
+fn earlier_files_get_parity_after_a_change_to_one_replica() {
+    run_scenario(0..4, (1, 3), async |harness| {
+        harness.write_checkpoint().await;
+        harness.commit(&harness.cluster.get_member(1), [create_put(0, "closed")]).await;
+        harness.set_replica_count(1).await.unwrap();
+        harness.converge().await;
+        harness.sleep_millis(3000).await;
+        let [holder, ..] = harness.list_roles().await;
+        holder.host.kill();
+        ["segment", "state"].iter().for_each(|extension| flip_bits(&holder, extension, |_| 100));
+        harness.assert_tickets(0..20).await;
+        assert_eq!(harness.get_counter(DAMAGE_COUNTER), 0);
+    });
+}
+
+#[test]
 fn only_replica_repairs_its_files_when_it_is_moved() {
     for is_unreadable in [false, true] {
         run_scenario(0..2, (1, 1), async |harness| {
