@@ -25,6 +25,9 @@ const MAX_SCANNED_EXTENTS: usize = 128;
 /// The maintenance intervals after a bulk read at which a file leaves the page cache. By the first, the kernel has
 /// normally written a new file by itself. Otherwise it starts that write, and the second finds the pages clean.
 const PAGE_CACHE_RELEASE_INTERVALS: [u32; 2] = [40, 50];
+/// With strict commit, the cache holds at most this many fills. Each adds up to two of the 65,530 mappings that Linux
+/// allows a process by default.
+const MAX_STRICT_FILL_COUNT: u64 = 16_384;
 
 /// Private memory that holds the verified blocks of any number of [`crate::BlockFile`]s. Cloning is cheap.
 ///
@@ -58,6 +61,7 @@ pub(crate) struct CacheState {
     pub failed_read_count: AtomicU64,
     pub spare_pages: SparePages,
     is_single_threaded: bool,
+    pub has_strict_commit: bool,
     /// The last reference to a file must not be dropped under this lock.
     files: Mutex<Files>,
 }
@@ -97,16 +101,25 @@ impl Files {
 impl BlockCache {
     /// Creates a cache whose capacity is at most `max_capacity_bytes`.
     pub fn new(max_capacity_bytes: u64) -> Self {
-        Self::create(max_capacity_bytes, false)
+        match std::fs::read_to_string("/proc/sys/vm/overcommit_memory") {
+            Ok(mode) if mode.trim() == "2" => Self::create_with_strict_commit(max_capacity_bytes),
+            _ => Self::create(max_capacity_bytes, false, false),
+        }
+    }
+
+    /// Creates a cache whose filled pages count as committed memory, which `vm.overcommit_memory=2` enforces. The kernel
+    /// then keeps a separate mapping for each fill, so the cache also limits their number.
+    pub fn create_with_strict_commit(max_capacity_bytes: u64) -> Self {
+        Self::create(max_capacity_bytes.min(MAX_STRICT_FILL_COUNT * EXTENT_BYTES as u64), false, true)
     }
 
     /// Creates a cache whose files only one thread may read. Its evictions are deterministic, because they ignore the
     /// pins of other threads.
     pub fn create_for_simulation(max_capacity_bytes: u64) -> Self {
-        Self::create(max_capacity_bytes, true)
+        Self::create(max_capacity_bytes, true, false)
     }
 
-    fn create(max_capacity_bytes: u64, is_single_threaded: bool) -> Self {
+    fn create(max_capacity_bytes: u64, is_single_threaded: bool, has_strict_commit: bool) -> Self {
         // The registration takes milliseconds, which no search should wait for.
         std::sync::LazyLock::force(&HAS_PROCESS_BARRIER);
         Self(Arc::new(CacheState {
@@ -118,6 +131,7 @@ impl BlockCache {
             failed_read_count: 0.into(),
             spare_pages: SparePages::default(),
             is_single_threaded,
+            has_strict_commit,
             files: Mutex::default(),
         }))
     }
@@ -217,6 +231,11 @@ impl CacheState {
     pub fn has_spare_capacity(&self, byte_count: u64) -> bool {
         let capacity_bytes = self.capacity_bytes.load(Relaxed);
         self.used_bytes.load(Relaxed) + byte_count < capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
+    }
+
+    /// Returns the share of the capacity that one fill takes at least.
+    pub fn get_min_fill_bytes(&self) -> usize {
+        if self.has_strict_commit { (self.capacity_bytes.load(Relaxed) / MAX_STRICT_FILL_COUNT) as usize } else { 0 }
     }
 
     pub fn count_forced_extents(&self) -> usize {

@@ -40,6 +40,8 @@ pub(crate) struct Region {
     /// It is aligned for huge pages.
     start: *mut u8,
     moved_page_count: AtomicUsize,
+    /// See [`crate::BlockCache::create_with_strict_commit`].
+    has_strict_commit: bool,
 }
 
 // SAFETY: the region owns its mapping, and the methods that change its content are unsafe.
@@ -48,21 +50,13 @@ unsafe impl Send for Region {}
 unsafe impl Sync for Region {}
 
 impl Region {
-    pub fn new(extent_count: usize) -> Self {
+    pub fn new(extent_count: usize, has_strict_commit: bool) -> Self {
         let (mapping_bytes, flags) =
-            ((extent_count + 1) * EXTENT_BYTES, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
+            ((extent_count + 1) * EXTENT_BYTES, if has_strict_commit { 0 } else { libc::MAP_NORESERVE });
         // SAFETY: the kernel chooses unused addresses.
-        let mapping = unsafe { libc::mmap(std::ptr::null_mut(), mapping_bytes, libc::PROT_READ, flags, -1, 0) };
-        check_allocation(mapping != libc::MAP_FAILED);
+        let mapping = unsafe { map_pages(std::ptr::null_mut(), mapping_bytes, flags) };
         let start = mapping.cast::<u8>().map_addr(|address| address.next_multiple_of(EXTENT_BYTES));
-        let region = Self { mapping, mapping_bytes, start, moved_page_count: AtomicUsize::new(0) };
-        // Otherwise the kernel may extend a single loaded block to a huge page.
-        #[cfg(target_os = "linux")]
-        // SAFETY: the advice changes no content.
-        unsafe {
-            libc::madvise(mapping, mapping_bytes, libc::MADV_NOHUGEPAGE)
-        };
-        region
+        Self { mapping, mapping_bytes, start, moved_page_count: AtomicUsize::new(0), has_strict_commit }
     }
 
     pub fn get_address(&self, offset: usize) -> *const u8 {
@@ -92,7 +86,15 @@ impl Region {
     /// `extent` lies in the region, and nothing else uses it.
     pub unsafe fn clear_extent(&self, extent: usize) {
         // SAFETY: the caller guarantees it.
-        unsafe { self.advise_extent(extent, libc::MADV_DONTNEED) }
+        unsafe {
+            match self.has_strict_commit {
+                // Only a new mapping returns the committed memory and merges the mappings of the fills.
+                true => {
+                    _ = map_pages(self.start.wrapping_add(extent * EXTENT_BYTES).cast(), EXTENT_BYTES, libc::MAP_FIXED)
+                }
+                false => self.advise_extent(extent, libc::MADV_DONTNEED),
+            }
+        }
     }
 
     /// Returns the memory of `extent`, and unmaps everything before it.
@@ -174,6 +176,23 @@ impl Drop for Region {
         MOVED_PAGE_COUNT.fetch_sub(*self.moved_page_count.get_mut(), Relaxed);
         // SAFETY: every section that points into the mapping keeps the region alive.
         unsafe { libc::munmap(self.mapping, self.mapping_bytes) };
+    }
+}
+
+/// Maps `byte_count` read-only zeros, and returns their address.
+///
+/// # Safety
+/// If `flags` has `MAP_FIXED`, nothing uses the range at `address`.
+unsafe fn map_pages(address: *mut c_void, byte_count: usize, flags: c_int) -> *mut c_void {
+    let flags = flags | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+    // SAFETY: the range is unused, and the advice changes no content.
+    unsafe {
+        let mapping = libc::mmap(address, byte_count, libc::PROT_READ, flags, -1, 0);
+        check_allocation(mapping != libc::MAP_FAILED);
+        // Otherwise the kernel may extend a single loaded block to a huge page.
+        #[cfg(target_os = "linux")]
+        libc::madvise(mapping, byte_count, libc::MADV_NOHUGEPAGE);
+        mapping
     }
 }
 

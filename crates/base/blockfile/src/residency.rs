@@ -85,7 +85,7 @@ impl Residency {
         let extent_count = reader.get_data_length().div_ceil(EXTENT_BYTES);
         reader.file.advise_cache(CacheAdvice::NoReadAhead, 0..reader.get_length());
         let create_extent = |_| Extent { state: Mutex::default(), priority: AtomicU8::new(Priority::High as u8) };
-        let region = Region::new(extent_count);
+        let region = Region::new(extent_count, cache.has_strict_commit);
         cache.add_file(extent_count, |first_extent| Self {
             reader,
             region,
@@ -232,7 +232,7 @@ impl Residency {
     /// Reads all of a partly loaded extent onto a new huge page. Filling the gaps would take a read for each, and then a
     /// collapse, which waits for every CPU of the machine.
     fn replace_extent(&self, extent: usize, state: &mut ExtentState) -> Result<(), Corruption> {
-        let (blocks, mut scratch) = (self.get_blocks(extent), Region::new(1));
+        let (blocks, mut scratch) = (self.get_blocks(extent), Region::new(1, self.cache.has_strict_commit));
         let byte_count = EXTENT_BYTES.min(self.reader.get_data_length() - extent * EXTENT_BYTES);
         let read = |bytes: &mut [u8]| self.reader.read_blocks(blocks.start, &mut bytes[..byte_count]);
         // SAFETY: nothing else uses `scratch`.
@@ -274,7 +274,8 @@ impl Residency {
             let result = unsafe { self.region.fill_range(range.start..writable_end, read) };
             self.record_result(result)?;
             self.cache.loaded_bytes.fetch_add(range.len() as u64, Relaxed);
-            self.set_resident_bytes(state, state.resident_bytes + range.len().next_multiple_of(*PAGE_BYTES));
+            let charged_bytes = range.len().next_multiple_of(*PAGE_BYTES).max(self.cache.get_min_fill_bytes());
+            self.set_resident_bytes(state, state.resident_bytes + charged_bytes);
             self.mark_loaded(start..end);
         }
         Ok(())

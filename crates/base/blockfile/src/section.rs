@@ -67,7 +67,7 @@ impl Section {
             bytemuck::cast_slice_mut(&mut lines)[..bytes.len()].copy_from_slice(bytes);
             (lines.as_ptr().cast(), Storage::Memory { _lines: Arc::new(lines) })
         } else {
-            let region = Region::new(bytes.len().div_ceil(EXTENT_BYTES));
+            let region = Region::new(bytes.len().div_ceil(EXTENT_BYTES), false);
             for (extent, chunk) in bytes.chunks(EXTENT_BYTES).enumerate() {
                 let range = extent * EXTENT_BYTES..extent * EXTENT_BYTES + chunk.len();
                 let copy_chunk = |output: &mut [u8]| {
