@@ -187,7 +187,10 @@ fn quarantine_is_removed_for_lack_of_space_except_for_a_last_copy() {
             let list_paths = || host.get_disk().list_files().into_iter().map(|(path, _)| path);
             host.kill();
             let segment = list_paths().find(|path| path.extension().is_some_and(|found| found == "wal")).unwrap();
-            host.get_disk().modify_file(&segment, |content| content[0] ^= 1).unwrap();
+            // With an only replica, the second block has a copy of the header.
+            host.get_disk()
+                .modify_file(&segment, |content| content.iter_mut().step_by(4096).take(2).for_each(|byte| *byte ^= 1))
+                .unwrap();
             harness.sleep_millis(20_000).await;
             assert_eq!(harness.get_counter("raftsearch_recovery_quarantined_disks_total"), 1);
             assert_eq!(list_paths().any(|path| path.to_string_lossy().contains("quarantine-")), has_last_copy);
