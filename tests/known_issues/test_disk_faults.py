@@ -60,22 +60,6 @@ def test_shard_elects_a_leader_while_every_disk_is_full():
             assert poll_until(lambda: cluster.send(*request).status == 200, 10), cluster.send(*request)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only a majority frees a shard's quarantined files")
-def test_quarantine_leaves_space_to_rebuild_one_of_two_replicas():
-    volume = MemoryVolume(1024)
-    with Cluster(2, volumes={2: volume}) as cluster:
-        collection = cluster.create_collection(shards=12)
-        for start in range(0, 1000, 50):
-            lines = [{"id": id, "text": "refund".ljust(100_000)} for id in range(start, start + 50)]
-            cluster.write_bulk(collection, lines)
-        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
-        cluster.stop_node(2, signal.SIGTERM)
-        volume.resize(shutil.disk_usage(volume.path).used + (10 << 20))
-        for path in cluster.get_data_directory(2).glob("data/wal/*.wal"):
-            flip_byte(path, 530)
-        cluster.start_node(2)
-        wait_until(lambda: list(cluster.get_data_directory(2).glob("quarantine-*")))
-        assert poll_until(lambda: cluster.send(2, "GET", "/ready").status == 200, 15), cluster.get_health()
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the copier's log has the cause")

@@ -12,6 +12,7 @@ use raftsearch_runtime::{DiskBudget, HashMap, HashSet, Runtime};
 use tokio::sync::mpsc;
 
 use crate::driver::{Command, NodeProblems, Proposal};
+use crate::snapshot::BlockedSnapshots;
 use crate::subscription::Subscribers;
 use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
 
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub own_backlog_time_ns: AtomicU64,
     pub any_backlog_time_ns: AtomicU64,
     pub subscribers: Subscribers,
+    pub blocked_snapshots: BlockedSnapshots,
 }
 
 impl Shared {

@@ -25,6 +25,7 @@ pub(super) async fn reclaim_quarantines(member: &Member) -> Infallible {
 }
 
 /// A group that has a majority, and never had a forced recovery, has every entry that an earlier disk has acknowledged.
+/// So has the survivor of two replicas that rebuilds this node's, although it serves no read yet.
 async fn remove_redundant_files(member: &Member) {
     let state = member.catalog.get_state();
     if get_epoch(state.index) > 0 {
@@ -32,7 +33,8 @@ async fn remove_redundant_files(member: &Member) {
     }
     let checks = state.collections.values().flat_map(|collection| {
         collection.iter_groups().map(move |(group, placement)| async move {
-            let index = fetch_read_index(member, group, placement).await.ok()?;
+            let index = fetch_read_index(member, group, placement).await.ok();
+            let index = index.or_else(|| member.multiraft.find_blocked_snapshot_index(group))?;
             (get_epoch(index) == collection.first_epoch).then_some(group)
         })
     });

@@ -45,6 +45,9 @@ impl Service {
         let purge = async {
             awaited = "the metadata, and the removal of dropped shards".into();
             self.remove_dropped_groups(deadline).await?;
+            for (group, &index) in (first_group..).zip(indexes) {
+                self.multiraft.announce_purge(GroupId(group), index, deadline);
+            }
             let mut handles = Vec::new();
             for (shard, &index) in (0..).zip(indexes) {
                 let group = GroupId(first_group + u64::from(shard));
@@ -103,19 +106,30 @@ impl Service {
         Ok(())
     }
 
-    /// Returns the local replica of `group` once it has applied `index`, and no snapshot before `index` is left.
+    /// Returns the local replica of `group` once it has applied `index`, and no snapshot before `index` is left. A replica
+    /// without space gives up its files instead.
     async fn wait_for_purge_entry(&self, group: GroupId, index: LogIndex) -> anyhow::Result<Option<LocalReplica>> {
+        let is_emptied = || self.multiraft.is_replica_emptied(group, index);
         let wait_until_applied = async || loop {
-            let Some(handle) = self.multiraft.get_replica(group) else { return Ok(None) };
-            if handle.wait_until_applied(index).await.is_ok() {
+            let Some(handle) = self.multiraft.get_replica(group).filter(|_| !is_emptied()) else { return Ok(None) };
+            let poll_time = self.runtime.now() + BUILD_POLL_INTERVAL;
+            let Ok(result) = self.runtime.timeout_at(poll_time, handle.wait_until_applied(index)).await else {
+                continue;
+            };
+            if result.is_ok() {
                 return LocalReplica::new(handle).map(Some).with_context(|| format!("group {group} is no shard"));
             }
-            ensure!(handle.is_closed(), "the replica of group {group} is damaged or halted");
+            ensure!(
+                self.multiraft.is_snapshot_blocked(group) || handle.is_closed(),
+                "the replica of group {group} is damaged or halted"
+            );
             self.runtime.sleep(BUILD_POLL_INTERVAL).await;
         };
         // A transfer that the replica needs ends first. Otherwise each repetition of the purge would restart it.
         wait_until_applied().await?;
-        self.multiraft.discard_unused_files(group, index).await?;
+        if !is_emptied() {
+            self.multiraft.discard_unused_files(group, index).await?;
+        }
         wait_until_applied().await
     }
 

@@ -129,6 +129,20 @@ impl Driver {
         }
     }
 
+    /// Removes all files of a replica that has installed the checkpoint at `index` without receiving any.
+    fn empty_directories(&mut self, id: GroupId, index: LogIndex) {
+        tracing::warn!(group = %id, "removing the files of a replica that has no space to apply a purge");
+        self.fetches.running.insert(id, Arc::default());
+        let shared = self.context.shared.clone();
+        self.spawn_in_directory(id, async move {
+            let directories = vec![shared.get_incoming_directory(id), shared.get_group_directory(id)];
+            if remove_directories(shared.runtime.clone(), directories).await.is_ok() {
+                shared.blocked_snapshots.emptied_indexes.lock().insert(id, index);
+            }
+            shared.send(Command::FinishDiscard(id));
+        });
+    }
+
     pub(super) fn finish_discard(&mut self, id: GroupId) {
         self.fetches.running.remove(&id);
     }
@@ -160,6 +174,10 @@ impl Driver {
             return None;
         }
         let mut min_index = request.advice.min_index.max(self.fetches.min_indexes.get(&id).copied().unwrap_or(0));
+        let purge_index = self.context.shared.blocked_snapshots.find_purge_index(id, self.context.now);
+        min_index = min_index.max(purge_index.unwrap_or(0));
+        let is_purge_waiting =
+            self.groups.get(&id).is_some_and(|group| Some(group.get_checkpoint().index) < purge_index);
         let mut own_snapshot = None;
         let local_files = match self.groups.get_mut(&id) {
             None => LocalFiles::Absent,
@@ -190,6 +208,8 @@ impl Driver {
             handle,
             own_snapshot,
             is_cancelled: Arc::default(),
+            is_purge_waiting,
+            lacks_space: AtomicBool::new(false),
         })
     }
 
@@ -199,12 +219,18 @@ impl Driver {
         self.fetches.failure_ticks.retain(|_, failure| tick < *failure + RETRY_DELAY_TICKS);
         let snapshot = snapshot.filter(|_| !fetch.is_cancelled.load(Relaxed));
         let index = snapshot.as_ref().map(|snapshot| snapshot.checkpoint.index);
+        let lacks_space = fetch.lacks_space.load(Relaxed);
         if snapshot.is_some_and(|snapshot| self.install_snapshot(id, fetch.replica, snapshot)) {
+            if let Some(index) = index.filter(|_| lacks_space) {
+                return self.empty_directories(id, index);
+            }
+            self.context.shared.blocked_snapshots.offers.lock().remove(&id);
             tracing::debug!(group = %id, index, "installed a snapshot");
             self.fetches.installations.increment(1);
             return;
         }
-        self.fetches.failure_ticks.insert(id, tick);
+        // Each attempt without space may cost the source a checkpoint.
+        self.fetches.failure_ticks.insert(id, tick + if lacks_space { self.context.quorum_ticks } else { 0 });
         // The verification may have taken longer than the delay.
         if let Some(reopening) = self.fetches.reopenings.get_mut(&id).filter(|_| fetch.own_snapshot.is_some()) {
             reopening.tick = tick + reopening.delay_ticks;

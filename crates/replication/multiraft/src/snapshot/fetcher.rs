@@ -51,6 +51,18 @@ pub(crate) struct Fetch {
     pub own_snapshot: Option<Snapshot>,
     /// Set by a purge, which must not wait for the whole transfer.
     pub is_cancelled: Arc<AtomicBool>,
+    /// Whether a purge waits for the replica to reach `min_index`.
+    pub is_purge_waiting: bool,
+    /// Set if the snapshot's files do not fit. A snapshot that is returned nevertheless has none of them.
+    pub lacks_space: AtomicBool,
+}
+
+impl Fetch {
+    /// Returns the local replica if a majority of others has committed more than it holds, as `snapshot` shows.
+    fn find_lagging_replica(&self, snapshot: &Snapshot) -> Option<&Arc<ReplicaHandle>> {
+        let is_behind = |handle: &&Arc<ReplicaHandle>| handle.get_last_term_and_index().1 < snapshot.checkpoint.index;
+        self.handle.as_ref().filter(is_behind).filter(|handle| !handle.is_closed())
+    }
 }
 
 pub(crate) struct Fetcher {
@@ -76,6 +88,7 @@ impl Fetcher {
         for name in snapshot.checkpoint.get_files() {
             self.verify_file(fetch.group, self.shared.get_group_directory(fetch.group).join(name)).await?;
         }
+        fetch.lacks_space.store(false, Relaxed);
         tracing::warn!(group = %fetch.group, "no peer has a snapshot for the damaged replica, but its own checkpoint is intact");
         Ok(snapshot.clone())
     }
@@ -106,12 +119,21 @@ impl Fetcher {
             Some(reservation) => reservation,
             None => {
                 // The files of an earlier attempt may hold the only space through which any snapshot can arrive.
-                if self.shared.disk_budget.get_status().level >= SpaceLevel::Full {
+                let is_full = self.shared.disk_budget.get_status().level >= SpaceLevel::Full;
+                if is_full {
                     let shared = self.shared.clone();
                     self.run_on_disk(move || prepare_incoming_directory(&shared, group, &[])).await?;
                 }
-                // Each attempt may cost the source a checkpoint.
-                self.shared.runtime.sleep(self.shared.tuning.quorum_timeout).await;
+                fetch.lacks_space.store(true, Relaxed);
+                let offer = (snapshot.checkpoint.index, self.shared.runtime.now());
+                self.shared.blocked_snapshots.offers.lock().insert(group, offer);
+                let has_no_state =
+                    fetch.handle.as_ref().is_some_and(|handle| handle.is_damaged() && handle.get_reader().is_none());
+                if fetch.is_purge_waiting
+                    && (has_no_state || is_full && fetch.find_lagging_replica(&snapshot).is_some())
+                {
+                    return Ok(snapshot);
+                }
                 bail!("the disk has no space for {} files", missing_files.len());
             }
         };
@@ -167,9 +189,7 @@ impl Fetcher {
     /// Ends the deadlock of a disk that has room for no snapshot beside the files that it replaces, and so never learns of
     /// deletions. One replica at a time removes those files, and continues like a damaged one, with its log and its vote.
     async fn discard_state_if_blocked(&self, fetch: &Fetch, snapshot: &Snapshot) -> anyhow::Result<()> {
-        // A majority of other replicas has then committed more than this one holds.
-        let is_behind = |handle: &&Arc<ReplicaHandle>| handle.get_last_term_and_index().1 < snapshot.checkpoint.index;
-        let Some(handle) = fetch.handle.as_ref().filter(is_behind).filter(|handle| !handle.is_closed()) else {
+        let Some(handle) = fetch.find_lagging_replica(snapshot) else {
             return Ok(());
         };
         let (now, delay) = (self.shared.runtime.now(), self.shared.tuning.quorum_timeout * BLOCKED_QUORUM_TIMEOUTS);

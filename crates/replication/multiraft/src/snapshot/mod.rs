@@ -4,6 +4,7 @@
 //! chunk per call. The files collect in the group's incoming directory, where an interrupted transfer resumes. They move
 //! to the group's directory when the state machine opens, after the WAL has recorded the checkpoint.
 
+mod blocked;
 mod fetcher;
 mod files;
 mod server;
@@ -20,6 +21,7 @@ use raftsearch_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::blocked::BlockedSnapshots;
 pub(crate) use self::fetcher::{Fetch, Fetcher, LocalFiles};
 #[cfg(test)]
 pub(crate) use self::files::is_plain_file_name;
