@@ -1,8 +1,6 @@
 """Deletions, elections, repairs and purges on full disks."""
 
-import contextlib
 import functools
-import os
 import random
 import shutil
 import signal
@@ -44,3 +42,38 @@ def test_quarantine_leaves_space_to_rebuild_one_of_two_replicas():
         cluster.start_node(2)
         wait_until(lambda: list(cluster.get_data_directory(2).glob("quarantine-*")))
         assert poll_until(lambda: cluster.send(2, "GET", "/ready").status == 200, 15), cluster.get_health()
+
+
+def test_delete_succeeds_behind_a_large_write_on_a_disk_that_just_filled():
+    volume = MemoryVolume(256)
+    with Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "old"}])
+        body = encode_lines({"id": id, "text": "refund".ljust(500_000)} for id in range(16))
+        fill_volume(volume)
+        cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=1000", body)
+        assert cluster.send(1, "DELETE", f"{collection}/documents/old").status == 200
+
+
+def test_shard_elects_a_leader_while_every_disk_is_full():
+    with Cluster(volumes={node: MemoryVolume(256) for node in (1, 2, 3)}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+
+        def is_deletion_blocked(line_count):
+            for volume in cluster.volumes.values():
+                fill_volume(volume)
+            body = encode_lines({"op": "delete", "id": f"{index:0200}"} for index in range(line_count))
+            response = cluster.send(leader, "POST", f"{collection}/bulk?timeout_ms=1000", body)
+            return response.status != 200 or response.body["errors"]
+
+        request = (1, "GET", f"{collection}/documents/1?timeout_ms=1000")
+        for line_count in (2000, 100, 1):
+            poll_until(functools.partial(is_deletion_blocked, line_count), 8)
+            cluster.stop_all_nodes()
+            for node, volume in cluster.volumes.items():
+                fill_volume(volume)
+                cluster.start_node(node)
+            assert poll_until(lambda: cluster.send(*request).status == 200, 10), cluster.send(*request)
+        cluster.send_checked(1, "DELETE", collection)

@@ -146,3 +146,12 @@ def inject_fault(cluster, nodes, system_call, fault="error=EIO"):
         for node in nodes:
             stack.enter_context(attach_strace(cluster, node, *options))
         yield
+
+
+def fill_volume(volume):
+    with open(volume.path / "filler", "ab", buffering=0) as file:
+        with contextlib.suppress(OSError):
+            os.posix_fallocate(file.fileno(), file.tell(), shutil.disk_usage(volume.path).free)
+        with contextlib.suppress(OSError):
+            while True:
+                file.write(bytes(1 << 20))

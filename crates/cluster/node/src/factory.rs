@@ -57,6 +57,10 @@ impl StateMachineFactory for Factory {
         raftsearch_shard::classify_entry(data)
     }
 
+    fn is_drop_entry(&self, data: &[u8]) -> bool {
+        raftsearch_shard::is_drop_entry(data)
+    }
+
     fn repair_open_files(&self, reader: &Reader) {
         // The files remember what could not be repaired.
         reader.downcast_ref::<ShardReader>().and_then(|reader| reader.get_view().scrub().ok());

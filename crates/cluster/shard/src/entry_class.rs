@@ -15,6 +15,11 @@ pub fn classify_entry(entry: &[u8]) -> EntryClass {
     }
 }
 
+/// Returns whether `entry` drops its shard.
+pub fn is_drop_entry(entry: &[u8]) -> bool {
+    matches!(Entry::parse(entry), Some((_, Entry::Drop)))
+}
+
 /// Returns whether `entry` may change documents.
 pub fn writes_documents(entry: &[u8]) -> bool {
     matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))

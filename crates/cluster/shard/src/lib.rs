@@ -34,7 +34,7 @@ pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_write, may_write_key,
 };
 pub use descriptor::ShardDescriptor;
-pub use entry_class::{classify_entry, writes_documents};
+pub use entry_class::{classify_entry, is_drop_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};

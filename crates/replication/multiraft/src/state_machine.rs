@@ -130,6 +130,11 @@ pub trait StateMachineFactory: Send + Sync {
         EntryClass::Write
     }
 
+    /// Returns whether the entry `data` removes all data of its group. It may take the last space of a full disk.
+    fn is_drop_entry(&self, _data: &[u8]) -> bool {
+        false
+    }
+
     /// Verifies the files that the state machine of `reader` has open, and repairs what their redundancy allows. It blocks.
     fn repair_open_files(&self, _reader: &Reader) {}
 

@@ -27,6 +27,8 @@ const DATA_NAME: &str = "data";
 const QUARANTINE_PREFIX: &str = "quarantine-";
 /// A log segment takes at most the disk's capacity divided by this, because space is freed by whole segments.
 const SEGMENT_DIVISOR: u64 = 256;
+/// The space that a start may need for the identity files and for directories.
+const START_BYTES: u64 = 32 << 10;
 
 /// Keeps other processes out of the data directory until it is dropped.
 pub(crate) type DirectoryLock = Box<dyn Any + Send + Sync>;
@@ -70,10 +72,14 @@ pub(crate) fn open_directory(
     config: &RecoveryConfig,
     is_greeted: bool,
 ) -> Result<OpenDirectory, RecoveryError> {
-    // The start may need the space. If the file stays, its next creation truncates it.
-    runtime.disk.remove_file(&config.data_directory.join(DATA_NAME).join(RESERVE_FILE_NAME)).ok();
+    let space = runtime.disk.get_space(&config.data_directory)?;
+    if space.available_bytes < START_BYTES {
+        // The rest of the reserve stays out of reach of the program that has filled the disk.
+        let reserve = runtime.disk.open_file(&config.data_directory.join(DATA_NAME).join(RESERVE_FILE_NAME));
+        reserve.and_then(|file| file.set_length(file.get_length()?.saturating_sub(START_BYTES))).ok();
+    }
     let mut wal_config = config.wal.clone();
-    let max_segment_bytes = runtime.disk.get_space(&config.data_directory)?.total_bytes / SEGMENT_DIVISOR;
+    let max_segment_bytes = space.total_bytes / SEGMENT_DIVISOR;
     wal_config.segment_bytes = max_segment_bytes.min(wal_config.segment_bytes.into()) as u32;
     let (mut files, stored) = IdentityFiles::open(runtime, &config.data_directory)?;
     let mut identity = match stored {
@@ -177,6 +183,7 @@ pub(crate) fn format_cluster_suffix(genesis: &crate::Genesis) -> String {
 
 fn quarantine_data(runtime: &Runtime, directory: &Path, identity: &Identity) -> io::Result<()> {
     if has_data(runtime, directory)? {
+        runtime.disk.remove_file(&directory.join(DATA_NAME).join(RESERVE_FILE_NAME)).ok();
         // An old copy that is restored over the directory can bring a disk id back, so the name has a random part.
         let name =
             format!("{QUARANTINE_PREFIX}{:016x}-{:04x}", identity.history.current.disk_id, generate_id(runtime) as u16);

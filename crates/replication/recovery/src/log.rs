@@ -131,6 +131,11 @@ impl Log {
         self.boot.wal.get_byte_count()
     }
 
+    /// Returns the bytes that can be appended without any free space.
+    pub fn get_preallocated_bytes(&self) -> u64 {
+        self.boot.wal.get_preallocated_bytes()
+    }
+
     /// Returns the position after the last durable batch.
     pub fn get_end_position(&self) -> u64 {
         self.boot.wal.get_end_position()

@@ -37,13 +37,17 @@ pub(crate) fn measure_space(boot: &Boot) {
 
 /// Measures the free space regularly, and adapts the files that only hold space.
 pub(crate) async fn monitor_space(boot: Arc<Boot>) {
+    let (runtime, budget, path) =
+        (boot.runtime.clone(), boot.config.disk_budget.clone(), boot.data_path.join(RESERVE_FILE_NAME));
+    boot.runtime.run_blocking(Pool::Log, move || budget.open_reserve_file(&runtime, &path)).await.ok();
     while boot.state.lock().is_active() {
         let (job_boot, start_time) = (Arc::clone(&boot), boot.runtime.now());
         boot.runtime.run_blocking(Pool::Log, move || maintain_space(&job_boot)).await;
         let is_throttled = boot.config.disk_budget.get_status().level == SpaceLevel::Throttled;
         // The job shares its thread with the WAL, so on a slow disk it waits for or occupies it a fifth of the time.
         let interval = MEASUREMENT_INTERVAL.max((boot.runtime.now() - start_time) * 4);
-        boot.runtime.sleep(if is_throttled { THROTTLED_INTERVAL } else { interval }).await;
+        let deadline = boot.runtime.now() + if is_throttled { THROTTLED_INTERVAL } else { interval };
+        boot.runtime.timeout_at(deadline, boot.config.disk_budget.wait_for_log_request()).await.ok();
     }
 }
 

@@ -32,6 +32,7 @@ pub struct Wal {
     release_lock: Mutex<()>,
     synced_sequence: AtomicU64,
     end_position: AtomicU64,
+    preallocated_bytes: AtomicU64,
     sync_seconds: Histogram,
     written_bytes: Counter,
     written_records: Counter,
@@ -82,6 +83,7 @@ impl Wal {
             segments,
             synced_sequence: writer.get_synced_sequence().into(),
             end_position: writer.get_end_position().into(),
+            preallocated_bytes: writer.count_preallocated_bytes().into(),
             writer: Mutex::new(Some(writer)),
             failure_start: Mutex::default(),
             release_lock: Mutex::default(),
@@ -121,6 +123,7 @@ impl Wal {
             Ok(locations) => {
                 self.synced_sequence.store(writer.get_synced_sequence(), Ordering::Release);
                 self.end_position.store(writer.get_end_position(), Ordering::Release);
+                self.preallocated_bytes.store(writer.count_preallocated_bytes(), Ordering::Relaxed);
                 self.sync_seconds.record(self.runtime.now() - start);
                 self.written_bytes.increment(batch.get_padded_byte_count() as u64);
                 self.written_records.increment(locations.len() as u64);
@@ -245,6 +248,11 @@ impl Wal {
     pub fn get_byte_count(&self) -> u64 {
         let start_position = self.segments.live.lock().front().map_or(0, |segment| segment.base_position);
         self.get_end_position().saturating_sub(start_position)
+    }
+
+    /// Returns the bytes that the last segment's file has after the end of the log. Does not block.
+    pub fn get_preallocated_bytes(&self) -> u64 {
+        self.preallocated_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns the position after the last durable batch. Does not block.

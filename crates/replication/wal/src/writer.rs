@@ -55,6 +55,10 @@ impl Writer {
         self.segment.base_position
     }
 
+    pub fn count_preallocated_bytes(&self) -> u64 {
+        self.file_length.min(self.get_max_offset()).saturating_sub(self.offset) * self.segment.count_copies()
+    }
+
     fn get_max_offset(&self) -> u64 {
         self.segment_bytes / self.segment.count_copies()
     }

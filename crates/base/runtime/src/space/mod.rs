@@ -141,12 +141,22 @@ impl BudgetState {
     }
 }
 
+/// What the log needs of the reserve file.
+#[derive(Default)]
+struct LogRequest {
+    byte_count: AtomicU64,
+    /// Set when the file cannot grow for another reason than space, which must not stop writes.
+    is_waived: AtomicBool,
+    notify: tokio::sync::Notify,
+}
+
 /// Accounts for the space of one node's disk. Clones share the accounts.
 #[derive(Clone, Default)]
 pub struct DiskBudget {
     state: Arc<Mutex<BudgetState>>,
     reserve_file: Arc<ReserveFile>,
     queued_log_bytes: Arc<AtomicU64>,
+    log_request: Arc<LogRequest>,
     /// Zero until the first measurement.
     capacity_bytes: Arc<AtomicU64>,
 }
@@ -310,15 +320,47 @@ impl DiskBudget {
         SpaceReservation { budget: self.clone(), byte_count }
     }
 
-    /// Grows the reserve file at `path` toward its share of the stored bytes, up to `max_bytes`. It blocks.
+    /// Takes over the reserve file that an earlier process has left at `path`. It blocks.
+    pub fn open_reserve_file(&self, runtime: &Runtime, path: &Path) -> io::Result<()> {
+        self.reserve_file.open_file(runtime, path)
+    }
+
+    /// Grows the reserve file at `path` toward its share of the stored bytes, up to `max_bytes`, and at once to the length
+    /// that [`Self::request_log_space`] has asked for. It blocks.
     pub fn extend_reserve_file(&self, runtime: &Runtime, path: &Path, max_bytes: u64) -> io::Result<()> {
+        let requested_bytes = self.log_request.byte_count.swap(0, Relaxed);
+        while self.reserve_file.get_length() < requested_bytes {
+            let result = self.reserve_file.extend_file(runtime, path, requested_bytes);
+            let is_unwritable = result.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::StorageFull);
+            self.log_request.is_waived.store(is_unwritable, Relaxed);
+            result?;
+        }
         let stored_bytes = self.state.lock().sum_usages(|usage| usage.stored_bytes);
         let status = self.get_status();
         if status.level > SpaceLevel::Low {
+            let needed_bytes = requested_bytes.max(self.queued_log_bytes.load(Relaxed)).max(2 * status.margin_bytes);
+            self.release_reserve_file(self.reserve_file.get_length().saturating_sub(needed_bytes));
             return Ok(());
         }
         let length = (stored_bytes * RESERVE_FILE_FACTOR + 1).next_multiple_of(MIN_RESERVE_FILE_BYTES);
         self.reserve_file.extend_file(runtime, path, length.min(max_bytes).min(2 * status.margin_bytes))
+    }
+
+    /// Returns whether the log may queue `byte_count` bytes, because the reserve file would yield their space if another
+    /// program filled the disk. If not, the file is asked to grow, and the caller repeats the call.
+    pub fn request_log_space(&self, byte_count: u64) -> bool {
+        let is_granted =
+            byte_count <= self.reserve_file.get_length() || self.log_request.is_waived.swap(false, Relaxed);
+        self.log_request.byte_count.fetch_max(byte_count, Relaxed);
+        if !is_granted {
+            self.log_request.notify.notify_one();
+        }
+        is_granted
+    }
+
+    /// Completes when [`Self::request_log_space`] has returned false.
+    pub async fn wait_for_log_request(&self) {
+        self.log_request.notify.notified().await;
     }
 
     /// Frees up to `byte_count` bytes of the reserve file. The rest stays out of reach of other programs. It blocks.

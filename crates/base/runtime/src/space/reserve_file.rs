@@ -23,10 +23,18 @@ impl ReserveFile {
         self.length.load(Relaxed)
     }
 
+    /// Takes over the file that an earlier process has left at `path`.
+    pub fn open_file(&self, runtime: &Runtime, path: &Path) -> io::Result<()> {
+        let file = runtime.disk.open_file(path)?;
+        self.length.store(file.get_length()?, Relaxed);
+        *self.file.lock() = Some(file);
+        Ok(())
+    }
+
     /// Extends the file at `path` by one step toward `target_length`.
     pub fn extend_file(&self, runtime: &Runtime, path: &Path, target_length: u64) -> io::Result<()> {
         let mut slot = self.file.lock();
-        let word_count = target_length.saturating_sub(self.get_length()).min(MAX_GROWTH_BYTES) / 8;
+        let word_count = target_length.saturating_sub(self.get_length()).min(MAX_GROWTH_BYTES).div_ceil(8);
         if word_count == 0 {
             return Ok(());
         }

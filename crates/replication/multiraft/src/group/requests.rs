@@ -79,7 +79,7 @@ impl Group {
             };
             refuse_proposals(context, self.proposals.extract_if(.., adds_data), ProposeError::Overloaded);
         }
-        if self.proposals.is_empty() {
+        if self.awaits_log_space(context) || self.proposals.is_empty() {
             return;
         }
         context.metrics.proposals.increment(self.proposals.len() as u64);

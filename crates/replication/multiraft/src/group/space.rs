@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::requests::refuse_proposals;
 use super::{Action, Context, Group};
+use crate::driver::Proposal;
 use crate::handle::ABSENT;
 use crate::log::LogEntry;
 use crate::wire::{Body, Envelope, NodeHealth, SnapshotAdvice};
@@ -16,6 +17,25 @@ use crate::{EntryClass, GroupId, Member, ProposeError};
 const IN_FLIGHT_DIVISOR: u64 = 8;
 /// A smaller bulk write is an application's edit, which a minority of full disks does not stop.
 const MIN_LOAD_BYTES: usize = 4 << 10;
+/// The last space of a disk, which only votes, drops and the metadata may take.
+const VOTE_RESERVE_BYTES: u64 = 64 << 10;
+/// The zeros that the WAL writes ahead cover this much, so it needs no reserve file.
+const MAX_UNRESERVED_BYTES: u64 = 128 << 10;
+
+impl Context {
+    /// Returns the disk space that the queued records and `entry_bytes` more will take in the WAL.
+    fn count_log_bytes(&self, entry_bytes: u64) -> u64 {
+        (self.writer.get_pending_bytes() + entry_bytes) * self.writer.get_log().count_copies()
+    }
+
+    /// Returns whether `entry_bytes` would leave less than `reserve_bytes` to the WAL of a full disk.
+    fn exhausts_log(&self, entry_bytes: u64, reserve_bytes: u64) -> bool {
+        let log = self.writer.get_log();
+        self.peers.own_health.is_disk_full
+            && self.shared.tuning.max_reserve_file_bytes > 0
+            && self.count_log_bytes(entry_bytes) + reserve_bytes > self.space.free_bytes + log.get_preallocated_bytes()
+    }
+}
 
 impl Group {
     /// Returns `None` if `member` is not live.
@@ -49,9 +69,10 @@ impl Group {
         let mut in_flight_bytes = context.shared.unapplied_bytes.load(Relaxed);
         // The unapplied entries of a stalled group do not stop the other groups.
         let mut has_entries_in_flight = self.handle.tail_bytes.load(Relaxed) > 0;
-        let mut errors = Vec::new();
+        let (mut errors, mut accepted_bytes) = (Vec::new(), 0);
         let refused_proposals = Vec::from_iter(self.proposals.extract_if(.., |proposal| {
             let delays_bulk_writes = has_backlog || (has_entries_in_flight && in_flight_bytes > max_in_flight_bytes);
+            let exhausts_log = context.exhausts_log(accepted_bytes + proposal.data.len() as u64, VOTE_RESERVE_BYTES);
             let class =
                 (refuses_loads || delays_bulk_writes).then(|| context.shared.factory.classify_entry(&proposal.data));
             errors.push(match class {
@@ -60,7 +81,12 @@ impl Group {
                     ProposeError::DiskFull
                 }
                 Some(EntryClass::BulkWrite) if delays_bulk_writes => ProposeError::Overloaded,
+                _ if exhausts_log && !context.shared.factory.is_drop_entry(&proposal.data) => {
+                    // The leadership moves to a replica with space, if there is one.
+                    if refuses_writes { ProposeError::DiskFull } else { ProposeError::NotLeader { hint: None } }
+                }
                 _ => {
+                    accepted_bytes += proposal.data.len() as u64;
                     in_flight_bytes += proposal.data.len() as u64;
                     has_entries_in_flight = true;
                     return false;
@@ -73,9 +99,41 @@ impl Group {
         }
     }
 
+    /// Returns whether the queued proposals wait for the reserve file to grow. An appended entry cannot be withdrawn, so
+    /// without its space it would block the WAL, and with that every deletion, if another program filled the disk.
+    pub(super) fn awaits_log_space(&mut self, context: &Context) -> bool {
+        let log_bytes = context.count_log_bytes(self.proposals.iter().map(|proposal| proposal.data.len() as u64).sum());
+        let reserve_bytes = (log_bytes + MAX_UNRESERVED_BYTES).min(context.shared.tuning.max_reserve_file_bytes);
+        let adds_data =
+            |proposal: &Proposal| context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance;
+        if self.id == GroupId::METADATA || log_bytes <= MAX_UNRESERVED_BYTES || !self.proposals.iter().any(adds_data) {
+            return false;
+        }
+        if reserve_bytes <= context.space.free_bytes + context.count_log_bytes(0) {
+            return !context.shared.disk_budget.request_log_space(reserve_bytes);
+        }
+        let error =
+            if context.peers.own_health.is_disk_full { ProposeError::DiskFull } else { ProposeError::Overloaded };
+        refuse_proposals(context, self.proposals.extract_if(.., |proposal| adds_data(proposal)), error);
+        false
+    }
+
+    /// Returns whether the append in `envelope` would leave this follower no space to vote.
+    fn takes_vote_reserve(&self, context: &Context, envelope: &Envelope) -> bool {
+        let Body::Append { entries, .. } = &envelope.body else { return false };
+        let is_limited = |entry: &LogEntry| entry.is_command() && !context.shared.factory.is_drop_entry(&entry.data);
+        // Half of the reserve is for the entries that a leader with slightly more space has accepted.
+        self.id != GroupId::METADATA
+            && context.exhausts_log(entries.iter().map(LogEntry::get_size).sum(), VOTE_RESERVE_BYTES / 2)
+            && entries.iter().any(is_limited)
+    }
+
     /// Returns whether this follower ignores the append in `envelope`, to keep what is left of its reserve. It then
     /// cannot receive later deletions either, so it asks for a snapshot, which is fetched once it would free space.
     pub(super) fn refuses_append(&mut self, context: &mut Context, envelope: &Envelope) -> bool {
+        if self.takes_vote_reserve(context, envelope) && !self.has_quorum_with_space(context) {
+            return true;
+        }
         let refusal_tick = self.space_refusal_tick.take();
         let (Some(allowance_bytes), Body::Append { previous, commit_index, entries }) =
             (context.write_allowance_bytes.filter(|_| self.id != GroupId::METADATA), &envelope.body)

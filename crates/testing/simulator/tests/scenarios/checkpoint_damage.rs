@@ -136,19 +136,29 @@ fn checkpoints_resume_after_reads_of_new_segments_have_failed() {
 
 #[test]
 fn failed_sync_of_a_segment_reopens_the_replica_instead_of_ending_the_node() {
-    run_scenario(0..4, (1, 1), async |harness| {
-        let [holder, ..] = harness.list_roles().await;
-        harness.commit(&holder, (0..6).map(|id| create_put(id, "open"))).await;
-        harness.commit(&holder, [create_put(0, "closed")]).await;
-        let runtime = holder.get_node().unwrap().get_runtime().clone();
-        holder.host.get_disk().set_failing_paths(".building");
-        holder.host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
-        harness.cluster.purge_collection(&holder).await.unwrap_err();
-        holder.host.get_disk().set_failing_operation(None);
-        let purge = async || harness.cluster.purge_collection(&holder).await;
-        harness.cluster.wait_until(Duration::from_secs(40), purge).await.unwrap();
-        runtime.disk.get_space("/node".as_ref()).expect("the first process still runs");
-        holder.host.cut_power();
-        harness.assert_tickets(0..6).await;
-    });
+    for (replicas, awaits_checkpoint) in [(1, false), (1, true), (3, false), (3, true)] {
+        // The seed decides which writes a failed sync loses, and whether they stay readable until the power loss.
+        run_scenario(0..6, (1, replicas), async |harness| {
+            let ([leader, ..], hosts) = (harness.list_roles().await, harness.cluster.list_hosts());
+            harness.commit(&leader, (0..6).map(|id| create_put(id, "open"))).await;
+            harness.commit(&leader, [create_put(0, "closed")]).await;
+            let runtime = leader.get_node().unwrap().get_runtime().clone();
+            for host in &hosts {
+                host.get_disk().set_failing_paths(".building");
+                host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
+            }
+            harness.cluster.purge_collection(&leader).await.unwrap_err();
+            assert!(harness.get_counter(DAMAGE_COUNTER) >= u64::from(replicas));
+            hosts.iter().for_each(|host| host.get_disk().set_failing_operation(None));
+            if awaits_checkpoint {
+                let purge = async || harness.cluster.purge_collection(&leader).await;
+                harness.cluster.wait_until(Duration::from_secs(40), purge).await.unwrap();
+            }
+            runtime.disk.get_space("/node".as_ref()).expect("the first process still runs");
+            let damage_count = harness.get_counter(DAMAGE_COUNTER);
+            hosts.iter().for_each(|host| host.cut_power());
+            harness.assert_tickets(0..6).await;
+            assert_eq!(harness.get_counter(DAMAGE_COUNTER), damage_count);
+        });
+    }
 }
