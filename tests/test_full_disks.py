@@ -10,13 +10,15 @@ from support.disks import MemoryVolume, fill_volume, find_files_containing, flip
 from support.requests import encode_lines
 from support.system import poll_until, wait_until
 
+TEXT = "refund " + "".join(random.Random(1).choices("!#$%()*+,-./:;=?@[]^{|}~", k=250_000))
+
 
 def test_purge_succeeds_beside_a_full_follower_of_its_collection():
     volume = MemoryVolume(64)
     with Cluster(volumes={3: volume}) as cluster:
         collection = cluster.create_collection(shards=4)
         cluster.write_bulk(collection, [{"id": "deleted", "text": "zqsecret"}])
-        body = {"text": "refund " + "".join(random.Random(1).choices("!#$%()*+,-./:;=?@[]^{|}~", k=250_000))}
+        body = {"text": TEXT}
         for path in (f"{collection}/documents/{index}" for index in range(280)):
             wait_until(lambda path=path: cluster.send(1, "PUT", path, body).status == 200)
         cluster.write_bulk(collection, [{"op": "delete", "id": "deleted"}])
@@ -32,8 +34,9 @@ def test_quarantine_leaves_space_to_rebuild_one_of_two_replicas():
     with Cluster(2, volumes={2: volume}) as cluster:
         collection = cluster.create_collection(shards=12)
         for start in range(0, 1000, 50):
-            lines = [{"id": id, "text": "refund".ljust(100_000)} for id in range(start, start + 50)]
-            cluster.write_bulk(collection, lines)
+            cluster.write_bulk(collection, [{"id": id, "text": TEXT[:100_000]} for id in range(start, start + 50)])
+        # The purge then builds the segments, so that the budget of the disk has room for one copy of the data.
+        cluster.write_bulk(collection, [{"op": "delete", "id": id} for id in range(900, 1000)])
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
         cluster.stop_node(2, signal.SIGTERM)
         volume.resize(shutil.disk_usage(volume.path).used + (10 << 20))

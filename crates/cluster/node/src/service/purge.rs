@@ -5,16 +5,21 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use raftsearch_coordinator::protocol::Response;
+use raftsearch_coordinator::GroupRoute;
+use raftsearch_coordinator::protocol::{LeaderAction, Response};
 use raftsearch_index::View;
 use raftsearch_model::{LogIndex, ShardId};
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, SpaceLevel};
+use raftsearch_shard::Command;
 
 use super::Service;
 use crate::catalog::LocalReplica;
+use crate::member::Member;
 
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A round that takes this long checks whether its replicas lack space.
+const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// While the change feed has had a reader within [`FEED_ACTIVITY_WINDOW`], a purge leaves it this long to read the
 /// deletions whose keys it then erases, but at most a third of its time.
 const FEED_GRACE_PERIOD: Duration = Duration::from_secs(10);
@@ -42,23 +47,20 @@ impl Service {
         if !is_final && last_feed_read.is_some_and(|time| time + FEED_ACTIVITY_WINDOW > start) {
             self.runtime.sleep(FEED_GRACE_PERIOD.min((deadline - start) / 3)).await;
         }
-        let purge = async {
-            awaited = "the metadata, and the removal of dropped shards".into();
+        let purge = async |awaited: &mut String| {
+            *awaited = "the metadata, and the removal of dropped shards".into();
             self.remove_dropped_groups(deadline).await?;
-            for (group, &index) in (first_group..).zip(indexes) {
-                self.multiraft.announce_purge(GroupId(group), index, deadline);
-            }
             let mut handles = Vec::new();
             for (shard, &index) in (0..).zip(indexes) {
                 let group = GroupId(first_group + u64::from(shard));
                 'replica: loop {
-                    awaited = format!("the purge entry of shard {shard}");
+                    *awaited = format!("the purge entry of shard {shard}");
                     let Some(replica) = self.wait_for_purge_entry(group, index).await? else { break };
                     let handle = Arc::downgrade(&replica.handle);
                     // A replica that was opened after the first round repeats the rewrites.
                     let is_rewritten = is_final
                         && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
-                    awaited = format!("shard {shard} to rewrite its segments and remove the old files");
+                    *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
                     while !is_rewritten && replica.reader.get_view().has_lingering_files() {
                         self.evict_older_views((first_group, shard), &replica.reader.get_view());
                         self.runtime.sleep(BUILD_POLL_INTERVAL).await;
@@ -77,19 +79,70 @@ impl Service {
             // Every view that a later combined index is built from follows the purge entries.
             let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
             if let Some(combined) = combined.filter(|_| !is_final) {
-                awaited = "the removal of the combined index".into();
+                *awaited = "the removal of the combined index".into();
                 let _suspension = combined.suspend();
                 while combined.has_files() {
                     self.runtime.sleep(BUILD_POLL_INTERVAL).await;
                 }
             }
-            awaited = "the checkpoints that truncate the log".into();
+            *awaited = "the checkpoints that truncate the log".into();
             let groups = GroupId(first_group)..GroupId(first_group + indexes.len() as u64);
             if is_final { self.finish_purge(groups, handles).await } else { Ok(()) }
         };
-        let result = self.runtime.timeout_at(deadline, purge).await;
+        let entries = Vec::from_iter((first_group..).map(GroupId).zip(indexes.iter().copied()));
+        let attempts = async {
+            let mut kept_entries = entries.clone();
+            loop {
+                tokio::select! {
+                    biased;
+                    () = self.empty_replicas_without_space(&mut kept_entries, deadline) => {}
+                    result = purge(&mut awaited) => break result,
+                }
+            }
+        };
+        let result = self.runtime.timeout_at(deadline, attempts).await;
+        if is_final {
+            entries.iter().for_each(|&(group, index)| self.multiraft.end_emptying(group, index));
+        }
         let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
         Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Completes once it has begun to empty any replicas of `entries`, and removes those.
+    async fn empty_replicas_without_space(&self, entries: &mut Vec<(GroupId, LogIndex)>, deadline: Instant) {
+        let entry_count = entries.len();
+        while entries.len() == entry_count {
+            self.runtime.sleep(SPACE_POLL_INTERVAL).await;
+            let Some(member) = self.member.get().and_then(Weak::upgrade) else { continue };
+            for (group, index) in entries.extract_if(.., |(group, _)| self.must_empty_replica(&member, *group)) {
+                self.multiraft.begin_emptying(group, index, deadline);
+                // The replica may have stored the entry at `index`, and is emptied only once it lacks a committed one.
+                let member = member.clone();
+                self.runtime.spawn(async move {
+                    let action = LeaderAction::Propose(Command::Purge.encode());
+                    member.coordinator.call_leader(&GroupRoute::new(group.0), action, deadline).await.ok();
+                });
+            }
+        }
+    }
+
+    /// Returns whether the local replica of `group` lacks the space for a purge, while a majority of others is healthy.
+    fn must_empty_replica(&self, member: &Member, group: GroupId) -> bool {
+        let Some(handle) = self.multiraft.get_replica(group) else { return false };
+        let (space, degraded_nodes) =
+            (member.config.tuning.index.disk_budget.get_status(), self.multiraft.list_degraded_nodes());
+        let has_other_quorum = handle.get_configuration().has_quorum(|voter| {
+            voter.node != member.config.id
+                && self.multiraft.is_node_alive(voter.node)
+                && !degraded_nodes.contains(&voter.node)
+        });
+        let is_exhausted = space.level == SpaceLevel::Exhausted;
+        let is_blocked = !handle.is_ready() && (is_exhausted || self.multiraft.is_snapshot_blocked(group));
+        let is_failing = is_exhausted || self.multiraft.get_problems().failing_checkpoint_groups.contains(&group);
+        // A rewrite and a checkpoint may each take the replica's size.
+        let is_too_large =
+            |replica: LocalReplica| 2 * replica.reader.get_view().estimate_garbage().1 > space.free_bytes;
+        has_other_quorum && (is_blocked || is_failing && LocalReplica::new(handle).is_some_and(is_too_large))
     }
 
     /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex.

@@ -176,8 +176,9 @@ impl Driver {
         let mut min_index = request.advice.min_index.max(self.fetches.min_indexes.get(&id).copied().unwrap_or(0));
         let purge_index = self.context.shared.blocked_snapshots.find_purge_index(id, self.context.now);
         min_index = min_index.max(purge_index.unwrap_or(0));
-        let is_purge_waiting =
-            self.groups.get(&id).is_some_and(|group| Some(group.get_checkpoint().index) < purge_index);
+        if self.groups.get(&id).zip(purge_index).is_some_and(|(group, index)| group.get_checkpoint().index >= index) {
+            return None;
+        }
         let mut own_snapshot = None;
         let local_files = match self.groups.get_mut(&id) {
             None => LocalFiles::Absent,
@@ -208,7 +209,7 @@ impl Driver {
             handle,
             own_snapshot,
             is_cancelled: Arc::default(),
-            is_purge_waiting,
+            is_purge_waiting: purge_index.is_some(),
             lacks_space: AtomicBool::new(false),
         })
     }
@@ -218,8 +219,9 @@ impl Driver {
         self.fetches.running.remove(&id);
         self.fetches.failure_ticks.retain(|_, failure| tick < *failure + RETRY_DELAY_TICKS);
         let snapshot = snapshot.filter(|_| !fetch.is_cancelled.load(Relaxed));
-        let index = snapshot.as_ref().map(|snapshot| snapshot.checkpoint.index);
         let lacks_space = fetch.lacks_space.load(Relaxed);
+        let snapshot = snapshot.filter(|snapshot| !lacks_space || fetch.find_lagging_replica(snapshot).is_some());
+        let index = snapshot.as_ref().map(|snapshot| snapshot.checkpoint.index);
         if snapshot.is_some_and(|snapshot| self.install_snapshot(id, fetch.replica, snapshot)) {
             if let Some(index) = index.filter(|_| lacks_space) {
                 return self.empty_directories(id, index);

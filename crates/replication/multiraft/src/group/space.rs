@@ -4,13 +4,15 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use raftsearch_model::LogIndex;
+
 use super::requests::refuse_proposals;
 use super::{Action, Context, Group};
 use crate::driver::Proposal;
 use crate::handle::ABSENT;
 use crate::log::LogEntry;
 use crate::wire::{Body, Envelope, NodeHealth, SnapshotAdvice};
-use crate::{EntryClass, GroupId, Member, ProposeError};
+use crate::{EntryClass, GroupId, Member, ProposeError, ReplicaId};
 
 /// Bulk writes wait while the unapplied bytes exceed the headroom divided by this. An entry takes space in the log and
 /// again in a segment, and other leaders fill the same disk at the same time.
@@ -134,6 +136,14 @@ impl Group {
         if self.takes_vote_reserve(context, envelope) && !self.has_quorum_with_space(context) {
             return true;
         }
+        if let Some(index) = context.shared.blocked_snapshots.find_purge_index(self.id, context.now)
+            && self
+                .configuration
+                .has_quorum(|voter| context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.is_disk_full))
+        {
+            self.request_snapshot(context, envelope.from, index);
+            return true;
+        }
         let refusal_tick = self.space_refusal_tick.take();
         let (Some(allowance_bytes), Body::Append { previous, commit_index, entries }) =
             (context.write_allowance_bytes.filter(|_| self.id != GroupId::METADATA), &envelope.body)
@@ -160,11 +170,15 @@ impl Group {
             return false;
         }
         self.space_refusal_tick = Some(context.tick);
+        self.request_snapshot(context, envelope.from, *commit_index);
+        true
+    }
+
+    fn request_snapshot(&mut self, context: &mut Context, leader: ReplicaId, min_index: LogIndex) {
         self.set_ready_index(context, ABSENT);
-        if let Some(leader) = self.find_route(envelope.from) {
-            let advice = SnapshotAdvice { min_index: *commit_index, source: leader.node, is_required: true };
+        if let Some(leader) = self.find_route(leader) {
+            let advice = SnapshotAdvice { min_index, source: leader.node, is_required: true };
             context.actions.push((self.id, Action::FetchSnapshot(advice)));
         }
-        true
     }
 }

@@ -1,7 +1,8 @@
 //! The replicas whose snapshots do not fit on the disk.
 //!
-//! Such a replica never applies a purge entry. While a purge waits, it therefore installs a later checkpoint without any
-//! file, which replaces its log. It then counts as damaged until the files fit.
+//! Such a replica cannot carry out a purge. It therefore stores no entry during one, until the others have committed more
+//! than it holds. It then installs their checkpoint without any file, which replaces its log, and counts as damaged until
+//! the files fit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,17 +27,19 @@ pub(crate) struct BlockedSnapshots {
 }
 
 impl BlockedSnapshots {
-    /// Returns the index that a purge waits for at `now`, if an earlier snapshot of `group` did not fit.
+    /// Returns the index that a purge waits for at `now`, if the replica of `group` is to be emptied for it.
     pub fn find_purge_index(&self, group: GroupId, now: Instant) -> Option<LogIndex> {
         let (index, deadline) = *self.purges.lock().get(&group)?;
-        (now < deadline && self.offers.lock().contains_key(&group)).then_some(index)
+        (now < deadline).then_some(index)
     }
 }
 
 impl MultiRaft {
-    /// Returns whether the replica of `group` waits for a snapshot that at first did not fit on the disk.
+    /// Returns whether the replica of `group` waits for a snapshot that at first did not fit on the disk, or is being emptied.
     pub fn is_snapshot_blocked(&self, group: GroupId) -> bool {
-        self.shared.blocked_snapshots.offers.lock().contains_key(&group)
+        let blocked = &self.shared.blocked_snapshots;
+        blocked.find_purge_index(group, self.shared.runtime.now()).is_some()
+            || blocked.offers.lock().contains_key(&group)
     }
 
     /// Returns the index of a snapshot of `group` that a peer offers now, and that does not fit on the disk.
@@ -45,11 +48,16 @@ impl MultiRaft {
         (self.shared.runtime.now() < time + OFFER_LIFETIME).then_some(index)
     }
 
-    /// Until `deadline`, lets the replica of `group` give up its files and its log if it has no space to reach `index`.
-    pub fn announce_purge(&self, group: GroupId, index: LogIndex, deadline: Instant) {
+    /// Until `deadline`, has the replica of `group` give up its files and its log instead of applying the purge at `index`.
+    pub fn begin_emptying(&self, group: GroupId, index: LogIndex, deadline: Instant) {
         let mut purges = self.shared.blocked_snapshots.purges.lock();
         let purge = purges.entry(group).or_default();
         *purge = (purge.0.max(index), purge.1.max(deadline));
+    }
+
+    /// Lets the replica of `group` store entries and files again, unless a purge after `index` has begun.
+    pub fn end_emptying(&self, group: GroupId, index: LogIndex) {
+        self.shared.blocked_snapshots.purges.lock().retain(|&id, purge| id != group || purge.0 > index);
     }
 
     /// Returns whether the replica of `group` has given up all files from before `index`.

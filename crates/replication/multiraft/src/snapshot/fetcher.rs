@@ -51,7 +51,7 @@ pub(crate) struct Fetch {
     pub own_snapshot: Option<Snapshot>,
     /// Set by a purge, which must not wait for the whole transfer.
     pub is_cancelled: Arc<AtomicBool>,
-    /// Whether a purge waits for the replica to reach `min_index`.
+    /// Whether a purge waits for the replica to be emptied.
     pub is_purge_waiting: bool,
     /// Set if the snapshot's files do not fit. A snapshot that is returned nevertheless has none of them.
     pub lacks_space: AtomicBool,
@@ -59,7 +59,7 @@ pub(crate) struct Fetch {
 
 impl Fetch {
     /// Returns the local replica if a majority of others has committed more than it holds, as `snapshot` shows.
-    fn find_lagging_replica(&self, snapshot: &Snapshot) -> Option<&Arc<ReplicaHandle>> {
+    pub fn find_lagging_replica(&self, snapshot: &Snapshot) -> Option<&Arc<ReplicaHandle>> {
         let is_behind = |handle: &&Arc<ReplicaHandle>| handle.get_last_term_and_index().1 < snapshot.checkpoint.index;
         self.handle.as_ref().filter(is_behind).filter(|handle| !handle.is_closed())
     }
@@ -99,6 +99,10 @@ impl Fetcher {
         if checkpoint.get_files().is_empty() {
             return Ok(snapshot);
         }
+        if fetch.is_purge_waiting {
+            self.record_lack_of_space(fetch, &snapshot);
+            return Ok(snapshot);
+        }
         let (shared, group) = (self.shared.clone(), fetch.group);
         let received =
             self.run_on_disk(move || prepare_incoming_directory(&shared, group, checkpoint.get_files())).await?;
@@ -119,21 +123,11 @@ impl Fetcher {
             Some(reservation) => reservation,
             None => {
                 // The files of an earlier attempt may hold the only space through which any snapshot can arrive.
-                let is_full = self.shared.disk_budget.get_status().level >= SpaceLevel::Full;
-                if is_full {
+                if self.shared.disk_budget.get_status().level >= SpaceLevel::Full {
                     let shared = self.shared.clone();
                     self.run_on_disk(move || prepare_incoming_directory(&shared, group, &[])).await?;
                 }
-                fetch.lacks_space.store(true, Relaxed);
-                let offer = (snapshot.checkpoint.index, self.shared.runtime.now());
-                self.shared.blocked_snapshots.offers.lock().insert(group, offer);
-                let has_no_state =
-                    fetch.handle.as_ref().is_some_and(|handle| handle.is_damaged() && handle.get_reader().is_none());
-                if fetch.is_purge_waiting
-                    && (has_no_state || is_full && fetch.find_lagging_replica(&snapshot).is_some())
-                {
-                    return Ok(snapshot);
-                }
+                self.record_lack_of_space(fetch, &snapshot);
                 bail!("the disk has no space for {} files", missing_files.len());
             }
         };
@@ -143,6 +137,12 @@ impl Fetcher {
         let disk = self.shared.runtime.disk.clone();
         self.run_on_disk(move || disk.sync_directory(&directory)).await?;
         Ok(snapshot)
+    }
+
+    fn record_lack_of_space(&self, fetch: &Fetch, snapshot: &Snapshot) {
+        fetch.lacks_space.store(true, Relaxed);
+        let offer = (snapshot.checkpoint.index, self.shared.runtime.now());
+        self.shared.blocked_snapshots.offers.lock().insert(fetch.group, offer);
     }
 
     /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space.
