@@ -266,6 +266,29 @@ impl DiskBudget {
         Some(reservation)
     }
 
+    /// Like [`Self::reserve_space`], for files that add `growth_bytes` for good. They must leave a headroom of
+    /// `margin_count` margins, so that the node can still rewrite its segments.
+    pub fn reserve_headroom(
+        &self,
+        byte_count: u64,
+        growth_bytes: u64,
+        margin_count: i64,
+        space: DiskSpace,
+    ) -> Option<SpaceReservation> {
+        let reservation = self.reserve_space(byte_count, space)?;
+        let mut state = self.state.lock();
+        let own_rewrite_bytes = growth_bytes.min(self.get_max_file_bytes());
+        let rewrite_bytes = state.iterate_usages().map(|usage| usage.rewrite_bytes).fold(own_rewrite_bytes, u64::max);
+        let needed_bytes = state.sum_usages(|usage| usage.pending_bytes) + rewrite_bytes + state.reserved_bytes
+            - byte_count
+            + growth_bytes;
+        let fits = needed_bytes as i64 + (3 + margin_count) * compute_margin(space) as i64
+            <= self.count_free_bytes(space) as i64;
+        state.has_refused_reservation |= !fits;
+        drop(state);
+        fits.then_some(reservation)
+    }
+
     /// Returns whether no headroom is left, or a reservation was refused since the last call.
     pub fn take_shortage(&self) -> bool {
         let mut state = self.state.lock();

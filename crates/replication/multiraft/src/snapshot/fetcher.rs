@@ -145,7 +145,8 @@ impl Fetcher {
         self.shared.blocked_snapshots.offers.lock().insert(fetch.group, offer);
     }
 
-    /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space.
+    /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space. Only a
+    /// repair, which restores what the node had, may take its reserve.
     async fn reserve_space(
         &self,
         fetch: &Fetch,
@@ -160,13 +161,16 @@ impl Fetcher {
         }
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
         let is_damaged = matches!(fetch.local_files, LocalFiles::Unverified);
+        let is_discarded = fetch.handle.as_ref().is_some_and(|handle| handle.requires_snapshot.load(Relaxed));
+        let is_new = matches!(fetch.local_files, LocalFiles::Absent);
         let reserve = move || {
             let (disk, budget) = (&*shared.runtime.disk, &shared.disk_budget);
             let status = budget.get_status();
             let is_replaced = |name: &String| !checkpoint.get_files().contains(name);
+            let directory = shared.get_group_directory(group);
+            let replaced_bytes = sum_file_lengths(disk, &directory, is_replaced)?;
             let mut would_fit = false;
             if status.level == SpaceLevel::Exhausted && !is_damaged {
-                let replaced_bytes = sum_file_lengths(disk, &shared.get_group_directory(group), is_replaced)?;
                 if missing_bytes > replaced_bytes {
                     return anyhow::Ok((None, false));
                 }
@@ -175,7 +179,21 @@ impl Fetcher {
             let is_partial = |name: &String| name.ends_with(PARTIAL_SUFFIX);
             let received_bytes = sum_file_lengths(disk, &shared.get_incoming_directory(group), is_partial)?;
             let space = disk.get_space(&shared.directory)?;
-            Ok((budget.reserve_space(missing_bytes.saturating_sub(received_bytes), space), would_fit))
+            let is_repair = match is_damaged {
+                true => sum_file_lengths(disk, &directory, |_| true)? > 0 || is_discarded,
+                false => checkpoint
+                    .configuration
+                    .iter_voters()
+                    .any(|voter| voter.node == shared.node && voter.disk != shared.disk),
+            };
+            let byte_count = missing_bytes.saturating_sub(received_bytes);
+            let growth_bytes = byte_count.saturating_sub(replaced_bytes);
+            let reservation = match is_repair || growth_bytes == 0 || group == GroupId::METADATA {
+                true => budget.reserve_space(byte_count, space),
+                // A follower may take the one margin that it would have taken by storing the entries.
+                false => budget.reserve_headroom(byte_count, growth_bytes, if is_new { 1 } else { -1 }, space),
+            };
+            Ok((reservation, would_fit))
         };
         let (reservation, would_fit) = self.run_on_disk(reserve).await?;
         if reservation.is_some() {
