@@ -8,8 +8,8 @@
 a stop or a release.
 
 **Fix.** Every node saves the end of its log once that has been idle for 250 ms, as nodes with peers already did. The damage then stops
-the start like that of any other batch. A batch of the last 0.5 s before a crash still looks torn; telling it apart would take a second
-sync for every write.
+the start like that of any other batch. For a batch of the last 0.5 s before a crash, a
+[second copy](bug-only-replica-loses-log.md) was added later.
 
 **Test.** `damage_to_the_last_batch_of_an_idle_log_is_detected_without_peers`.
 

@@ -1,12 +1,17 @@
-# A full follower blocks the purges of its collection (open)
+# A full follower blocked the purges of its collection
 
 **Found by** a model that tested the storage fixes, and wrote none of them.
 
-**Symptom.** Single writes went on after they had filled one of three disks. A purge of that collection got 504. After most documents were
-deleted, the follower caught up and the purge succeeded.
+**Symptom.** Single writes went on after they had filled one of three disks. A purge of that collection got 504.
 
 **Cause.** A follower that has used its last margin stores no entries, and no snapshot fits, so it never applies the purge entry.
 
-**Not fixed.** The follower would have to give up its files and its log without a replacement, and the log may hold acknowledged entries.
+**Fix.** If a purge finds a replica without space beside a healthy majority, that replica stores no further entry, and its node proposes one.
+Once a peer's checkpoint is beyond the replica's log, a majority of others has everything that it acknowledged. It then installs that
+checkpoint without any file, removes its own files, and counts as damaged until a snapshot fits. The replica with the longest log never does so.
 
-**Test.** `tests/known_issues/test_purge.py`, an expected failure.
+The first attempt emptied only replicas whose snapshot did not fit. Snapshots then fitted, but their rewrites and checkpoints did not.
+
+**Test.** `test_purge_succeeds_beside_a_full_follower_of_its_collection`.
+
+**Cost.** The follower later fetches the whole shard.

@@ -8,7 +8,8 @@
 
 **Fix.** The WAL returns the batch, which is retried every 100 ms. Before it writes again, it erases a partly written batch, and repeats a
 rename that may have taken effect. Errors that last for a minute still abort, so that the cluster replaces the node. A segment whose sync
-failed counts as damage: the replica is rebuilt from a peer, or from its last checkpoint and its log.
+failed counts as damage: the replica is rebuilt from a peer, or from its last checkpoint and its log. No checkpoint names that file, so nothing
+trusts it again; its test cuts the power afterward, with one and with three replicas.
 
 **Tests.** `transient_errors_other_than_of_syncs_only_delay_appends`, `write_errors_that_last_for_a_minute_abort_the_process`,
 `failed_sync_of_a_segment_reopens_the_replica_instead_of_ending_the_node` and `test_node_survives_errors_while_the_wal_opens_a_segment`.

@@ -16,11 +16,9 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 |---|---|---|
 | Stalls and failed requests after a sudden start or in a drain | Ran the [benchmarks](moves-under-load.md) | It did not reproduce at a test's size: 32 clients began at once during a drain from six nodes, and all 3,141 searches succeeded |
 | On an overloaded machine, joining nodes' handshakes time out again and again | Wrote these tests | It took 70 nodes with TLS on 4 cores. One join had not ended after 60 s; the cause was not examined |
-| A start loads all entries after failed checkpoints | Read the code or the simulator's results | No trigger for real processes was written |
-| The cache runs out of mappings with `vm.overcommit_memory=2` | Read the code | The setting affects the whole machine |
 | An export of only `shared_tenants` follows a moved alias | Fixed related bugs | Only the export at version 1 has a test |
 | A keyed write applies again after a proxy has held it for 15 minutes | The same | The key has expired, which is a [stated limit](../docs/guarantees.md#limits) |
-| Vectors and versions reveal hidden changes; a mass deletion expires other tenants' cursors; a damaged log record discards an only replica; searches fail across a broken link while both followers are cold | Reviewed the manual's caveats | They were not tried on real processes |
+| Vectors and versions reveal hidden changes; a mass deletion expires other tenants' cursors; searches fail across a broken link while both followers are cold | Reviewed the manual's caveats | They were not tried on real processes |
 
 That review also named caveats that nobody has examined as bugs: a session drops its tokens when an alias moves; an identifier's
 document is not first in about 1% of searches with another document's text; milliseconds before 1973 are read as seconds; and a

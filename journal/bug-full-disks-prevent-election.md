@@ -1,0 +1,14 @@
+# With every disk full, a shard could not elect a leader
+
+**Found by** the project's fault tests, and listed again by a model that reviewed the manual's caveats.
+
+**Symptom.** Another program kept three disks full. After deletions and a restart of all nodes, no document could be read.
+
+**Causes.** Deletions could take the log's last byte, and a start removed the reserve file, whose space the other program then took.
+
+**Fix.** A start keeps the reserve file, and frees 32 KiB of it if the disk has less. On a full disk, a shard's leader leaves the last 64 KiB
+to votes, drops and the metadata, and a follower 32 KiB. Votes need space, so a finite reserve still allows only finitely many elections.
+
+**Test.** `test_shard_elects_a_leader_while_every_disk_is_full`.
+
+**Cost.** Deletions that free nothing get 507 a little before they would have timed out.
