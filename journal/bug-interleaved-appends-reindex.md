@@ -17,4 +17,4 @@ through more than that bound, no entry has two lines of one document, and each l
 | Raise the bound | It moves the threshold only. One `dutch` document of 4 MiB already takes 120 MiB in a memtable |
 | Index only the appended text | A document would span several rows, which changes the segment format, phrases and BM25's lengths |
 
-**Test.** `tests/known_issues/test_remaining_bounds.py`. The limits test does check each node's peak resident size, but sends one request at a time.
+**Test.** `tests/known_issues/test_remaining_bounds.py`. The limits test does check each node's peak resident size.
