@@ -25,6 +25,7 @@ use crate::{
 };
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
+type InternalHandler = fn(&Arc<Shared>, Request);
 type AddressHandler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync>;
 type EventListener = Arc<dyn Fn(PeerEvent) + Send + Sync>;
 
@@ -177,7 +178,7 @@ impl Transport {
             disconnections: metrics::counter!("raftsearch_transport_disconnections_total"),
             runtime,
         });
-        let services: [(_, fn(&Arc<Shared>, Request)); 2] = [
+        let services: [(_, InternalHandler); 2] = [
             (progress::PROGRESS_SERVICE, progress::answer_progress_call),
             (relay::REACHABILITY_SERVICE, relay::answer_reachability_call),
         ];
