@@ -438,3 +438,23 @@ def test_backup_to_another_location_reports_an_unfinished_restore(tmp_path):
         assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
         run_checked_command("restore", tmp_path / "first", "--merge", "--url", cluster.get_url())
         run_checked_command("backup", tmp_path / "second", "--url", cluster.get_url())
+
+
+@pytest.mark.parametrize("target", ["empty", "used", "reindexed"])
+def test_interrupted_merge_keeps_and_continues_its_backup(tmp_path, target):
+    def refuse_bulk(request, forward):
+        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_bulk) as proxy:
+        collection, url = cluster.create_collection(), cluster.get_url()
+        cluster.write_bulk(collection, [{"id": id} for id in (["1"] if target == "empty" else ["1", "2"])])
+        run_checked_command("backup", tmp_path, "--url", url)
+        cluster.write_bulk(collection, [{"op": "delete", "id": "1"}])
+        assert run_command("restore", tmp_path, "--merge", "--url", proxy.url).returncode == 1
+        if target == "reindexed":
+            run_checked_command("reindex", "tickets", "--shards=3", "--url", url)
+        assert run_command("backup", tmp_path, "--keep=1", "--url", url).returncode == (target == "empty")
+        run_checked_command("restore", tmp_path, "--merge", "--url", url)
+        assert "1" in cluster.scroll_documents(collection)
+        run_checked_command("backup", tmp_path, "--keep=1", "--url", url)
+        assert run_command("check-backup", tmp_path, "--backup=1").returncode == 1

@@ -31,7 +31,7 @@ pub struct BackupResult {
     pub manifest: Option<Manifest>,
     /// The collections that were left out, because their restore has not finished.
     pub omitted_collections: Vec<String>,
-    /// Those of their restores that read this repository.
+    /// The unfinished restores from this repository, whose backups must stay.
     pub unfinished_restores: Vec<UnfinishedRestore>,
 }
 
@@ -78,9 +78,14 @@ pub async fn create_backup(
             continue;
         };
         let (collection_id, document_count) = (backup.get_collection_id(), backup.get_document_count());
-        restores.retain(|restore| restore.matches_collection(&name, collection_id, document_count));
-        if let Some(restore) = restores.pop() {
-            unfinished_restores.push(restore);
+        let mut is_incomplete = false;
+        for restore in restores {
+            if restore.matches_collection(client, &name, collection_id, document_count).await? {
+                is_incomplete |= !restore.had_documents;
+                unfinished_restores.push(restore);
+            }
+        }
+        if is_incomplete {
             omitted_collections.push(name);
             continue;
         }

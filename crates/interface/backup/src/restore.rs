@@ -15,7 +15,7 @@ use raftsearch_client::{Client, ClientError};
 use crate::deleted_versions::restore_deleted_versions;
 use crate::read::{read_collection, stores_tenant};
 use crate::synonyms::{read_synonyms, restore_synonyms};
-use crate::unfinished::{UnfinishedRestore, read_collection_id};
+use crate::unfinished::{UnfinishedRestore, fetch_token};
 use crate::{CollectionBackup, ExcludedTenants, Progress, Repository, list_aliases, run_blocking};
 
 /// A bulk request ends before it would exceed this size, unless it has only one document.
@@ -71,6 +71,10 @@ pub async fn restore_collection(
     if let Some(tenant) = tenant.filter(|tenant| options.excluded_tenants.contains_tenant(tenant)) {
         bail!("tenant \"{tenant}\" is excluded from restores; `exclude-tenant --undo` allows it again");
     }
+    // No later restore would finish the record of a mistyped tenant.
+    if let Some(tenant) = tenant {
+        require_tenant(repository, backup, tenant, stores_tenant(repository, backup, tenant).await?).await?;
+    }
     let mut record_error = None;
     match client.get_collection(name).await {
         Ok(_) if !options.may_merge => bail!("it exists; drop it, restore under another name, or pass --merge"),
@@ -91,12 +95,20 @@ pub async fn restore_collection(
                     );
                 }
             }
+            match fetch_token(client, name, existing.settings.multi_tenant).await {
+                // An API key that is limited to tenants cannot identify the collection.
+                Err(error) if crate::get_error_code(&error) == Some(ErrorCode::Forbidden) => {}
+                token => {
+                    let record = UnfinishedRestore {
+                        token: Some(token?),
+                        had_documents: existing.document_count > 0,
+                        ..create_record(name, options)
+                    };
+                    record_error = repository.record_restore(&record).await.err();
+                }
+            }
         }
         Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
-            // No later restore would finish the record of a mistyped tenant.
-            if let Some(tenant) = tenant {
-                require_tenant(repository, backup, tenant, stores_tenant(repository, backup, tenant).await?).await?;
-            }
             record_error = create_collection(client, repository, backup, name, options).await?;
         }
         Err(error) => return Err(error.into()),
@@ -153,6 +165,17 @@ pub async fn restore_aliases<'a>(client: &Client, backup: &'a CollectionBackup, 
     Ok(taken)
 }
 
+fn create_record(name: &str, options: &RestoreOptions) -> UnfinishedRestore {
+    UnfinishedRestore {
+        backup: options.backup_id.clone(),
+        name: name.to_owned(),
+        tenant: options.tenant.clone(),
+        is_single_collection: options.is_single_collection,
+        token: None,
+        had_documents: false,
+    }
+}
+
 /// Creates the collection under a record of the unfinished restore. Returns the error of a repository that refuses that.
 async fn create_collection(
     client: &Client,
@@ -162,14 +185,7 @@ async fn create_collection(
     options: &RestoreOptions,
 ) -> Result<Option<anyhow::Error>> {
     let request = create_request(client, backup, options).await?;
-    let (backup_id, tenant) = (options.backup_id.clone(), options.tenant.clone());
-    let record = UnfinishedRestore {
-        backup: backup_id,
-        name: name.to_owned(),
-        tenant,
-        is_single_collection: options.is_single_collection,
-        collection: None,
-    };
+    let record = create_record(name, options);
     let record_error = repository.record_restore(&record).await.err();
     let creation = match client.create_collection(name, &request).await {
         // Nodes of earlier releases refuse the field `restore`.
@@ -180,8 +196,8 @@ async fn create_collection(
     };
     if record_error.is_none() && !creation.as_ref().is_err_and(|error| error.is_transient()) {
         if creation.is_ok() {
-            let collection = Some(read_collection_id(client, name, request.multi_tenant).await?);
-            repository.record_restore(&UnfinishedRestore { collection, ..record.clone() }).await?;
+            let token = Some(fetch_token(client, name, request.multi_tenant).await?);
+            repository.record_restore(&UnfinishedRestore { token, ..record.clone() }).await?;
         }
         repository.finish_restore(&record).await?;
     }

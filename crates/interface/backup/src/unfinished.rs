@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use raftsearch_client::Client;
-use raftsearch_client::model::{Change, CollectionId, DocumentKey, ErrorCode, Operation, WriteOptions};
+use raftsearch_client::model::{Change, CollectionId, DocumentKey, ErrorCode, Operation, Token, WriteOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::Repository;
@@ -12,7 +12,7 @@ use crate::repository::compute_checksum;
 
 const RESTORES: &str = "unfinished-restores";
 
-/// A collection that a restore has created and not completed.
+/// A collection that a restore has begun to write and not completed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnfinishedRestore {
     /// The id of the backup.
@@ -25,12 +25,31 @@ pub struct UnfinishedRestore {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_single_collection: bool,
     /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
-    pub(crate) collection: Option<CollectionId>,
+    pub(crate) token: Option<Token>,
+    /// Whether the collection had documents, so that its backups continue.
+    pub(crate) had_documents: bool,
 }
 
 impl UnfinishedRestore {
-    pub(crate) fn matches_collection(&self, name: &str, id: CollectionId, document_count: u64) -> bool {
-        self.collection.map_or(self.name == name && document_count == 0, |recorded| recorded == id)
+    /// Returns whether the restore wrote to the collection `name`, whose id is `id` since its last reindex.
+    pub(crate) async fn matches_collection(
+        &self,
+        client: &Client,
+        name: &str,
+        id: CollectionId,
+        document_count: u64,
+    ) -> Result<bool> {
+        match self.token {
+            None => Ok(self.name == name && document_count == 0),
+            Some(token) if token.collection == id || self.name != name => Ok(token.collection == id),
+            Some(token) => match client.open_collection(name).resolve_tokens(&[token]).await {
+                // Nodes of format version 1 have neither that route nor reindexes.
+                Err(error) if matches!(error.get_code(), Some(ErrorCode::InvalidToken | ErrorCode::NotFound)) => {
+                    Ok(false)
+                }
+                result => Ok(result.map(|_| true)?),
+            },
+        }
     }
 
     fn get_path(&self) -> Result<Path> {
@@ -80,17 +99,19 @@ impl Repository {
                 }
                 result => result?,
             };
-            let id = read_collection_id(client, &restore.name, info.settings.multi_tenant).await?;
-            found.extend(restore.matches_collection(&restore.name, id, info.document_count).then_some(restore));
+            let id = fetch_token(client, &restore.name, info.settings.multi_tenant).await?.collection;
+            if restore.matches_collection(client, &restore.name, id, info.document_count).await? {
+                found.push(restore);
+            }
         }
         Ok(found)
     }
 }
 
-/// Returns the id in the token of a write that changes nothing. The key of a restore may not read.
-pub(crate) async fn read_collection_id(client: &Client, name: &str, is_multi_tenant: bool) -> Result<CollectionId> {
+/// Returns the token of a write that changes nothing. The key of a restore may not read.
+pub(crate) async fn fetch_token(client: &Client, name: &str, is_multi_tenant: bool) -> Result<Token> {
     let absent_id = format!("{:032x}", rand::random::<u128>());
     let key = DocumentKey::new(if is_multi_tenant { absent_id.as_str() } else { "" }, absent_id.as_str());
     let operation = Operation { key, change: Change::Delete, if_version: Some(0) };
-    Ok(client.open_collection(name).write(&operation, &WriteOptions::default()).await?.token.collection)
+    Ok(client.open_collection(name).write(&operation, &WriteOptions::default()).await?.token)
 }
