@@ -7,7 +7,8 @@
 **Cause.** Neither request had the check, and a copier retried a full disk forever.
 
 **Fix.** `PATCH` has the memory check of a creation. The node that receives a reindex estimates its part of the copy. For the other
-nodes and for later growth, a copier cancels the reindex after 3 s of `disk_full`, and logs why.
+nodes and for later growth, a copier cancels the reindex after 3 s of `disk_full`, and logs why. From version 3 on, the metadata
+records the cause too, which the command and the Python client report (`test_reindex_that_a_full_disk_cancels_names_the_cause`).
 
 **Tests.** `a_reindex_that_does_not_fit_is_cancelled_or_refused`, `test_replica_count_without_memory_is_refused`.
 

@@ -4,11 +4,12 @@ import functools
 import random
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import Cluster
 from support.disks import MemoryVolume, fill_volume, find_files_containing, flip_byte
 from support.requests import encode_lines
-from support.system import poll_until, wait_until
+from support.system import poll_until, run_command, wait_until
 
 TEXT = "refund " + "".join(random.Random(1).choices("!#$%()*+,-./:;=?@[]^{|}~", k=250_000))
 
@@ -80,3 +81,15 @@ def test_shard_elects_a_leader_while_every_disk_is_full():
                 cluster.start_node(node)
             assert poll_until(lambda: cluster.send(*request).status == 200, 10), cluster.send(*request)
         cluster.send_checked(1, "DELETE", collection)
+
+
+def test_reindex_that_a_full_disk_cancels_names_the_cause():
+    volume = MemoryVolume(256)
+    with ThreadPoolExecutor() as pool, Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": "refund"} for id in range(3000)])
+        arguments = ("tickets", "--shards=2", "--max-documents-per-second=100", "--url", cluster.get_url())
+        future = pool.submit(run_command, "reindex", *arguments)
+        wait_until(lambda: cluster.read_json(collection).get("reindex"))
+        fill_volume(volume)
+        assert "disk" in future.result().stderr

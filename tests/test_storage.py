@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import Cluster
-from support.disks import find_files_containing, flip_byte, inject_fault
+from support.disks import damage_marker, find_files_containing, flip_byte, inject_fault
 from support.system import poll_until, require_programs, require_root, wait_until
 
 
@@ -105,13 +105,6 @@ def test_node_survives_errors_while_the_wal_opens_a_segment(system_call):
         wait_until(lambda: cluster.send(1, "PUT", path, {"text": "resumed"}).status == 200)
         cluster.restart_node(1, signal.SIGKILL)
         assert cluster.send_checked(1, "GET", path)["text"] == "resumed"
-
-
-def damage_marker(cluster, node, marker):
-    """Flip one byte of `marker` in each file of `node` that has it."""
-    directory = cluster.get_data_directory(node)
-    for name in wait_until(lambda: find_files_containing(directory, marker), 0):
-        flip_byte(directory / name, (directory / name).read_bytes().index(marker.encode()))
 
 
 def test_files_from_before_a_change_to_one_replica_are_repaired():

@@ -1,22 +1,49 @@
-"""Open bugs of failing, damaged and full disks."""
+"""Open bugs of damaged and full disks."""
 
-from concurrent.futures import ThreadPoolExecutor
+import random
+import shutil
 
 import pytest
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume, fill_volume
-from support.system import run_command, wait_until
+from support.disks import MemoryVolume, damage_marker
+from support.system import BINARY, get_release_binary, poll_until, wait_until
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the copier's log has the cause")
-def test_reindex_that_a_full_disk_cancels_names_the_cause():
-    volume = MemoryVolume(256)
-    with ThreadPoolExecutor() as pool, Cluster(1, volumes={1: volume}) as cluster:
+@pytest.mark.xfail(raises=AssertionError, reason="the earlier releases cannot read a log with two copies")
+def test_only_replica_survives_a_damaged_log_record_at_version_2():
+    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version", "2")) as cluster:
         collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": id, "text": "refund"} for id in range(3000)])
-        arguments = ("tickets", "--shards=2", "--max-documents-per-second=100", "--url", cluster.get_url())
-        future = pool.submit(run_command, "reindex", *arguments)
-        wait_until(lambda: cluster.read_json(collection).get("reindex"))
-        fill_volume(volume)
-        assert "disk" in future.result().stderr
+        cluster.write_bulk(collection, [{"id": "1", "text": "acknowledged"}])
+        cluster.stop_node(1)
+        damage_marker(cluster, 1, "acknowledged")
+        cluster.start_node(1)
+        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1"), 8)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an entry that no majority can store is not withdrawn")
+def test_delete_succeeds_behind_a_large_write_after_the_disks_of_the_followers_filled():
+    with Cluster(volumes={node: MemoryVolume(128) for node in (1, 2, 3)}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "old"}])
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        for node in set(cluster.nodes) - {leader}:
+            cluster.volumes[node].resize(shutil.disk_usage(cluster.volumes[node].path).used)
+        cluster.send(leader, "PUT", f"{collection}/documents/new?timeout_ms=1000", {"text": "refund".ljust(4_000_000)})
+        assert cluster.send(leader, "DELETE", f"{collection}/documents/old").status == 200
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="0.1.0 keeps no space for the checkpoint that would shorten its log")
+def test_deletions_free_a_disk_that_the_first_release_has_filled():
+    volume, generator = MemoryVolume(1024), random.Random(1)
+    with Cluster(1, binary=get_release_binary(1), volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        lines = [{"id": str(id), "metadata": {"value": generator.randbytes(10_000).hex()}} for id in range(800)]
+        cluster.write_bulk(collection, lines)
+        cluster.stop_node(1)
+        volume.resize(shutil.disk_usage(volume.path).used + (1 << 20))
+        cluster.binaries[1] = BINARY
+        cluster.start_node(1)
+        cluster.wait_until_ready()
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(600)])
+        assert poll_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/new", {}).status == 200, 10)

@@ -155,3 +155,10 @@ def fill_volume(volume):
         with contextlib.suppress(OSError):
             while True:
                 file.write(bytes(1 << 20))
+
+
+def damage_marker(cluster, node, marker):
+    """Flip one byte of `marker` in each file of `node` that has it."""
+    directory = cluster.get_data_directory(node)
+    for name in wait_until(lambda: find_files_containing(directory, marker), 0):
+        flip_byte(directory / name, (directory / name).read_bytes().index(marker.encode()))

@@ -138,7 +138,8 @@ class ClusterCalls:
             if info.reindex and (info.reindex.shards, info.reindex.analyzer) == expected:
                 continue
             if (info.shards, info.analyzer) != expected or status.analyzer_version not in (None, info.analyzer_version):
-                raise RaftsearchError(f"the reindex of collection {name!r} was cancelled")
+                cause = f": {info.reindex_error}" if info.reindex_error else ""
+                raise RaftsearchError(f"the reindex of collection {name!r} was cancelled{cause}")
             break
         return info
 

@@ -145,6 +145,7 @@ class CollectionInfo:
     analyzer_version: int = 1
     document_count: int | None = None
     reindex: ReindexStatus | None = None
+    reindex_error: str | None = None
 
 
 @dataclass(frozen=True, kw_only=True)

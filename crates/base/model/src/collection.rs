@@ -114,6 +114,8 @@ pub struct CollectionInfo {
     pub document_count: u64,
     /// The reindex in progress.
     pub reindex: Option<ReindexStatus>,
+    /// Why the cluster has cancelled the last reindex.
+    pub reindex_error: Option<String>,
     /// The restore that created the collection.
     pub restore: Option<RestoreStatus>,
 }

@@ -177,9 +177,11 @@ impl Command {
     /// Returns the log entry. It begins with the cluster version that the command needs.
     pub fn encode(&self) -> Bytes {
         let version = match self {
-            Self::Reindex(ReindexCommand::RepeatSwitch { .. } | ReindexCommand::RestoreGeneration { .. }) => {
-                FormatVersion::V3
-            }
+            Self::Reindex(
+                ReindexCommand::RepeatSwitch { .. }
+                | ReindexCommand::RestoreGeneration { .. }
+                | ReindexCommand::Fail(..),
+            ) => FormatVersion::V3,
             Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
                 FormatVersion::V2
             }

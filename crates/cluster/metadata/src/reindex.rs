@@ -132,6 +132,8 @@ pub enum ReindexCommand {
         /// The new generation, with the groups that it already has.
         target: Collection,
     },
+    /// Like `Cancel`, and records the cause. It needs version 3.
+    Fail(CollectionId, String),
 }
 
 /// Returns the settings of `source` after `request`, whose analyzer has `analyzer_version`.
@@ -257,6 +259,13 @@ impl ClusterState {
                 }
             }
             ReindexCommand::Cancel(target) => self.cancel_reindex(target),
+            ReindexCommand::Fail(target, cause) => {
+                let mut reindexes = self.extension.reindexes.iter();
+                if let Some((name, _)) = reindexes.find(|(_, it)| it.target == target && it.phase != Phase::Retiring) {
+                    self.extension_3.reindex_errors.insert(name.clone(), cause);
+                }
+                self.cancel_reindex(target);
+            }
             ReindexCommand::RepeatSwitch { target, import_indexes } => {
                 if let Some(reindex) = self.find_reindex_mut(target).filter(|it| it.phase != Phase::Retiring) {
                     // A recovered shard keeps an index of its earlier epoch, which refuses the source's tokens.
@@ -296,6 +305,7 @@ impl ClusterState {
         self.aliases.retain(|_, target| *target != name);
         self.extension.synonyms.remove_collection(&name);
         self.extension.lineages.remove(&name);
+        self.extension_3.reindex_errors.remove(&name);
         self.extension_3.restores.remove(&name);
         self.extension.reindexes.remove(&name);
         self.mark_dropping(|generation| generation.name == name);
@@ -371,6 +381,7 @@ impl ClusterState {
         if let Some(failed_target) = running.map(|reindex| reindex.target) {
             self.cancel_reindex(failed_target);
         }
+        self.extension_3.reindex_errors.remove(&target.name);
         self.extension.last_settings_index = index;
         self.extension.reindexes.insert(target.name.clone(), Arc::new(reindex));
         self.insert_collection(format_hidden_key(&target), target, index);

@@ -171,6 +171,8 @@ pub struct StateExtension3 {
     pub earlier_member_lists: Vec<Vec<NodeId>>,
     /// The entries of [`ClusterState::removed_nodes`] that a later removal of the same node has replaced.
     pub earlier_removed_nodes: BTreeSet<(NodeId, DiskId)>,
+    /// Why the cluster has cancelled the last reindex, by the collection's name.
+    pub reindex_errors: BTreeMap<String, String>,
 }
 
 impl ClusterState {

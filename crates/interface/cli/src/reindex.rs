@@ -79,7 +79,8 @@ async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -
             ensure!(
                 (settings.shards, &settings.analyzer) == (status.shards, &status.analyzer)
                     && status.analyzer_version.is_none_or(|version| version == settings.analyzer_version),
-                "the reindex was cancelled"
+                "the reindex was cancelled{}",
+                collection.reindex_error.map(|cause| format!(": {cause}")).unwrap_or_default()
             );
             return Ok(settings);
         };

@@ -99,9 +99,9 @@ impl Client {
 
     /// Returns a collection's settings, its document count and the progress of a reindex.
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
-        let CollectionJson { settings, document_count, reindex, restore, .. } =
+        let CollectionJson { settings, document_count, reindex, reindex_error, restore, .. } =
             self.get(format_collection_path(name)).await?;
-        Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex, restore })
+        Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex, reindex_error, restore })
     }
 
     /// Records that the restore of a collection has finished.

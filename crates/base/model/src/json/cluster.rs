@@ -36,6 +36,9 @@ pub struct CollectionJson {
     /// The reindex in progress. It is omitted if there is none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reindex: Option<ReindexStatus>,
+    /// Why the cluster has cancelled the last reindex. It is omitted if it has not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reindex_error: Option<String>,
     /// The restore that created the collection. It is omitted if there was none, and in the response to a change.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore: Option<crate::RestoreStatus>,

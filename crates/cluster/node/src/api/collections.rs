@@ -54,7 +54,8 @@ impl Node {
             let current = current.ok_or_else(|| create_not_found_error(name))?;
             let reindex = state.get_reindex_status(&current.name);
             let restore = state.extension_3.restores.get(&current.name).cloned();
-            Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex, restore })
+            let reindex_error = state.extension_3.reindex_errors.get(&current.name).cloned();
+            Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex, reindex_error, restore })
         };
         context.run_on_collection(name, |_| false, count).await
     }

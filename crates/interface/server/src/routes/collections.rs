@@ -56,6 +56,7 @@ pub(super) async fn create_collection(
         settings,
         document_count: None,
         reindex: None,
+        reindex_error: None,
         restore: None,
     }))
 }
@@ -69,12 +70,14 @@ pub(super) async fn get_collection(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
     caller.authorize_collection(DESCRIPTION, &collection)?;
-    let CollectionInfo { settings, document_count, reindex, restore } = state.node.get_collection(&collection).await?;
+    let CollectionInfo { settings, document_count, reindex, reindex_error, restore } =
+        state.node.get_collection(&collection).await?;
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,
         document_count: Some(document_count),
         reindex,
+        reindex_error,
         restore,
     }))
 }

@@ -26,7 +26,14 @@ pub(super) async fn begin_reindex(
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let request: ReindexRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     let (settings, reindex) = node.begin_reindex(&collection, request).await?;
-    Ok(JsonBody::encode(CollectionJson { name: collection, settings, document_count: None, reindex, restore: None }))
+    Ok(JsonBody::encode(CollectionJson {
+        name: collection,
+        settings,
+        document_count: None,
+        reindex,
+        reindex_error: None,
+        restore: None,
+    }))
 }
 
 /// Cancels a reindex that has not switched yet, and discards its copy.
@@ -57,7 +64,14 @@ pub(super) async fn update_settings(
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let update: SettingsUpdate = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     let (settings, reindex) = node.update_settings(&collection, update).await?;
-    Ok(JsonBody::encode(CollectionJson { name: collection, settings, document_count: None, reindex, restore: None }))
+    Ok(JsonBody::encode(CollectionJson {
+        name: collection,
+        settings,
+        document_count: None,
+        reindex,
+        reindex_error: None,
+        restore: None,
+    }))
 }
 
 /// Returns at most one token for each current shard, which together stand for the given ones. Through an alias, the
