@@ -46,4 +46,4 @@ def test_deletions_free_a_disk_that_the_first_release_has_filled():
         cluster.start_node(1)
         cluster.wait_until_ready()
         cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(600)])
-        assert poll_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/new", {}).status == 200, 10)
+        assert poll_until(lambda: shutil.disk_usage(volume.path).free > 4 << 20, 10), cluster.get_health()

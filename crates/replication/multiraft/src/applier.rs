@@ -57,6 +57,7 @@ struct Applier {
     /// Every checkpoint of this state machine. Its files are kept as long as somebody refers to it.
     checkpoints: Vec<Weak<StoredCheckpoint>>,
     checkpoint_job: Option<BoxFuture<'static, anyhow::Result<StoredCheckpoint>>>,
+    has_checkpoint_failed: bool,
     /// Since when the state machine has reported pressure.
     pressure_start: Option<Instant>,
 }
@@ -71,6 +72,7 @@ pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, log: Log, checkpoint
         configuration: checkpoint.configuration.clone(),
         checkpoints: vec![Arc::downgrade(&checkpoint)],
         checkpoint_job: None,
+        has_checkpoint_failed: false,
         pressure_start: None,
     };
     if let Err(error) = applier.run(checkpoint).await {
@@ -259,8 +261,10 @@ impl Applier {
         let job = machine.begin_checkpoint();
         let (shared, configuration) = (self.shared.clone(), self.configuration.clone());
         let Position { index, term } = self.applied;
+        // Retries that keep failing would never let the disk count as full.
+        let reclamation = (!self.has_checkpoint_failed).then(|| shared.disk_budget.begin_reclamation());
         self.checkpoint_job = Some(Box::pin(async move {
-            let _reclamation = shared.disk_budget.begin_reclamation();
+            let _reclamation = reclamation;
             let state = job.await;
             if state.as_ref().is_err_and(is_disk_full) {
                 let job_shared = shared.clone();
@@ -318,6 +322,7 @@ impl Applier {
             () = pressure_poll => return Ok(()),
         };
         self.checkpoint_job = None;
+        self.has_checkpoint_failed = result.is_err();
         let damage_kinds = [io::ErrorKind::NotFound, io::ErrorKind::InvalidData];
         if result.as_ref().is_err_and(|error| damage_kinds.iter().any(|&kind| has_io_error(error, kind))) {
             return result.map(drop);

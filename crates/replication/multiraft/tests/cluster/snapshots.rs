@@ -3,7 +3,7 @@
 use raftsearch_multiraft::{GroupId, Pressure, Tuning};
 use raftsearch_simulation::DiskOperation;
 
-use crate::harness::{Cluster, GROUP, run_cluster, run_group};
+use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 
 /// Several times the retained size of [`Tuning::create_for_small_logs`], and far below what the tests write.
 const MAX_WAL_BYTES: u64 = 160 << 10;
@@ -220,5 +220,20 @@ fn the_reserve_file_covers_a_write_as_large_as_the_data() {
         cluster.get_host(1).get_disk().set_available_bytes(Some(0));
         let _proposal = cluster.propose(1, GROUP, 2 << 20);
         cluster.wait_until("the write is applied", || cluster.get_commands(1, GROUP).len() == 2).await;
+    });
+}
+
+#[test]
+fn retries_of_failed_checkpoints_do_not_keep_a_disk_from_counting_as_full() {
+    run_group(Tuning::create_for_small_logs(), async |cluster| {
+        let host = cluster.get_host(3);
+        host.get_disk().set_failing_paths("temporary");
+        host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+        host.set_pool_latency(raftsearch_runtime::Pool::Disk, milliseconds(100)..=milliseconds(100));
+        cluster.write_many(GROUP, 300).await;
+        // The headroom is just below zero, and a checkpoint would free more than that.
+        host.get_disk().set_available_bytes(Some((192 << 20) - 1000));
+        let log = cluster.find_node(3).unwrap().get_recovery().get_log().clone();
+        cluster.wait_until("the disk is full", || log.is_disk_full()).await;
     });
 }
