@@ -99,10 +99,12 @@ impl Driver {
 
     /// Writes `record`, and starts a replica from it in place of any existing one.
     fn start_replica(&mut self, record: ReplicaRecord, log: ReplicaLog) {
-        let target = self.close_group(record.group).and_then(|mut previous| previous.take_local_target());
+        let mut previous = self.close_group(record.group);
+        let target = previous.as_mut().and_then(|previous| previous.take_local_target());
         match Group::new(&mut self.context, &record, log) {
             Ok(mut group) => {
                 target.into_iter().for_each(|target| _ = group.set_target(target));
+                previous.filter(|_| !record.resets_log).inspect(|previous| group.inherit_confirmation(previous));
                 group.start_unwritten(&mut self.context, record.resets_log);
                 self.insert_group(group);
             }

@@ -58,6 +58,11 @@ impl Group {
         self.handle.confirmed_other_disk_count.store(context.peers.get_recovery().count_other_disks(), Relaxed);
     }
 
+    /// Takes over the confirmation of `previous`, whose log this replica continues in the same process.
+    pub fn inherit_confirmation(&self, previous: &Self) {
+        self.handle.confirmed_other_disk_count.store(previous.handle.confirmed_other_disk_count.load(Relaxed), Relaxed);
+    }
+
     /// Confirms the empty log of a new group if the disks of the other voters have checked this process.
     pub fn confirm_initial_log(&self, context: &Context) {
         let has_checked =

@@ -261,3 +261,16 @@ fn shard_resumes_after_reads_have_failed_on_all_of_its_replicas() {
         });
     }
 }
+
+#[test]
+fn survivor_of_two_replicas_repairs_the_other_after_a_transient_read_error() {
+    run_scenario(0..2, (1, 2), async |harness| {
+        let [survivor, emptied, _] = harness.list_roles().await;
+        harness.commit(&survivor, (0..20).map(|id| create_put(id, "open"))).await;
+        emptied.host.kill();
+        emptied.host.get_disk().wipe();
+        harness.cluster.get_multiraft(survivor.id).unwrap().get_replica(GroupId(1)).unwrap().report_corruption();
+        harness.cluster.keep_stopped(&emptied, harness.sleep_millis(2500)).await;
+        harness.assert_tickets(0..20).await;
+    });
+}
