@@ -7,6 +7,12 @@ Disks that a later release had filled recovered in all 4 runs.
 
 **Cause.** Release 0.1.0 keeps no reserve. Neither a build fits, nor the checkpoint that would truncate the WAL.
 
-**Not fixed.** Freeing space needs space first. Enlarge the disk.
+**Partial fix.** Each retry of a failed checkpoint counted as work that frees space, so the disk never counted as full. The node kept its
+leaderships and applied no deletion. Retries no longer count (`retries_of_failed_checkpoints_do_not_keep_a_disk_from_counting_as_full`).
+The cluster then became green in 10 of 12 runs. In the others it accepted single writes, but one node stayed full, and a purge got 504.
 
-**Test.** None. It took three nodes with disks of 400 MiB, and depends on timing. Three set-ups with one node did not show it.
+**Not fixed.** Live documents that only the WAL holds must be copied before any of its segments is freed, so without a peer no order of steps
+works on a disk with less free space than that. With peers, the node could give up its replicas, which it does only for a purge, and did not
+in these runs. Enlarge the disk, or empty the directory.
+
+**Test.** `tests/known_issues/test_disk_faults.py`, an expected failure.
