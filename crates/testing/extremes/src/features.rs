@@ -1,6 +1,6 @@
 //! Requests for the features of cluster version 2. They follow a round's other steps, and change none of those.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use raftsearch_model::limits::*;
@@ -11,8 +11,6 @@ use serde_json::{Value, json};
 use crate::requests::{Generator, ROW_BYTES, Request, SEARCH_TIMEOUT_MS, SHARD_BYTES, WRITE_TIMEOUT_MS};
 use crate::values::{choose, sample_count, sample_filter, sample_text, sample_vector};
 
-/// The documents that one log entry reads and writes.
-const MAX_ENTRY_WORK_BYTES: usize = 8 << 20;
 const LANGUAGES: [&str; 6] = ["en", "de", "fr", "ru", "tr", "zh"];
 
 impl Generator {
@@ -71,7 +69,7 @@ impl Generator {
         let content_bytes = sample_count(&mut self.random, self.max_body_bytes * 7 / 8 / line_count);
         let (id_count, is_variant) = (sample_count(&mut self.random, line_count), self.random.random());
         let first_number = if kind == "external" { self.random.random_range(0..4) << 20 } else { 0 };
-        let (mut body, mut numbers, mut implied_bytes) = (String::new(), BTreeMap::new(), 0);
+        let (mut body, mut numbers, mut implied_bytes) = (String::new(), BTreeSet::new(), 0);
         for line in 0..line_count {
             let number = first_number + line % id_count;
             let (id, tenant) = (self.format_key(number), self.format_key(0));
@@ -82,15 +80,10 @@ impl Generator {
             writeln!(body, r#"{{"id":"{id}","tenant":"{tenant}"{members}}}"#).expect("a string accepts every write");
             self.record_write(number, members.len());
             implied_bytes += row_bytes;
-            *numbers.entry(number).or_insert(0) += 1;
+            if numbers.insert(number) {
+                implied_bytes += self.large_documents.get(&number).unwrap_or(&256);
+            }
         }
-        // Lines apply in order, so the edits of a document coalesce only if one entry can hold all edited documents.
-        let get_size = |number| self.large_documents.get(number).copied().unwrap_or(256);
-        let distinct_bytes: usize = numbers.keys().map(get_size).sum();
-        implied_bytes += match distinct_bytes < MAX_ENTRY_WORK_BYTES {
-            true => distinct_bytes,
-            false => numbers.iter().map(|(number, line_count)| get_size(number) * line_count).sum(),
-        };
         let path = format!("/bulk?timeout_ms={WRITE_TIMEOUT_MS}");
         Request { implied_bytes, ..self.create_request(kind, Method::POST, &path, body) }
     }
