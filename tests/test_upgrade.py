@@ -49,6 +49,31 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
         assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
 
 
+@pytest.mark.parametrize("version", [1, 2])
+def test_keyed_patches_of_many_documents_apply_once_through_both_releases(version):
+    with Cluster(binary=get_release_binary(version)) as cluster:
+        collection = cluster.create_collection(shards=1)
+        # The second release ends an entry after about 3,600 of these patches, and this one after 2,048.
+        cluster.write_bulk(collection, [{"id": str(index), "text": "new".ljust(2000)} for index in range(5000)])
+        cluster.replace_binary(1)
+        body = encode_lines({"op": "patch", "id": str(index), "text": "patched"} for index in range(5000))
+
+        def send_patches(node, key):
+            def send():
+                path = f"{collection}/bulk?timeout_ms=30000"
+                return cluster.send_checked(node, "POST", path, body, headers={"Idempotency-Key": key})
+
+            return wait_until(lambda: (result := send())["errors"] is False and result["items"])
+
+        for key, first_node, retry_node in (("old first", 2, 1), ("new first", 1, 2)):
+            items = send_patches(first_node, key)
+            assert send_patches(retry_node, key) == items
+            page = cluster.send_checked(
+                1, "POST", f"{collection}/mget", {"ids": list(range(5000)), "timeout_ms": 30_000}
+            )
+            assert [document["version"] for document in page["documents"]] == [item["version"] for item in items]
+
+
 def test_keyed_patch_of_named_fields_has_one_result_through_both_releases():
     with Cluster(binary=get_release_binary(1)) as cluster:
         collection = cluster.create_collection(shards=1)
