@@ -62,7 +62,7 @@ impl Service {
         let reader = get_shard_reader(handle).filter(|_| entry.len() <= WriteQuotas::MAX_WRITE_BYTES);
         reader.is_some_and(|reader| {
             reader.estimate_tenant_work(entry).is_some_and(|(tenant, byte_count)| {
-                self.write_quotas.try_charge(get_first_group(handle, &reader), &tenant, byte_count, self.runtime.now())
+                self.write_quotas.try_charge(get_first_group(handle, reader), &tenant, byte_count, self.runtime.now())
             })
         })
     }
