@@ -208,6 +208,21 @@ def test_repeated_search_sends_only_resolved_tokens() -> None:
     assert session.count() == 1
 
 
+def test_session_reads_linearizably_after_it_has_dropped_tokens() -> None:
+    def respond(request: httpx.Request) -> httpx.Response:
+        if request.url.path.endswith("resolve_tokens"):
+            return httpx.Response(200, json={"tokens": []})
+        body = json.loads(request.content)
+        code = "invalid_token" if body["tokens"] else "forbidden"
+        return httpx.Response(400, json={"error": {"code": code, "message": body.get("consistency", "")}})
+
+    session = open_collection([], 0)[0].start_session([encode_token(0, 5)])
+    session._pool = Pool(1, transport=httpx.MockTransport(respond))
+    for _ in range(2):
+        with pytest.raises(ApiError, match="forbidden: linearizable"):
+            session.search("refund")
+
+
 def test_write_is_not_retried_after_its_key_may_have_expired(monkeypatch: pytest.MonkeyPatch) -> None:
     collection, requests = open_collection([httpx.ReadTimeout("scripted"), COMMITTED], 60)
     monkeypatch.setattr(time, "time", lambda: 1e9 + 900 * len(requests))

@@ -445,7 +445,11 @@ class CollectionCalls:
         own_tokens, tokens = list(body.get("tokens", ())), self.tokens
 
         def send_query(session_tokens: list[str]) -> Call[Json]:
-            content = encode_json(body | {"tokens": own_tokens + session_tokens})
+            overrides: Json = {"tokens": own_tokens + session_tokens}
+            # A deletion is always linearizable.
+            if self._session and self._session.is_incomplete and route != "delete_by_query":
+                overrides["consistency"] = "linearizable"
+            content = encode_json(body | overrides)
             return self._send(
                 "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation
             )

@@ -201,6 +201,10 @@ class Cluster:
         url = attempt.get_url()
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
+        if isinstance(reply, ApiError) and _may_hide_attempt(request, response, reply):
+            cause = str(reply).replace("; the write was not applied", "")
+            message = f"a proxy may have sent the write to another node before this refusal: {cause}"
+            reply = OutcomeUnknownError("outcome_unknown", message)
         return reply, isinstance(response, httpx.Response) and "Raftsearch-Recorded" in response.headers
 
 
@@ -220,6 +224,16 @@ def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
     if 300 <= reply.status_code < 500 and reply.status_code != httpx.codes.REQUEST_TIMEOUT:
         return ProxyError(_PROXY_CODES.get(reply.status_code, "invalid_request"), message)
     return UnavailableError(message, True)
+
+
+def _may_hide_attempt(request: Request, response: Reply, error: ApiError) -> bool:
+    """Return whether `error` is a node's transient refusal of a request that a proxy may have repeated.
+
+    Proxies repeat only idempotent methods. Nodes send neither `Server` nor `Via`.
+    """
+    is_proxied = isinstance(response, httpx.Response) and ("Server" in response.headers or "Via" in response.headers)
+    is_refusal = error.is_transient and not isinstance(error, ProxyError | OutcomeUnknownError)
+    return is_proxied and is_refusal and request.method in ("PUT", "DELETE")
 
 
 def _is_certificate_error(error: BaseException | None) -> bool:

@@ -29,6 +29,8 @@ class SessionTokens:
 
     def __init__(self) -> None:
         self._newest: dict[tuple[int, int], tuple[int, str]] = {}
+        # Tokens of an alias's earlier collection may be gone. Only a linearizable read reflects their writes' copies.
+        self.is_incomplete = False
 
     def add_tokens(self, tokens: Iterable[str]) -> None:
         for token in tokens:
@@ -36,9 +38,10 @@ class SessionTokens:
             with _LOCK:
                 self._newest[collection, shard] = max(self._newest.get((collection, shard), (0, "")), (index, token))
 
-    def replace_tokens(self, old_tokens: Iterable[str], new_tokens: Iterable[str]) -> None:
+    def replace_tokens(self, old_tokens: Iterable[str], new_tokens: list[str]) -> None:
         removed = set(old_tokens)
         with _LOCK:
+            self.is_incomplete |= not removed.issubset(new_tokens)
             self._newest = {key: value for key, value in self._newest.items() if value[1] not in removed}
             self.add_tokens(new_tokens)
 

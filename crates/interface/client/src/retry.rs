@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use hyper::HeaderMap;
+use hyper::header::{SERVER, VIA};
+use hyper::{HeaderMap, Method};
 use raftsearch_model::{Error, ErrorCode, WriteResult};
 
 use crate::transport::{DecodeBody, Failure, Request, Transport};
@@ -67,6 +68,34 @@ pub(crate) fn generate_idempotency_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
+/// Sends one attempt of a request that has an effect. Also returns whether its result is recorded as that of every attempt.
+///
+/// A proxy may have sent a `PUT` or `DELETE` to another node first, so a transient refusal through one is an unknown
+/// outcome. Nodes send neither `Server` nor `Via`.
+async fn send_attempt<T>(
+    transport: &Transport,
+    request: &Request,
+    decode_body: DecodeBody<T>,
+) -> (Result<T, Failure>, bool) {
+    let (mut is_recorded, mut is_proxied) = (false, false);
+    let inspect_headers = |headers: &HeaderMap| {
+        is_recorded = headers.contains_key("raftsearch-recorded");
+        is_proxied = headers.contains_key(SERVER) || headers.contains_key(VIA);
+    };
+    let mut result = transport.send_and_inspect(request, decode_body, inspect_headers).await;
+    if let Err(Failure { error, is_from_proxy: false, .. }) = &mut result
+        && is_proxied
+        && matches!(request.method, Method::PUT | Method::DELETE)
+        && error.is_transient()
+        && rank_code(error.get_code()) == Evidence::Refused
+    {
+        let cause = error.to_string().replace("; the write was not applied", "");
+        let message = format!("a proxy may have sent the write to another node before this refusal: {cause}");
+        *error = ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, message));
+    }
+    (result, is_recorded)
+}
+
 /// Sends a change of the metadata or a mass deletion. It is refused only if no attempt can have applied. With an
 /// idempotency key, it succeeds only if no attempt can apply later.
 pub(crate) async fn send_mutation<T>(
@@ -77,9 +106,8 @@ pub(crate) async fn send_mutation<T>(
     let is_unknown = |error: &ClientError| error.get_code() == Some(ErrorCode::OutcomeUnknown);
     let (mut backoff, mut was_unknown, mut lost_attempt) = (Backoff::new(transport), false, None);
     loop {
-        let mut is_recorded = false;
-        let inspect_headers = |headers: &HeaderMap| is_recorded = headers.contains_key("raftsearch-recorded");
-        let failure = match transport.send_and_inspect(request, decode_body, inspect_headers).await {
+        let (result, is_recorded) = send_attempt(transport, request, decode_body).await;
+        let failure = match result {
             result if is_recorded => return result.map_err(|failure| failure.error),
             Ok(value) => return lost_attempt.map_or(Ok(value), Err),
             Err(failure) => failure,
@@ -115,7 +143,7 @@ pub(crate) async fn send_write(
     loop {
         // Unlike `Instant`, it advances while the machine is suspended.
         let start = SystemTime::now();
-        let (attempt, failure) = match transport.send(request, decode_body).await {
+        let (attempt, failure) = match send_attempt(transport, request, decode_body).await.0 {
             Ok(outcomes) => (Ok(outcomes), None),
             Err(failure) => (Err(mark_outcome_unknown(failure.error.clone())), Some(failure)),
         };

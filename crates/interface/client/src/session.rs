@@ -5,19 +5,24 @@ use std::collections::BTreeMap;
 use hyper::Method;
 use raftsearch_model::json::{self, DEFAULT_SCAN_TIMEOUT, TokenListJson};
 use raftsearch_model::limits::MAX_TOKENS;
-use raftsearch_model::{CollectionId, ErrorCode, SearchRequest, ShardId, Token};
+use raftsearch_model::{CollectionId, Consistency, ErrorCode, SearchRequest, ShardId, Token};
 
 use crate::retry::send_idempotent;
 use crate::transport::Request;
 use crate::{Collection, Result};
 
-/// The newest token of each shard. A reindex and the move of an alias give a name the shards of another id.
-pub(crate) type SessionTokens = BTreeMap<(CollectionId, ShardId), Token>;
+#[derive(Default)]
+pub(crate) struct SessionTokens {
+    /// The newest token of each shard. A reindex and the move of an alias give a name the shards of another id.
+    newest: BTreeMap<(CollectionId, ShardId), Token>,
+    /// Whether tokens of an alias's earlier collection may be gone. Only a linearizable read reflects their writes' copies.
+    is_incomplete: bool,
+}
 
 impl Collection {
     /// Returns the session's newest token of each shard, for example to continue the session in another process.
     pub fn get_tokens(&self) -> Vec<Token> {
-        self.session_tokens.as_ref().map_or_else(Vec::new, |tokens| tokens.lock().values().copied().collect())
+        self.session_tokens.as_ref().map_or_else(Vec::new, |tokens| tokens.lock().newest.values().copied().collect())
     }
 
     /// Makes the session's searches reflect the writes of `tokens`. Does nothing if this handle is not a session.
@@ -27,7 +32,7 @@ impl Collection {
     }
 
     /// Calls `send` with `request` and the session's tokens. If an alias has moved, the session forgets the tokens of its
-    /// earlier collection.
+    /// earlier collection, and reads linearizably from then on.
     pub(crate) async fn send_with_tokens<T, F: Future<Output = Result<T>>>(
         &self,
         mut request: SearchRequest,
@@ -35,7 +40,13 @@ impl Collection {
     ) -> Result<T> {
         let (own_count, tokens) = (request.tokens.len(), self.get_tokens());
         request.tokens.extend(&tokens);
-        let result = send(&request).await;
+        let send = move |request: &mut SearchRequest| {
+            if self.session_tokens.as_ref().is_some_and(|tokens| tokens.lock().is_incomplete) {
+                request.consistency = Consistency::Linearizable;
+            }
+            send(request)
+        };
+        let result = send(&mut request).await;
         let is_refused =
             |error: &crate::ClientError| error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS;
         if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) {
@@ -44,7 +55,7 @@ impl Collection {
         let Ok(resolved) = self.resolve_tokens(&tokens).await else { return result };
         // A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
         request.tokens.splice(own_count.., resolved);
-        send(&request).await
+        send(&mut request).await
     }
 
     /// Replaces `tokens` of the session by those of the current shards, and returns those. A token of another
@@ -56,7 +67,8 @@ impl Collection {
         if let Some(mut session_tokens) = self.session_tokens.as_ref().map(|tokens| tokens.lock()) {
             // `tokens` has the order of the map.
             let get_rank = |token: &Token| (token.collection, token.shard, token.index);
-            session_tokens.retain(|_, token| tokens.binary_search_by_key(&get_rank(token), get_rank).is_err());
+            session_tokens.is_incomplete |= tokens.iter().any(|token| !resolved.contains(token));
+            session_tokens.newest.retain(|_, token| tokens.binary_search_by_key(&get_rank(token), get_rank).is_err());
             resolved.iter().for_each(|&token| insert_token(&mut session_tokens, token));
         }
         Ok(resolved)
@@ -64,6 +76,6 @@ impl Collection {
 }
 
 fn insert_token(tokens: &mut SessionTokens, token: Token) {
-    let newest = tokens.entry((token.collection, token.shard)).or_insert(token);
+    let newest = tokens.newest.entry((token.collection, token.shard)).or_insert(token);
     newest.index = newest.index.max(token.index);
 }

@@ -191,3 +191,27 @@ async fn attempt_that_outlasts_the_retry_timeout_is_retried() {
     let node = start_mock_node(vec![create_success(create_result(0, 5))]).await;
     open_collection(&[&slow_node, &node], retry_timeout).delete(DocumentKey::new("", "1")).await.unwrap();
 }
+
+#[tokio::test]
+async fn refusal_of_a_method_that_a_proxy_repeats_is_an_unknown_outcome() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = MockNode { url: listener.local_addr().unwrap().to_string(), ..start_mock_node(Vec::new()).await };
+    let refuse_write = || async { ([("server", "nginx")], create_failure(ErrorCode::NoQuorum)) };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse_write)).into_future());
+    let (collection, key) = (open_collection(&[&proxy], Duration::ZERO), DocumentKey::new("", "1"));
+    assert_eq!(collection.delete(key.clone()).await.unwrap_err().get_code(), Some(ErrorCode::OutcomeUnknown));
+    assert_eq!(collection.patch(key, Content::default()).await.unwrap_err().get_code(), Some(ErrorCode::NoQuorum));
+}
+
+#[tokio::test]
+async fn session_reads_linearizably_after_it_has_dropped_tokens() {
+    let resolution = (StatusCode::OK, br#"{"tokens": []}"#.to_vec());
+    let responses = vec![create_failure(ErrorCode::InvalidToken), resolution, create_failure(ErrorCode::Forbidden)];
+    let node = start_mock_node(responses).await;
+    let session = open_collection(&[&node], Duration::ZERO).start_session();
+    session.add_tokens([create_result(0, 5).token]);
+    for _ in 0..2 {
+        session.search(SearchRequest::default()).await.unwrap_err();
+        assert!(String::from_utf8_lossy(&node.requests.lock().last().unwrap().1).contains("linearizable"));
+    }
+}
