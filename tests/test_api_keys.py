@@ -62,3 +62,26 @@ def test_open_reads_return_nothing_after_the_revocation():
         cluster.signal_node(reader, signal.SIGCONT)
         for response in (read.result() for read in reads):
             assert not (response.body.get("document_count") or response.body.get("tenants")), response
+
+
+def test_scores_of_a_key_with_a_filter_equal_those_without_the_hidden_documents():
+    def create_document(index):
+        text = "refund " * (index % 5) + ("merger AB-1234" if index % 3 else "mergers")
+        return {"id": str(index), "text": text, "vector": [1, index], "metadata": {"public": index < 20}}
+
+    with Cluster(use_tls=True) as cluster:
+        collection, reference = cluster.create_collection(replicas=1), cluster.create_collection("reference")
+        cluster.write_bulk(collection, [create_document(index) for index in range(200)])
+        cluster.write_bulk(reference, [create_document(index) for index in range(20)])
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"public": True}})
+        for hidden_id in ("1", "2"):
+            cluster.send_checked(1, "PATCH", f"{collection}/documents/{hidden_id}", {"metadata": {"public": False}})
+            cluster.send_checked(1, "DELETE", f"{reference}/documents/{hidden_id}")
+            for options in ({}, {"prefix": True}, {"fuzziness": 1}, {"filter": {"$id": "4"}}, {"vector": [1, 0]}):
+                search = {"text": "AB-1234 refund merger", "consistency": "linearizable", **options}
+                hits = cluster.send_checked(1, "POST", f"{collection}/search", search, api_key=key["secret"])["hits"]
+                expected = cluster.send_checked(1, "POST", f"{reference}/search", search)["hits"]
+                assert hits
+                assert [hit | {"version": 0} for hit in hits] == [hit | {"version": 0} for hit in expected], options
+            # This moves the documents from the memtables into segments.
+            cluster.send_checked(1, "POST", f"{collection}/purge")

@@ -74,7 +74,9 @@ impl Filter {
             Self::And(filters) | Self::Or(filters) => {
                 return filters.iter().try_for_each(|filter| filter.collect_negated_types(is_negated, types));
             }
-            Self::Versioned(_, filter) => return filter.collect_negated_types(is_negated, types),
+            Self::Versioned(_, filter) | Self::Restriction(filter) => {
+                return filter.collect_negated_types(is_negated, types);
+            }
             Self::Not(filter) => return filter.collect_negated_types(!is_negated, types),
             Self::ElementMatch { key, filter } => {
                 filter.collect_negated_types(is_negated, types)?;

@@ -40,14 +40,24 @@ pub enum Filter {
     /// The filter matches by the rules of this earlier version. Only an API key from before an upgrade gives one, and
     /// it needs version 3.
     Versioned(crate::FormatVersion, Box<Filter>),
+    /// The filter of an API key matches. See [`Filter::get_restriction`]. It needs version 3.
+    Restriction(Box<Filter>),
 }
 
 impl Filter {
+    /// Returns the [`Filter::Restriction`] with which a conjunction begins. BM25 statistics cover only its matches.
+    pub fn get_restriction(&self) -> Option<&Self> {
+        let Self::And(filters) = self else { return None };
+        filters.first().filter(|filter| matches!(filter, Self::Restriction(_)))
+    }
+
     /// Returns the name of a part of the filter that nodes of format version 1 cannot evaluate.
     pub fn find_version2_feature(&self) -> Option<&'static str> {
         match self {
             Self::And(filters) | Self::Or(filters) => filters.iter().find_map(Self::find_version2_feature),
-            Self::Not(filter) | Self::Versioned(_, filter) => filter.find_version2_feature(),
+            Self::Not(filter) | Self::Versioned(_, filter) | Self::Restriction(filter) => {
+                filter.find_version2_feature()
+            }
             Self::Id(_) => Some("`$id`"),
             Self::ElementMatch { .. } => Some("`$elemMatch`"),
             Self::Condition { predicate: Predicate::Prefix(_), .. } => Some("`$prefix`"),

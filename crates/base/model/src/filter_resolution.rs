@@ -23,7 +23,7 @@ impl Filter {
             Self::And(filters) | Self::Or(filters) => {
                 filters.iter_mut().try_for_each(|filter| filter.resolve_versioned_times(unix_time_ms, version))?;
             }
-            Self::Not(filter) | Self::ElementMatch { filter, .. } => {
+            Self::Not(filter) | Self::Restriction(filter) | Self::ElementMatch { filter, .. } => {
                 filter.resolve_versioned_times(unix_time_ms, version)?
             }
             Self::Condition { key, predicate } => match expand_period(key, predicate, version) {
@@ -53,7 +53,7 @@ impl Filter {
                     keys.insert(key.clone());
                 }
             }
-            Self::Id(_) | Self::Versioned(..) => {}
+            Self::Id(_) | Self::Versioned(..) | Self::Restriction(_) => {}
         }
     }
 }

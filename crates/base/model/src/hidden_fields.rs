@@ -86,7 +86,9 @@ impl HiddenFields {
             Filter::And(filters) | Filter::Or(filters) => {
                 filters.iter().try_for_each(|filter| self.check_filter(parameter, filter))
             }
-            Filter::Not(filter) | Filter::Versioned(_, filter) => self.check_filter(parameter, filter),
+            Filter::Not(filter) | Filter::Versioned(_, filter) | Filter::Restriction(filter) => {
+                self.check_filter(parameter, filter)
+            }
             Filter::Condition { key, .. } | Filter::ElementMatch { key, .. } => self.check_path(parameter, key),
             Filter::Id(_) => Ok(()),
         }

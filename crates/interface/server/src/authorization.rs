@@ -107,7 +107,7 @@ impl Caller {
     }
 
     /// Checks that the tenants of `request` may be read, and adds the key's filter and hidden fields to it.
-    pub fn restrict_search(&self, mut request: SearchRequest) -> Result<SearchRequest> {
+    pub fn restrict_search(&self, mut request: SearchRequest, node: &Node) -> Result<SearchRequest> {
         self.authorize_read(&request.tenant)?;
         request.shared_tenant.iter().try_for_each(|tenant| self.authorize_read(tenant))?;
         // Log positions advance with the writes of all tenants.
@@ -122,7 +122,8 @@ impl Caller {
         if let Some(filter) = self.get_filter() {
             // The scores would describe a document that the filter may hide.
             check_permission(request.similar_to.is_none(), format_args!("`similar_to`, because it has a filter"))?;
-            request.filter = Some(Filter::And([filter].into_iter().chain(request.filter).collect()));
+            request.filter =
+                Some(Filter::And([node.create_restriction(filter)].into_iter().chain(request.filter).collect()));
         }
         Ok(request)
     }

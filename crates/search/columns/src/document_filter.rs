@@ -79,6 +79,7 @@ impl DocumentFilter {
             },
             Filter::Condition { key, predicate } => from_node(compile_condition(key, predicate, version)),
             Filter::Versioned(version, filter) => Self::new(filter, *version),
+            Filter::Restriction(filter) => Self::new(filter, version),
             Filter::Id(predicate) => Self::Id(IdFilter::new(predicate)),
             Filter::ElementMatch { key, filter: element_filter } => Self::Element(ElementFilter {
                 necessary_condition: CompiledFilter::new(compile_necessary_condition(filter, version)),

@@ -135,7 +135,7 @@ fn evaluate_on_json(filter: &Filter, row: &Value) -> bool {
                 Predicate::Prefix(prefix) => value.as_str().is_some_and(|text| text.starts_with(prefix)),
             }
         }),
-        Filter::Id(_) | Filter::Versioned(..) | Filter::ElementMatch { .. } => {
+        Filter::Id(_) | Filter::Versioned(..) | Filter::Restriction(_) | Filter::ElementMatch { .. } => {
             unreachable!("columns do not evaluate {filter:?}")
         }
     }

@@ -10,7 +10,7 @@ pub fn matches_filter(filter: &Filter, id: &str, metadata: &JsonObject) -> bool 
         Filter::And(filters) => filters.iter().all(|filter| matches_filter(filter, id, metadata)),
         Filter::Or(filters) => filters.iter().any(|filter| matches_filter(filter, id, metadata)),
         Filter::Not(filter) => !matches_filter(filter, id, metadata),
-        Filter::Versioned(..) => unreachable!("no request has a versioned filter"),
+        Filter::Versioned(..) | Filter::Restriction(_) => unreachable!("no request has the filter of an API key"),
         Filter::Id(predicate) => matches_scalar(&Scalar::String(id.into()), predicate, compare_scalars),
         Filter::Condition { key, predicate } => match (&find_values(metadata, key)[..], predicate) {
             (values, Predicate::Exists) => !values.is_empty(),

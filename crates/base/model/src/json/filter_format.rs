@@ -19,7 +19,7 @@ fn format_nested_filter(list_key: Option<&str>, filter: &Filter) -> JsonTree {
         Filter::Or(filters) if filters.is_empty() => create_object("$not", JsonTree::Object(JsonObject::new())),
         Filter::And(filters) => create_object("$and", JsonTree::Array(filters.iter().map(format_child).collect())),
         Filter::Or(filters) => create_object("$or", JsonTree::Array(filters.iter().map(format_child).collect())),
-        Filter::Versioned(_, filter) => format_child(filter),
+        Filter::Versioned(_, filter) | Filter::Restriction(filter) => format_child(filter),
         Filter::Not(filter) => create_object("$not", format_child(filter)),
         Filter::Condition { key, predicate } => {
             format_condition(key, format_predicate(predicate, list_key == Some(key)))

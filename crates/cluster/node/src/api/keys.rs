@@ -72,6 +72,14 @@ impl Node {
         })
     }
 
+    /// Marks the `filter` of a key as a [`Filter::Restriction`], if the cluster version has that.
+    pub fn create_restriction(&self, filter: Filter) -> Filter {
+        match self.0.member.get().is_some_and(|member| member.catalog.get_cluster_version() >= FormatVersion::V3) {
+            true => Filter::Restriction(Box::new(filter)),
+            false => filter,
+        }
+    }
+
     /// Compiles the filter of a key as a search would now evaluate it.
     pub fn compile_filter(&self, filter: &Filter) -> Result<DocumentFilter> {
         let create_error = || super::create_unavailable_error(Access::Read, "the node has not joined its cluster yet");

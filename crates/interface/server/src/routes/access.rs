@@ -77,7 +77,7 @@ pub(super) async fn confirm_reader(state: SharedState, request: Request, next: N
 impl ReadCall {
     /// Parses the body with `decode`, and restricts it to what the caller may see.
     pub async fn parse_search(&mut self, decode: fn(&[u8]) -> Result<SearchRequest>) -> Result<SearchRequest> {
-        self.caller.restrict_search(self.body.parse(&self.state.bodies, decode).await?)
+        self.caller.restrict_search(self.body.parse(&self.state.bodies, decode).await?, &self.state.node)
     }
 
     pub async fn run_search(&self, request: SearchRequest) -> Result<SearchResponse> {

@@ -125,7 +125,7 @@ pub(super) async fn delete_by_query(
     caller.authorize_collection(&[Action::Write], &collection)?;
     let mut request = body.parse(&state.bodies, json::decode_deletion_request).await?;
     caller.authorize_tenant(&request.selection.tenant)?;
-    request.selection = caller.restrict_search(request.selection)?;
+    request.selection = caller.restrict_search(request.selection, &state.node)?;
     Ok(JsonBody::encode(DeletionJson::from(node.delete_by_query(&collection, request).await?)))
 }
 

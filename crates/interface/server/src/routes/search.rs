@@ -63,7 +63,7 @@ async fn run_search(
         caller.authorize_read(tenant)?;
         state.node.check_admission(collection, tenant, Access::Read)?;
     }
-    let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?)?;
+    let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?, &state.node)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
     let result = state.node.search(collection, request).await;
     caller.confirm_key(&state.node).await?;

@@ -22,6 +22,16 @@ pub(super) fn apply_document_filter(scopes: &mut Scopes<'_>, filter: &DocumentFi
     Ok(())
 }
 
+/// Removes the rows that fail `filter` from the live masks and the statistics.
+#[inline(never)]
+pub(super) fn restrict_live_rows(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<(), Corruption> {
+    let select_rows = |scope: &Scope<'_>| {
+        let mask = select_matching_rows(scopes, scope, filter)?;
+        scope.sum_lengths(&mask).map(|length| (mask, length))
+    };
+    scopes.retain_live_rows(scopes.scopes.iter().map(select_rows).collect::<Result<_, _>>()?)
+}
+
 /// Returns the rows of the candidate mask of `scope` that satisfy `filter`.
 pub(super) fn select_matching_rows(
     scopes: &Scopes<'_>,

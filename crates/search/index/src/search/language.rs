@@ -5,7 +5,7 @@ use raftsearch_runtime::should_stop;
 
 use super::lists::TermLists;
 use super::scope::{Scope, Scopes, TenantRows};
-use crate::bitmap::{count_bits, iterate_bits};
+use crate::bitmap::count_bits;
 use crate::hashing::hash_term;
 
 /// A row has one language, so the cache of a segment takes less than one byte per row.
@@ -37,8 +37,7 @@ fn sum_lengths(scope: &Scope<'_>, term_hash: u64, mask: &[u64]) -> Result<u64, C
     if let Some(length) = cache.and_then(|cache| cache.lock().get(&key).copied()) {
         return Ok(length);
     }
-    let rows = iterate_bits(mask).take_while(|_| !should_stop(5)).map(|offset| scope.rows.start + offset);
-    let length = rows.map(|row| scope.snapshot.read_length(row).map(u64::from)).sum::<Result<_, _>>()?;
+    let length = scope.sum_lengths(mask)?;
     if let Some(cache) = cache.filter(|_| !should_stop(0)) {
         cache.lock().insert(key, length);
     }

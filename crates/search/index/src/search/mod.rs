@@ -21,6 +21,7 @@ use std::sync::LazyLock;
 
 use raftsearch_blockfile::{ReadScope, prefetch_slice};
 use raftsearch_columns::DocumentFilter;
+use raftsearch_model::Filter;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
@@ -131,6 +132,9 @@ impl<'a> SearchPlan<'a> {
         first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
         if let Some(term) = &query.language_term {
             language::restrict_to_language(&mut scopes, term)?;
+        }
+        if let (Some(filter), Some(_)) = (query.filter.as_ref().and_then(Filter::get_restriction), &query.keyword) {
+            document_filter::restrict_live_rows(&mut scopes, &DocumentFilter::new(filter, query.version))?;
         }
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             match DocumentFilter::new(filter, query.version) {

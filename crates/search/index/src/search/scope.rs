@@ -57,6 +57,12 @@ impl Scope<'_> {
         RowAddress { source: self.source, row }
     }
 
+    /// Returns the summed length of the rows of `mask`.
+    pub fn sum_lengths(&self, mask: &[u64]) -> Result<u64, Corruption> {
+        let rows = iterate_bits(mask).take_while(|_| !should_stop(5)).map(|offset| self.rows.start + offset);
+        rows.map(|row| self.snapshot.read_length(row).map(u64::from)).sum()
+    }
+
     /// Returns the time of computing one of the scope's masks.
     #[inline]
     fn estimate_mask_cost_ns(&self) -> usize {
