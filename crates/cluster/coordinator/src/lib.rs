@@ -36,7 +36,7 @@ use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime};
 
-pub use deletion::DeletionProgress;
+pub use deletion::{DeletionProgress, DeletionRecords};
 pub use generation::{Generation, is_fenced};
 pub use leader::{GroupRoute, LeaderFailure};
 pub use raftsearch_protocol::{self as protocol, ViewSet};

@@ -33,7 +33,7 @@ pub use rebalance::{Liveness, plan_moves};
 pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,
 };
-pub use requests::{RequestCommand, RequestId, RequestRecords};
+pub use requests::{CollectionDescription, RequestCommand, RequestId, RequestRecords};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement, StateExtension};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};

@@ -19,6 +19,18 @@ use crate::{CollectionRoutes, Coordinator};
 
 /// The ids that a dry run returns.
 const SAMPLE_ID_COUNT: usize = 10;
+/// The matches among which a refused deletion looks for a witness of an earlier attempt.
+const MAX_WITNESS_LOOKUPS: usize = 128;
+
+/// What the attempts of one deletion share through the metadata.
+pub trait DeletionRecords: Sync {
+    /// Runs between the search and the deletes of each page. Its error ends the deletion.
+    fn confirm_page(&self) -> impl Future<Output = Result<()>> + Send;
+    /// Records that the selection has passed the guard of its negations, and is about to delete `witness`.
+    fn record_witness(&self, witness: &Document) -> impl Future<Output = Result<()>> + Send;
+    /// Returns whether one of `documents` is recorded at its version.
+    fn has_recorded_witness(&self, documents: &[Document]) -> impl Future<Output = Result<bool>> + Send;
+}
 
 /// What the calls for one deletion have done. A reindex may end one of them, and the next continues on the new shards.
 #[derive(Default)]
@@ -48,14 +60,12 @@ impl Coordinator {
     /// Deletes every document that matches the tenant, text and filter of the selection throughout the call. A document
     /// is deleted only at a version that matches. After an error, repeating the call continues the deletion. Pass
     /// the last error through [`DeletionProgress::describe_failure`].
-    ///
-    /// `confirm_page` runs between the search and the deletes of each page, and its error ends the deletion.
-    pub async fn delete_by_query<F: Future<Output = Result<()>>>(
+    pub async fn delete_by_query(
         &self,
         routes: &CollectionRoutes,
         DeletionRequest { selection: request, is_dry_run }: &DeletionRequest,
         progress: &DeletionProgress,
-        confirm_page: impl Fn() -> F,
+        records: &impl DeletionRecords,
         deadline: Instant,
     ) -> Result<Deletion> {
         let resolver = TimeResolver::new(self, self.get_cluster_version());
@@ -66,7 +76,11 @@ impl Coordinator {
         let mut page = scan.read_page().await?;
         // A deletion that finds nothing is not refused, so that repeating a finished one succeeds.
         let is_guarded = !page.is_empty() && progress.get_deleted_count().is_none();
-        let witness_ids = if is_guarded { witness_ids? } else { witness_ids.unwrap_or_default() };
+        let first_matches = &page[..page.len().min(MAX_WITNESS_LOOKUPS)];
+        let witness_ids = match witness_ids {
+            Err(error) if is_guarded && !records.has_recorded_witness(first_matches).await? => return Err(error),
+            witness_ids => witness_ids.unwrap_or_default(),
+        };
         let (mut preview, mut witnesses) = (is_dry_run.then(DeletionPreview::default), Vec::new());
         let mut page_start = None;
         while !page.is_empty() || !witnesses.is_empty() {
@@ -78,10 +92,16 @@ impl Coordinator {
                 // The witnesses go last, because without them the repeat of an interrupted deletion would be refused.
                 if page.is_empty() {
                     (page, page_start) = (std::mem::take(&mut witnesses), None);
+                    // Several shards may apply only a part of this write.
+                    if page.len() > 1 {
+                        for witness in &page {
+                            records.record_witness(witness).await?;
+                        }
+                    }
                 } else {
                     witnesses.extend(page.extract_if(.., |document| witness_ids.contains(&document.key.id)));
                 }
-                confirm_page().await?;
+                records.confirm_page().await?;
                 // A document that changed since the search may still match, so its page is searched again.
                 if !self.delete_documents(routes, page, progress, deadline).await? {
                     scan.request.search_after = page_start;

@@ -33,6 +33,7 @@ impl Node {
             context.wait_for_leaders(&entry).await.map(|()| entry.routes.settings.clone())
         };
         match (context.run_on_collection(name, |_| false, wait_for_leaders).await, planned_settings) {
+            (Ok(_), Some(settings)) => Ok(settings),
             // Another request has dropped the collection since.
             (Err(error), Some(settings)) if error.code == ErrorCode::CollectionNotFound => Ok(settings),
             (result, _) => result.map_err(create_committed_error),
@@ -118,7 +119,7 @@ impl Node {
 }
 
 impl Context<'_> {
-    /// Returns the collection's settings, unless another attempt of the request had finished.
+    /// Returns the collection's settings, unless another attempt had finished and they are no longer recorded.
     async fn commit_creation(&self, name: &str, request: CollectionRequest) -> Result<Option<CollectionSettings>> {
         let Self { member, deadline, .. } = *self;
         let id = member.runtime.random.generate_u64();
@@ -146,11 +147,11 @@ impl Context<'_> {
                     }))
                 }
             };
-            match self.commit_request(plan).await {
+            match self.commit_described_request(name, plan).await {
                 Err(error) if is_dropping && error.code == ErrorCode::NoQuorum => {
                     member.finish_drops(name, deadline).await?
                 }
-                result => return result.map(|()| settings),
+                result => return result.map(|recorded| recorded.map(|(settings, _)| settings).or(settings)),
             }
         }
     }

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_coordinator::{DeletionProgress, is_fenced};
-use raftsearch_metadata::ClusterState;
-use raftsearch_model::{CollectionId, Consistency, Deletion, DeletionRequest, Filter, Result, SearchRequest, Token};
+use raftsearch_coordinator::{CollectionRoutes, DeletionProgress, DeletionRecords, is_fenced};
+use raftsearch_metadata::{ClusterState, RequestId};
+use raftsearch_model::{
+    CollectionId, Consistency, Deletion, DeletionRequest, Document, Filter, FormatVersion, Result, SearchRequest, Token,
+};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::requests::create_committed_error;
 use super::synonyms::plan_synonyms;
@@ -49,7 +52,7 @@ impl Node {
                 let plan = |state: &ClusterState| {
                     Ok(plan_synonyms(state, id, tenant, &Arc::default()).filter(|_| removes_synonyms))
                 };
-                deletion.deleted_count = context.finish_request(deletion.deleted_count, plan).await?;
+                deletion.deleted_count = context.finish_request(deletion.deleted_count, None, plan).await?;
             }
             Ok(deletion)
         };
@@ -98,12 +101,8 @@ impl Context<'_> {
                     return Ok(None);
                 }
                 entry.routes.settings.check_search(&request.selection)?;
-                let confirm_page = || self.confirm_request();
-                member
-                    .coordinator
-                    .delete_by_query(&entry.routes, request, progress, confirm_page, deadline)
-                    .await
-                    .map(Some)
+                let records = MetadataRecords { context: *self, routes: &entry.routes, selection: &request.selection };
+                member.coordinator.delete_by_query(&entry.routes, request, progress, &records, deadline).await.map(Some)
             };
             match self.run_on_collection(&target.name, |_| false, delete).await {
                 Ok(Some(deletion)) => return Ok((target.id, deletion)),
@@ -118,5 +117,47 @@ impl Context<'_> {
             let next = member.catalog.find_by_name_or_alias(name).filter(|entry| entry.routes.id != target.id);
             next.ok_or_else(|| create_not_found_error(name))?;
         }
+    }
+}
+
+/// Stores each witness as the result of a request whose id is a hash of the collection, the selection and the witness.
+struct MetadataRecords<'a> {
+    context: Context<'a>,
+    routes: &'a CollectionRoutes,
+    selection: &'a SearchRequest,
+}
+
+impl MetadataRecords<'_> {
+    fn has_records(&self) -> bool {
+        self.context.member.catalog.get_cluster_version() >= FormatVersion::V3
+    }
+
+    fn compute_record_id(&self, witness: &Document) -> RequestId {
+        let first_generation = self.routes.generation.lineage.ancestors.first().map_or(self.routes.id, |it| it.id);
+        let fields = (first_generation, &self.selection.text, &self.selection.filter, &witness.key, witness.version);
+        xxh3_128(&postcard::to_stdvec(&fields).expect("a selection has a known length")).to_le_bytes()
+    }
+}
+
+impl DeletionRecords for MetadataRecords<'_> {
+    async fn confirm_page(&self) -> Result<()> {
+        self.context.confirm_request().await
+    }
+
+    async fn record_witness(&self, witness: &Document) -> Result<()> {
+        if !self.has_records() {
+            return Ok(());
+        }
+        let scope = &RequestScope { request_id: Some(self.compute_record_id(witness)), api_key_id: None };
+        Context { scope, ..self.context }.commit_request(|_| Ok(None)).await
+    }
+
+    async fn has_recorded_witness(&self, documents: &[Document]) -> Result<bool> {
+        if !self.has_records() {
+            return Ok(false);
+        }
+        self.context.sync_catalog().await?;
+        let state = self.context.member.catalog.get_state();
+        Ok(documents.iter().any(|document| state.find_request_result(&self.compute_record_id(document)).is_some()))
     }
 }

@@ -143,16 +143,17 @@ impl Context<'_> {
         feature: &str,
         plan: impl Fn(&ClusterState, &Collection) -> Result<Option<Command>>,
     ) -> Result<(CollectionSettings, Option<ReindexStatus>)> {
-        let mut resolved_name = name.to_owned();
+        let mut resolved_name = None;
         let plan_command = |state: &ClusterState| {
             let current = find_changeable_collection(state, name, feature)?;
-            resolved_name.clone_from(&current.name);
+            resolved_name = Some(current.name.clone());
             plan(state, current)
         };
-        self.commit_request(plan_command).await?;
+        let recorded = self.commit_described_request(name, plan_command).await?;
         let state = self.member.catalog.get_state();
-        let current = find_changeable_collection(&state, &resolved_name, feature).map_err(create_committed_error)?;
-        Ok((current.settings.clone(), state.get_reindex_status(&current.name)))
+        let name = resolved_name.as_ref().or(state.aliases.get(name)).map_or(name, String::as_str);
+        let description = recorded.or_else(|| state.describe_collection(name));
+        description.ok_or_else(|| create_committed_error(create_not_found_error(name)))
     }
 
     /// At version 2, a cancellation reports success even after a switch or a restart, and a restart that was planned

@@ -1,6 +1,6 @@
 //! Commits a client's change of the metadata at most once.
 
-use raftsearch_metadata::{ClusterState, Command, Outcome, RequestId};
+use raftsearch_metadata::{ClusterState, CollectionDescription, Command, Outcome, RequestId};
 use raftsearch_model::{Error, ErrorCode, FormatVersion, Result};
 
 use super::Context;
@@ -34,13 +34,25 @@ impl Context<'_> {
         &self,
         plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
     ) -> Result<()> {
-        self.finish_request(0, plan).await.map(drop)
+        self.finish_request(0, None, plan).await.map(drop)
+    }
+
+    /// Like [`Context::commit_request`]. Returns the collection or alias `name` as the attempt that finished first left
+    /// it, if that is recorded.
+    pub(super) async fn commit_described_request(
+        &self,
+        name: &str,
+        plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
+    ) -> Result<Option<CollectionDescription>> {
+        self.finish_request(0, self.scope.request_id.map(|_| name), plan).await?;
+        Ok(self.scope.request_id.and_then(|id| self.member.catalog.get_state().find_request_description(&id)))
     }
 
     /// Like [`Context::commit_request`]. Returns the `deleted_count` of the attempt that finished first.
     pub(super) async fn finish_request(
         &self,
         deleted_count: u64,
+        described_name: Option<&str>,
         mut plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
     ) -> Result<u64> {
         let Self { member, deadline, scope, .. } = *self;
@@ -61,7 +73,7 @@ impl Context<'_> {
             let needs_record = is_unresolved || scope.request_id.is_some() && refusal.as_ref().is_none_or(is_final);
             let command = match planned {
                 _ if has_records && (needs_record || matches!(planned, Ok(Some(_)))) => {
-                    state.create_request_command(id, planned.map_err(|error| error.code), deleted_count)
+                    state.create_request_command(id, planned.map_err(|error| error.code), deleted_count, described_name)
                 }
                 Ok(None) => return Ok(deleted_count),
                 _ if is_unresolved => return Err(create_unresolved_error("cluster version 3 would record its result")),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::json::decode_deletion_request;
+use raftsearch_model::json::{decode_content, decode_deletion_request};
 use raftsearch_model::{
     Change, CollectionRequest, Consistency, Content, Deletion, DocumentKey, ErrorCode, Operation, Result,
     SearchRequest, SynonymRule, SynonymSet, WriteOptions,
@@ -108,5 +108,40 @@ fn a_tenant_deletion_without_a_metadata_majority_reports_its_effect_by_its_deadl
             let [has_documents, _] = call_node(harness, |node| inspect_tenant(node, name)).await.unwrap();
             assert!(has_documents || code == ErrorCode::OutcomeUnknown, "{code}");
         }
+    });
+}
+
+#[test]
+fn a_deletion_with_several_negated_keys_continues_after_a_partly_applied_last_write() {
+    let create_witnesses = async |node: Node| {
+        let request = CollectionRequest { shards: Some(3), replicas: Some(1), ..CollectionRequest::new(2) };
+        node.create_collection("tickets", request).await?;
+        for (shard, name) in (0..).zip(["hold", "pinned", "locked"]) {
+            let mut keys = (0..100).map(|id| DocumentKey::new("", id.to_string()));
+            let key = keys.find(|key| key.compute_shard(3) == shard).unwrap();
+            let change = Change::Put(decode_content(format!(r#"{{"metadata": {{"{name}": false}}}}"#).as_bytes())?);
+            node.write("tickets", Operation { key, change, if_version: None }, WriteOptions::default()).await?;
+        }
+        Ok(())
+    };
+    let delete_unmarked = async |node: Node| {
+        let body = br#"{"filter": {"hold": {"$ne": true}, "pinned": {"$ne": true}, "locked": {"$ne": true}},
+            "timeout_ms": 1000}"#;
+        node.delete_by_query("tickets", decode_deletion_request(body)?).await
+    };
+    run_scenario(0..1, (1, 3), async move |harness| {
+        let mut partial_write_count = 0;
+        for round in 0..80 {
+            call_node(harness, create_witnesses).await.unwrap();
+            let kill = async {
+                harness.cluster.simulation.sleep(Duration::from_micros(300 * round)).await;
+                harness.cluster.get_member(2 + round % 2).host.kill();
+            };
+            let _ = futures::join!(call_node(harness, delete_unmarked), kill);
+            harness.converge().await;
+            let deleted_count = call_node(harness, delete_unmarked).await.unwrap().deleted_count;
+            partial_write_count += u32::from(deleted_count == 1);
+        }
+        assert!(partial_write_count > 0);
     });
 }
