@@ -66,7 +66,7 @@ impl Coordinator {
             let lines = Vec::from_iter((0..results.len()).filter(|&line| is_fenced(&results[line])));
             let remaining = Vec::from_iter(lines.iter().map(|&line| operations[line]));
             let answers = self.write_lines(generation, &remaining, &check_operation, idempotency_key, deadline).await;
-            let is_outage = |error: &&Error| matches!(error.code, ErrorCode::NoQuorum | ErrorCode::Overloaded);
+            let is_outage = |error: &&Error| error.code == ErrorCode::Overloaded || error.code.get_http_status() >= 500;
             let outage = answers.iter().filter_map(|answer| answer.as_ref().err()).find(is_outage);
             let outage = outage.filter(|_| generation.generation.is_retired).cloned();
             for (line, answer) in lines.into_iter().zip(answers) {
@@ -100,7 +100,11 @@ impl Coordinator {
         let mut results = Vec::with_capacity(operations.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
         for (line, &operation) in operations.iter().enumerate() {
-            match check_operation(operation) {
+            let check = match routes.generation.is_retired {
+                true => routes.settings.check_operation(operation).map_err(|_| routes.create_dropped_error()),
+                false => check_operation(operation),
+            };
+            match check {
                 Ok(()) => {
                     let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
                     batch.0.push(line);

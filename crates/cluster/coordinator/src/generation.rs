@@ -22,6 +22,8 @@ pub struct Generation {
     pub is_closed: bool,
     /// Whether the shards have been replaced, so that a write only asks what they remember of it.
     pub is_retired: bool,
+    /// Whether they are retired only for an alias. Their idempotency keys still change, so a lookup passes through the log.
+    pub is_earlier_alias_target: bool,
     /// Whether the shards began at format version 1.
     pub began_at_version_1: bool,
     /// All replaced generations.
@@ -47,6 +49,19 @@ fn compute_greatest_common_divisor(left: u32, right: u32) -> u32 {
 }
 
 impl CollectionRoutes {
+    /// Returns the routes of a keyed write through an alias that has moved here from `earlier_targets`, oldest first.
+    pub fn derive_alias_routes<'a>(&self, earlier_targets: impl IntoIterator<Item = &'a Self>) -> Result<Self> {
+        let mut retired_routes = Vec::new();
+        for target in earlier_targets {
+            retired_routes.extend_from_slice(&target.generation.retired_routes);
+            let generation = Generation { is_retired: true, is_earlier_alias_target: true, ..Generation::default() };
+            retired_routes.push(Arc::new(Self { generation, ..target.derive_routes(target.settings.clone())? }));
+        }
+        retired_routes.extend_from_slice(&self.generation.retired_routes);
+        let generation = Generation { retired_routes, ..self.generation.clone() };
+        Ok(Self { generation, ..self.derive_routes(self.settings.clone())? })
+    }
+
     /// Returns whether `token` is from these shards or from some that they have replaced.
     pub fn has_issued(&self, token: &Token) -> bool {
         token.collection == self.id || self.find_ancestor(token).is_some()

@@ -4,14 +4,15 @@ use futures::future::join_all;
 use raftsearch_model::{Change, Error, ErrorCode, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
-    AttemptId, Command, Fence, Idempotency, IdempotencyScope, create_placeholder, decode_output, encode_write,
+    AttemptId, Command, Fence, Idempotency, IdempotencyScope, create_placeholder, decode_output, encode_lookup,
+    encode_write,
 };
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
 
 impl Coordinator {
-    /// Commits one operation. The inner result is that of the shard, if one has evaluated the operation.
+    /// Checks and commits one operation. The inner result is that of the shard, if one has evaluated the operation.
     pub async fn write(
         &self,
         routes: &CollectionRoutes,
@@ -26,13 +27,15 @@ impl Coordinator {
                 self.write_document(routes, &operation, idempotency_key, deadline).await
             }
         };
-        // A retry of a write from before a reindex gets the result that the old shard remembers.
-        for retired in routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some()) {
+        // A retry of a write from before a reindex or an alias's move gets the result that the old shard remembers.
+        let retired_routes = routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some());
+        for retired in retired_routes.filter(|retired| retired.settings.check_operation(&operation).is_ok()) {
             let result = Box::pin(write(retired)).await;
             if !is_fenced(&result) {
                 return result;
             }
         }
+        routes.settings.check_operation(&operation)?;
         write(routes).await
     }
 
@@ -132,14 +135,18 @@ impl Coordinator {
         let attempt =
             AttemptId { node: self.node_id, session: self.session, sequence: pending.sequence, floor: pending.floor };
         let entry = encode_write(self.get_cluster_version(), attempt, idempotency.as_ref(), operations);
-        let action =
-            if routes.generation.is_retired { LeaderAction::FindOutput(entry) } else { LeaderAction::Propose(entry) };
+        let action = match routes.generation.is_earlier_alias_target.then(|| encode_lookup(&entry)).flatten() {
+            Some(lookup) => LeaderAction::Propose(lookup),
+            None if routes.generation.is_retired => LeaderAction::FindOutput(entry),
+            None => LeaderAction::Propose(entry),
+        };
         let start = self.runtime.now();
         let last_offer = if is_bulk { start + (deadline - start) / 2 } else { start };
         let reply = self.offer_to_leader(&route.group, action, last_offer, deadline).await;
         let results = decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output);
         // The shard's leader may not have learned that the switch was aborted. The caller repeats the write.
         if is_fenced(&results)
+            && !routes.generation.is_earlier_alias_target
             && let Some(index) = self.cluster.get_last_aborted_switch(routes.id)
         {
             Box::pin(self.commit_command(routes, shard, &Command::SetFence(Fence::Lifted(index)), deadline)).await.ok();

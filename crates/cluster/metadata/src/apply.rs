@@ -63,6 +63,7 @@ impl ClusterState {
             Command::SetAlias { alias, collection, base_index } => {
                 return Ok(self.set_alias(alias, collection, base_index, index));
             }
+            Command::ExpireAliasMoves(last_index) => self.retain_alias_moves(|index, _| index > last_index),
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
             Command::RaiseVersion { version, prepared_nodes } => {
                 return Ok(self.raise_version(version, &prepared_nodes));
@@ -218,6 +219,10 @@ impl ClusterState {
         }
         if self.version >= FormatVersion::V3 {
             self.extension_3.alias_indexes.record_change(&alias, index, self.last_alias_index);
+            let mut moves = self.extension_3.alias_moves.remove(&alias).unwrap_or_default();
+            moves.extend(self.aliases.get(&alias).map(|earlier_target| (index, earlier_target.clone())));
+            moves.retain(|(_, name)| target.is_none_or(|target| target.name != *name));
+            self.extension_3.alias_moves.extend((!moves.is_empty()).then(|| (alias.clone(), moves)));
         }
         match target {
             Some(collection) => self.aliases.insert(alias, collection.name.clone()),
@@ -225,6 +230,13 @@ impl ClusterState {
         };
         self.last_alias_index = index;
         Outcome::Done
+    }
+
+    pub(crate) fn retain_alias_moves(&mut self, is_retained: impl Fn(LogIndex, &str) -> bool) {
+        self.extension_3.alias_moves.retain(|_, moves| {
+            moves.retain(|(index, earlier_target)| is_retained(*index, earlier_target));
+            !moves.is_empty()
+        });
     }
 
     fn record_report(&mut self, report: ConfigurationReport) {

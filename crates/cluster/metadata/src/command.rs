@@ -146,6 +146,8 @@ pub enum Command {
     },
     /// Marks the restore of the collection with this generation as finished.
     FinishRestore(CollectionId),
+    /// Removes the [`crate::StateExtension3::alias_moves`] through this log index. It needs version 3.
+    ExpireAliasMoves(LogIndex),
 }
 
 /// The output of a command that was not an error.
@@ -186,7 +188,7 @@ impl Command {
                 FormatVersion::V2
             }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
-            Self::BeginRestore { .. } | Self::FinishRestore(_) => FormatVersion::V3,
+            Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireAliasMoves(_) => FormatVersion::V3,
             _ => FormatVersion::V1,
         };
         encode_versioned(version, self).into()

@@ -303,6 +303,7 @@ impl ClusterState {
     pub(crate) fn begin_drop(&mut self, id: CollectionId) {
         let Some(name) = self.find_successor(id).map(|collection| collection.name.clone()) else { return };
         self.aliases.retain(|_, target| *target != name);
+        self.retain_alias_moves(|_, target| target != name);
         self.extension.synonyms.remove_collection(&name);
         self.extension.lineages.remove(&name);
         self.extension_3.reindex_errors.remove(&name);

@@ -165,6 +165,8 @@ pub struct StateExtension3 {
     pub synonym_indexes: crate::change_indexes::ChangeIndexes,
     /// When each alias last changed.
     pub alias_indexes: crate::change_indexes::ChangeIndexes,
+    /// By alias, the log index of each recent change and the collection that it replaced, oldest first.
+    pub alias_moves: BTreeMap<String, Vec<(LogIndex, String)>>,
     /// By the key's id, each [`raftsearch_model::Grant::earlier_version`].
     pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,
     /// The earlier lists of members by which a majority that has missed their change may still renew its key leases.

@@ -145,7 +145,7 @@ impl Snapshot {
         self.entries.values().map(Arc::as_ref).find(|entry| entry.routes.id == id)
     }
 
-    fn find_entry(&self, name: &str) -> Option<Arc<CollectionEntry>> {
+    pub fn find_entry(&self, name: &str) -> Option<Arc<CollectionEntry>> {
         self.entries.get(&self.state.find_live_collection(name)?.first_group).cloned()
     }
 }

@@ -72,6 +72,13 @@ pub enum IdempotencyScope {
         /// The number of lines before these.
         offset: u64,
     },
+    /// Another write, whose output an entry without operations asks for. It needs version 3. See [`encode_lookup`].
+    Lookup {
+        /// The hash of that write's key and scope.
+        scoped_key: [u8; 16],
+        /// The fingerprint that the record must have, if any.
+        fingerprint: Option<u64>,
+    },
 }
 
 /// A change to a shard.
@@ -148,6 +155,17 @@ pub fn encode_write(
 ) -> Bytes {
     let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
     encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations))
+}
+
+/// Returns an entry without effect whose output is the one that the shard remembers for the idempotency key of the write
+/// `entry`, or else that of a fenced write. Returns `None` if `entry` has no such key.
+pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
+    let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+    let write = write.decode().ok()?;
+    let (scoped_key, fingerprint) = write.compute_identity()?;
+    let fingerprint = (!write.accepts_any_fingerprint).then_some(fingerprint);
+    let idempotency = Idempotency { key: String::new(), scope: IdempotencyScope::Lookup { scoped_key, fingerprint } };
+    Some(encode_write(FormatVersion::V3, write.attempt, Some(&idempotency), &[] as &[Operation]))
 }
 
 /// Only a shard of version 3 records origins, so an import that has any may be of that version.
@@ -323,13 +341,17 @@ impl EncodedWrite<'_> {
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
         let ((attempt, idempotency), operations) = postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
         let add_fingerprint = |idempotency: Idempotency| match idempotency.scope {
-            IdempotencyScope::FirstPart { fingerprint } => (idempotency, fingerprint),
+            IdempotencyScope::FirstPart { fingerprint }
+            | IdempotencyScope::Lookup { fingerprint: Some(fingerprint), .. } => (idempotency, fingerprint),
             _ => (idempotency, xxh3_64(operations)),
         };
         Ok(DecodedWrite {
             attempt,
             accepts_any_fingerprint: self.version >= FormatVersion::V3
-                && matches!(idempotency, Some(Idempotency { scope: IdempotencyScope::LaterPart { .. }, .. })),
+                && matches!(
+                    idempotency.as_ref().map(|idempotency| idempotency.scope),
+                    Some(IdempotencyScope::LaterPart { .. } | IdempotencyScope::Lookup { fingerprint: None, .. })
+                ),
             idempotency: idempotency.map(add_fingerprint),
             operations: postcard::from_bytes(operations)?,
         })

@@ -62,11 +62,16 @@ pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&Do
         IdempotencyScope::Document => postcard::to_stdvec(&(key, document)),
         IdempotencyScope::Shard | IdempotencyScope::FirstPart { .. } => postcard::to_stdvec(&(key, no_document)),
         IdempotencyScope::LaterPart { .. } => postcard::to_stdvec(&(key, no_document, scope)),
+        IdempotencyScope::Lookup { scoped_key, .. } => return *scoped_key,
     };
     xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()
 }
 
 impl DecodedWrite {
+    pub(crate) fn is_lookup(&self) -> bool {
+        matches!(self.idempotency, Some((Idempotency { scope: IdempotencyScope::Lookup { .. }, .. }, _)))
+    }
+
     /// Returns the scoped key and the fingerprint of a write that has an idempotency key.
     pub(crate) fn compute_identity(&self) -> Option<(ScopedKey, u64)> {
         let (idempotency, fingerprint) = self.idempotency.as_ref()?;

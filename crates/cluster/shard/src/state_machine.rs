@@ -369,7 +369,7 @@ impl ShardStateMachine {
             self.deduplicated_writes.increment(1);
             return Ok(output);
         }
-        if matches!(self.reindex.fence, Fence::Frozen(_)) {
+        if write.is_lookup() || matches!(self.reindex.fence, Fence::Frozen(_)) {
             return Ok(Output::Dropped.encode());
         }
         self.reindex.has_writes = true;

@@ -4,11 +4,13 @@
 //! one instant.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Error, ErrorCode, Result, check_collection_name};
 
-use super::{ADMINISTRATION_TIMEOUT, Access, create_not_found_error};
+use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
 
 impl Node {
@@ -51,5 +53,21 @@ impl Node {
             Ok(Some(Command::SetAlias { alias: alias.to_owned(), collection, base_index: state.index }))
         };
         context.commit_request(plan).await
+    }
+}
+
+impl Context<'_> {
+    /// Returns the `routes` of `name`. For a keyed write, they include the collections that `name` has recently stood for.
+    pub(super) fn select_write_routes(
+        &self,
+        name: &str,
+        routes: &Arc<CollectionRoutes>,
+        idempotency_key: Option<&str>,
+    ) -> Result<Arc<CollectionRoutes>> {
+        let snapshot = self.member.catalog.snapshot.load();
+        let moves = snapshot.state.extension_3.alias_moves.get(name).filter(|_| idempotency_key.is_some());
+        let Some(moves) = moves else { return Ok(routes.clone()) };
+        let entries = Vec::from_iter(moves.iter().filter_map(|(_, target)| snapshot.find_entry(target)));
+        routes.derive_alias_routes(entries.iter().map(|entry| &*entry.routes)).map(Arc::new)
     }
 }

@@ -29,8 +29,8 @@ impl Node {
         let _permit = context.admit_request(collection, &operation.key.tenant).await?;
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
-            entry.routes.settings.check_operation(operation)?;
-            member.coordinator.write(&entry.routes, operation.clone(), key, deadline).await
+            let routes = context.select_write_routes(collection, &entry.routes, key)?;
+            member.coordinator.write(&routes, operation.clone(), key, deadline).await
         };
         context.run_on_collection(collection, |_| false, write).await?
     }
@@ -58,7 +58,8 @@ impl Node {
             let check = |operation: &Operation| {
                 entry.routes.settings.check_operation(operation).inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
-            let outcomes = member.coordinator.write_bulk(&entry.routes, &due_operations, check, key, deadline).await;
+            let routes = context.select_write_routes(collection, &entry.routes, key)?;
+            let outcomes = member.coordinator.write_bulk(&routes, &due_operations, check, key, deadline).await;
             if results.is_empty() {
                 results = outcomes;
             } else {

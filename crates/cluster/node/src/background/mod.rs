@@ -1,6 +1,7 @@
 //! The tasks that run as long as the node is a member. Each compares two states and acts on the difference, so none
 //! keeps anything that a crash could lose.
 
+mod alias_moves;
 mod cache;
 mod comparison;
 mod controller;
@@ -41,6 +42,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             reclamation::reclaim_space(member),
             quarantine::reclaim_quarantines(member),
             reindex::run_reindexes(member),
+            alias_moves::expire_alias_moves(member),
             scrub::scrub_replicas(member),
             cache::maintain_block_cache(member),
             warmup::warm_up_replicas(member),

@@ -160,6 +160,7 @@ fn describe_generation(
     let retired = state.iter_retired_generations(name).filter_map(|retired| entries.get(&retired.first_group));
     let retired_routes = retired.map(|entry| entry.routes.clone()).collect();
     Generation {
+        is_earlier_alias_target: false,
         is_closed,
         is_retired: false,
         began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,

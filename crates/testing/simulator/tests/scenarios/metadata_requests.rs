@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use raftsearch_model::{
     Action, ApiKey, CollectionRequest, DeletionRequest, ErrorCode, FormatVersion, Grant, ReindexRequest, Result,
-    SearchRequest,
+    SearchRequest, WriteOptions,
 };
 use raftsearch_node::{Node, RequestScope, Tuning};
 use raftsearch_simulator::{Cluster, Member};
 use serde_json::json;
 
 use crate::harness::*;
+use crate::loading::call_node;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -173,4 +174,32 @@ fn delayed_deletion_spares_what_was_written_after_another_attempt_returned() {
             assert!(matches!(documents[..], [None, Some(_)]), "{documents:?}");
         });
     }
+}
+
+#[test]
+fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() {
+    let tuning = Tuning { retired_shard_retention: TIMEOUT, ..Tuning::create_for_simulation() };
+    let create_cluster = |simulation| Cluster::new(simulation, 3, 0, tuning.clone());
+    run_scenario_on(0..2, create_cluster, (2, 3), async |harness| {
+        let write_ticket = async |node: Node| {
+            let options = WriteOptions { idempotency_key: Some("key".into()), ..WriteOptions::default() };
+            node.write("alias", create_put(1, "open"), options).await
+        };
+        call_node(harness, async |node| node.set_alias("alias", "main").await).await.unwrap();
+        let first_result = call_node(harness, write_ticket).await.unwrap();
+        let request = ReindexRequest { shards: Some(3), analyzer: None, max_documents_per_second: None };
+        harness.finish_reindex(&request, TIMEOUT).await.unwrap();
+        let move_alias = async |node: Node| {
+            node.create_collection(
+                "other",
+                CollectionRequest::new(node.get_collection("main").await?.settings.dimensions),
+            )
+            .await?;
+            node.set_alias("alias", "other").await
+        };
+        call_node(harness, move_alias).await.unwrap();
+        assert_eq!(call_node(harness, write_ticket).await, Ok(first_result));
+        harness.cluster.simulation.sleep(2 * TIMEOUT).await;
+        assert_ne!(call_node(harness, write_ticket).await.unwrap().token.collection, first_result.token.collection);
+    });
 }

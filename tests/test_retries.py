@@ -1,0 +1,101 @@
+"""Retries of requests between whose attempts an alias, a collection or the node changes."""
+
+import pytest
+from raftsearch import ApiError, Client
+
+from support.cluster import Cluster
+from support.proxy import Proxy, ProxyResponse
+from support.requests import encode_lines
+
+IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
+ALIAS = "/v1/collections/current"
+
+
+def move_alias(cluster, name):
+    cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
+
+
+@pytest.mark.parametrize(
+    ("method", "route", "body"),
+    [
+        ("PATCH", "documents/1", {"append": "comment"}),
+        (
+            "POST",
+            "bulk",
+            encode_lines([{"op": "patch", "id": str(index), "append": "comment"} for index in range(200)]),
+        ),
+    ],
+    ids=["patch", "bulk"],
+)
+def test_keyed_retry_applies_once_after_its_alias_moves(method, route, body):
+    with Cluster() as cluster:
+        responses = []
+        for node, text in ((1, "subject"), (2, "subject\ncomment"), (3, "subject\ncomment")):
+            collection = cluster.create_collection(f"tickets-{node}", shards=node)
+            cluster.write_bulk(collection, [{"id": "1", "text": text}])
+            move_alias(cluster, f"tickets-{node}")
+            responses.append(cluster.send_checked(node, method, f"{ALIAS}/{route}", body, headers=IDEMPOTENCY_HEADERS))
+        assert responses == [responses[0]] * 3
+        assert cluster.scroll_documents(collection)["1"]["text"] == "subject\ncomment"
+        cluster.send_checked(1, method, f"{ALIAS}/{route}", body, headers={"Idempotency-Key": "other"})
+        documents = [cluster.scroll_documents(f"/v1/collections/tickets-{node}")["1"] for node in (1, 2, 3)]
+        assert [document["text"].count("comment") for document in documents] == [1, 1, 2]
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_applied_write_succeeds_although_the_new_collection_of_its_alias_would_reject_it(is_bulk):
+    def drop_first_response(request, forward):
+        responses.append(forward(request))
+        move_alias(cluster, "new")
+        return responses[-1] if len(responses) > 1 else None
+
+    responses = []
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), drop_first_response) as proxy, Client(proxy.url) as client:
+        cluster.create_collection("old")
+        cluster.create_collection("new", dimensions=3)
+        move_alias(cluster, "old")
+        session = client.open_collection("current").start_session()
+        if is_bulk:
+            session.write_bulk([{"id": "1", "vector": [1, 0]}])
+        else:
+            session.put("1", vector=[1, 0])
+        assert responses[1].body == responses[0].body
+        assert (session.search("refund").hits, session.delete_by_query("refund")) == ([], 0)
+        with pytest.raises(ApiError, match="invalid_request"):
+            session.put("1", vector=[1, 0])
+
+
+def test_write_that_a_proxy_repeats_is_not_reported_as_refused():
+    def repeat_request(request, forward):
+        forward(request)
+        body = b'{"error": {"code": "no_quorum", "message": "shard 0 has no leader; the write was not applied"}}'
+        return ProxyResponse(503, body, (("Server", "nginx"),))
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), repeat_request) as proxy:
+        collection = cluster.create_collection()
+        with Client(proxy.url, retry_timeout=0) as client, pytest.raises(ApiError) as raised:
+            client.open_collection("tickets").put("1", text="refund")
+        assert list(cluster.scroll_documents(collection)) == ["1"]
+        assert raised.value.code == "outcome_unknown"
+        assert "not applied" not in raised.value.message
+
+
+@pytest.mark.parametrize(
+    ("method", "route", "body"),
+    [
+        ("PUT", "", {"dimensions": 2, "shards": 1}),
+        ("PATCH", "", {"field_weights": {"subject": 2}}),
+        ("POST", "/reindex", {"shards": 2}),
+    ],
+)
+def test_retry_returns_the_first_settings_after_a_drop_and_another_creation(method, route, body):
+    with Cluster(1) as cluster:
+        collection = "/v1/collections/tickets"
+        if method != "PUT":
+            cluster.create_collection(shards=1)
+        request = (1, method, collection + route, body)
+        expected = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
+        cluster.send_checked(1, "DELETE", collection)
+        assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected
+        cluster.create_collection(dimensions=3)
+        assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected
