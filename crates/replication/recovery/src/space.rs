@@ -37,12 +37,11 @@ pub(crate) fn measure_space(boot: &Boot) {
 
 /// Measures the free space regularly, and adapts the files that only hold space.
 pub(crate) async fn monitor_space(boot: Arc<Boot>) {
-    let (runtime, budget, path) =
-        (boot.runtime.clone(), boot.config.disk_budget.clone(), boot.data_path.join(RESERVE_FILE_NAME));
-    boot.runtime.run_blocking(Pool::Log, move || budget.open_reserve_file(&runtime, &path)).await.ok();
+    let mut is_first_job = true;
     while boot.state.lock().is_active() {
         let (job_boot, start_time) = (Arc::clone(&boot), boot.runtime.now());
-        boot.runtime.run_blocking(Pool::Log, move || maintain_space(&job_boot)).await;
+        boot.runtime.run_blocking(Pool::Log, move || maintain_space(&job_boot, is_first_job)).await;
+        is_first_job = false;
         let is_throttled = boot.config.disk_budget.get_status().level == SpaceLevel::Throttled;
         // The job shares its thread with the WAL, so on a slow disk it waits for or occupies it a fifth of the time.
         let interval = MEASUREMENT_INTERVAL.max((boot.runtime.now() - start_time) * 4);
@@ -51,12 +50,15 @@ pub(crate) async fn monitor_space(boot: Arc<Boot>) {
     }
 }
 
-fn maintain_space(boot: &Boot) {
+fn maintain_space(boot: &Boot, is_first_job: bool) {
     if !boot.state.lock().is_active() {
         return;
     }
-    measure_space(boot);
     let (budget, path) = (&boot.config.disk_budget, boot.data_path.join(RESERVE_FILE_NAME));
+    if is_first_job {
+        budget.open_reserve_file(&boot.runtime, &path).ok();
+    }
+    measure_space(boot);
     let result = if budget.get_status().level >= SpaceLevel::Low { boot.wal.remove_spares() } else { Ok(()) };
     if let Err(error) = result.and(budget.extend_reserve_file(&boot.runtime, &path, boot.config.max_reserve_file_bytes))
     {

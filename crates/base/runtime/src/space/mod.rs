@@ -28,6 +28,10 @@ const MAX_MARGIN_BYTES: u64 = 64 << 20;
 const FILE_DIVISOR: u64 = 12;
 /// A disk without headroom is full once nothing has been freeing enough space for this long.
 const FULL_DELAY: Duration = Duration::from_secs(2);
+/// The same while only checkpoints and small builds run, which a few single writes cause without end.
+const THROTTLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A build is small below the margin divided by this.
+const SMALL_BUILD_DIVISOR: u64 = 8;
 /// What no other file takes from the log, unless the disk is tiny.
 const MIN_LOG_SPACE_BYTES: u64 = 256 << 10;
 /// By then, the writes in flight have arrived, and the checkpoints that could free space have run.
@@ -123,6 +127,8 @@ struct BudgetState {
     /// Whether no job has run for [`IDLE_DELAY`].
     is_idle: bool,
     shortage_start: Option<Instant>,
+    /// Since when there has been neither headroom nor a large build.
+    throttle_start: Option<Instant>,
     has_refused_reservation: bool,
     status: SpaceStatus,
 }
@@ -205,7 +211,10 @@ impl DiskBudget {
         state.is_idle = now >= state.last_work_time + IDLE_DELAY;
         let is_short = final_headroom_bytes < 0 || (headroom_bytes < 0 && !is_working);
         state.shortage_start = is_short.then(|| state.shortage_start.unwrap_or(now));
+        let is_throttled = headroom_bytes < 0 && state.reserved_bytes <= margin_bytes / SMALL_BUILD_DIVISOR;
+        state.throttle_start = is_throttled.then(|| state.throttle_start.unwrap_or(now));
         let is_full = state.shortage_start.is_some_and(|start| now >= start + FULL_DELAY)
+            || state.throttle_start.is_some_and(|start| now > start + THROTTLE_TIMEOUT)
             || (final_headroom_bytes < 0 && free_bytes + state.reserved_bytes < margin_bytes)
             || (state.status.level >= SpaceLevel::Full && headroom_bytes < margin_bytes as i64 / 2);
         let mut status =
@@ -459,6 +468,19 @@ mod tests {
         drop(checkpoint);
         assert_eq!([measure_level(999, 11), measure_level(999, 13)], [Throttled, Full]);
         assert_eq!([850, 849, 1049, 1050].map(|bytes| measure_level(bytes, 14)), [Full, Exhausted, Exhausted, Low]);
+    }
+
+    #[test]
+    fn checkpoints_that_free_too_little_do_not_keep_a_disk_throttled() {
+        let budget = DiskBudget::default();
+        let mut account = budget.open_account(Arc::default());
+        account.set_usage(SpaceUsage { garbage_bytes: 50, ..SpaceUsage::default() });
+        let measure_level =
+            |second| budget.record_space(create_space(299), Instant::default() + Duration::from_secs(second)).level;
+        let (_checkpoint, build) = (budget.begin_reclamation(), budget.reserve_space(20, create_space(299)));
+        assert_eq!([0, 30].map(measure_level), [Throttled, Throttled]);
+        drop(build);
+        assert_eq!([31, 40, 42].map(measure_level), [Throttled, Throttled, Full]);
     }
 
     #[test]
