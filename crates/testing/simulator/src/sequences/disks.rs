@@ -1,4 +1,4 @@
-//! Sequences of disk faults. The history shows whether they lose a write.
+//! Sequences of disk faults.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,8 +14,12 @@ use crate::faults::FaultInjector;
 use crate::workload::Workload;
 use crate::{Member, convert_millis};
 
+/// A failed sync leaves lost sectors readable in only a part of the cases, and only a majority's loss shows.
+const FAILED_SYNC_ROUND_COUNT: usize = 5;
 /// It outlasts the start of a node that knows no peer.
 const START_DURATION: Duration = Duration::from_secs(3);
+/// The end of the name of a segment that is being received.
+const PARTIAL_SUFFIX: &str = ".segment.partial";
 
 impl Workload<'_> {
     /// Fails the syncs of all nodes during a write, and kills them. They restart on their page caches,
@@ -26,15 +30,49 @@ impl Workload<'_> {
             let disk = member.host.get_disk();
             disk.set_failing_paths("");
             disk.set_failing_operation(Some(DiskOperation::Sync));
-            cluster.keep_stopped(&member, member.disk_faults.count_during(cluster.sleep_millis(50..=500))).await;
+            let sync_count = disk.get_sync_count();
+            let failure = cluster.simulation.wait_until(POLL_INTERVAL, || disk.get_sync_count() > sync_count);
+            cluster.keep_stopped(&member, member.disk_faults.count_during(failure)).await;
             member.host.kill();
             disk.set_failing_operation(None);
         };
-        let member = cluster.choose_member();
-        futures::join!(join_all(cluster.list_members().into_iter().map(fail_syncs)), self.write_to_shard(&member, 0));
-        self.write_until_acknowledged(&member, 0).await?;
-        cluster.list_hosts().iter().for_each(Host::cut_power);
-        self.read_document(&self.find_key(0)).await.map(drop)
+        for _ in 0..FAILED_SYNC_ROUND_COUNT {
+            let (member, failures) = (cluster.choose_member(), cluster.list_members().into_iter().map(fail_syncs));
+            futures::join!(join_all(failures), self.write_to_shard(&member, 0));
+            self.write_until_acknowledged(&member, 0).await?;
+            cluster.list_hosts().iter().for_each(Host::cut_power);
+            self.read_document(&self.find_key(0)).await?;
+        }
+        Ok(())
+    }
+
+    /// Refills an empty disk while the syncs of its received files fail at first. Its segments must survive a power loss.
+    /// They are compared directly, because a repair from the peers would hide their loss from the history.
+    pub(super) async fn fail_snapshot_syncs(&self) -> Result<(), String> {
+        let (cluster, member) = (self.client.cluster, self.client.cluster.choose_member());
+        let disk = member.host.get_disk();
+        member.host.cut_power();
+        disk.wipe();
+        disk.set_failing_paths(PARTIAL_SUFFIX);
+        disk.set_failing_operation(Some(DiskOperation::Sync));
+        let has_partial_file =
+            || disk.list_files().iter().any(|(path, _)| path.to_string_lossy().ends_with(PARTIAL_SUFFIX));
+        if cluster.simulation.wait_until(2 * START_DURATION, has_partial_file).await {
+            cluster.sleep_millis(0..=100).await;
+        }
+        disk.set_failing_operation(None);
+        self.client.wait_until_converged().await?;
+        let paths = disk.list_files().into_iter().map(|(path, _)| path);
+        let paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "segment"));
+        let segments =
+            Vec::from_iter(paths.map(|path| (disk.read_file(&path).expect("the file was just listed"), path)));
+        member.host.cut_power();
+        for (expected, path) in segments {
+            if disk.read_file(&path).is_ok_and(|content| content != expected) {
+                cluster.report_violation("durability", format!("a power loss changed {path:?} of node {}", member.id));
+            }
+        }
+        Ok(())
     }
 
     /// Commits a write while one replica is down, kills all nodes, and rolls another replica back to before the write.

@@ -14,6 +14,7 @@ use crate::workload::Workload;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum FaultSequence {
     FailedSync,
+    FailedSnapshotSync,
     RollbackAfterCrash,
     RollbackBeforeGrowth,
     LostMetadataReply,
@@ -29,6 +30,7 @@ impl FaultSequence {
         match founder_count {
             1 => sequences.extend([Self::RollbackBeforeGrowth; 4]),
             _ => sequences.extend([
+                Self::FailedSnapshotSync,
                 Self::RollbackAfterCrash,
                 Self::LostMetadataReply,
                 Self::LostReindexTarget,
@@ -57,6 +59,7 @@ impl Workload<'_> {
         tracing::info!(?sequence, node_count, "beginning a sequence of faults");
         match sequence {
             FaultSequence::FailedSync => self.fail_syncs_before_power_loss().await?,
+            FaultSequence::FailedSnapshotSync if replica_count >= 2 => self.fail_snapshot_syncs().await?,
             FaultSequence::RollbackAfterCrash if replica_count >= 3 => self.roll_back_after_crash(injector).await?,
             FaultSequence::RollbackBeforeGrowth if node_count == 1 => self.roll_back_before_growth().await?,
             FaultSequence::LostMetadataReply if node_count >= 3 => cluster.check_lost_metadata_reply().await?,

@@ -73,7 +73,8 @@ impl Cluster {
         let stopped = self.choose_matching_member(|member| self.find_replica(member.id, source).is_none());
         stopped.host.kill();
         let count_documents = async |node: Node| {
-            let documents = node.get_documents(NAME, vec![create_key(0)], REQUEST_TIMEOUT).await?;
+            // These keys need every shard.
+            let documents = node.get_documents(NAME, (0..100).map(create_key).collect(), REQUEST_TIMEOUT).await?;
             Ok(documents.iter().flatten().count())
         };
         let read = async {
