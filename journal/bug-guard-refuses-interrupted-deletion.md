@@ -18,13 +18,14 @@ The guard needs a document with the negated key, and probed the state that the f
 Unless a spared document satisfies the guard, the deletion picks one that does, and deletes it after all others. That needs no
 stored state, so it also serves a repeat without an idempotency key.
 
-A gap remains if a filter negates several keys and no document has them all. There is then one such document per key, and they are
-deleted in one last bulk write. If only a part of that applies, the repeat is refused and names the key that is gone; at most one
-document per other key is left.
+If a filter negates several keys and no document has them all, there is one such document per key, and they are deleted in one last bulk
+write. If only a part of that applied, the state equals that of a misspelled key, so the repeat was refused. From cluster version 3 on, the deletion
+first records a hash of its selection and of each such document's version among the metadata's request results. The guard lets a deletion pass that
+still matches a recorded document. That costs one metadata commit for each, and needs that group's majority. The gap remains at versions 1 and 2.
 
 ## Test
 
-`an_interrupted_deletion_with_a_negation_continues` in the simulator's scenarios.
+`an_interrupted_deletion_with_a_negation_continues` and `a_deletion_with_several_negated_keys_continues_after_a_partly_applied_last_write` in the simulator's scenarios.
 
 One of the finders' scripts waits for an interrupted deletion that has removed every document with the key. That state no longer
 occurs, so it ends in its set-up. The scenario instead kills a node at 40 moments, and demands that each repeat succeeds.

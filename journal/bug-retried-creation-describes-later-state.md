@@ -7,6 +7,9 @@ name, the `PUT` answered 200 with the new settings. No retry had an effect.
 
 **Cause.** A request's record has its status but not the settings, so the response reads the current ones.
 
-**Fix.** None yet. The records would have to store the settings.
+**Fix.** The entry of a keyed creation, reindex or change of the settings records the collection's settings and reindex as it left them, and every
+attempt returns those. The metadata keeps the last 1,024.
 
-**Test.** `test_retry_of_a_creation_returns_its_result_after_a_drop` is expected to fail.
+**Test.** `test_retry_returns_the_first_settings_after_a_drop_and_another_creation`.
+
+**Cost.** Up to 1,024 copies of settings in the metadata.

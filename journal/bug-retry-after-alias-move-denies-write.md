@@ -1,14 +1,20 @@
-# An applied write raises `invalid_request` after its alias moves
+# A keyed retry applied again, or was denied, after its alias moved
 
-**Found by:** a model that tested the fixes of the clients and commands, and wrote none of them.
+**Found by** a model that reviewed the manual's caveats, and one that tested the clients. Neither wrote the code.
 
-**Symptom.** A put through an alias lost its response, and the alias moved to a collection with other dimensions. The
-Python client raised `invalid_request`, although the first collection had the document.
+**How it showed.** A write through an alias lost its response, and the alias moved. The retry appended its text a second time to the
+document's copy. If the new collection had other dimensions, the client raised `invalid_request`, although the old one had the document.
 
-**Cause.** Both clients take a rejection for the result of all attempts, which holds only within one collection. A
-response does not say whether the shard that has the key rejected the write.
+**Cause.** Only the shards of the old collection knew the idempotency key.
 
-**Fix.** None; it is a known issue.
+**Fix.** From cluster version 3 on, the metadata keeps the collections that an alias has left, for 15 to 30 minutes. A keyed write asks them first,
+as it asks the retired shards of a reindex, and before it is checked against the new settings. Those shards still accept writes, so the lookup is a log
+entry, which follows any attempt that is already in the log. It holds only the key's hash and the fingerprint. It leaves no record, so that
+the same key can still be used under the old collection's own name.
 
-**Test.** `test_applied_write_is_not_reported_as_invalid_after_its_alias_moves` in `tests/known_issues/test_clients.py`,
-an expected failure.
+A first attempt that reaches the old shard only after the lookup applies there, and its retry in the new collection: once in each. A drop of the old
+collection discards its keys. Versions 1 and 2 have neither the record nor the entry, so the bug remains there.
+
+**Test.** `tests/test_retries.py`, and `idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends`.
+
+**Cost.** During that time a keyed write takes one more commit for each earlier collection, and fails while that shard has no majority.

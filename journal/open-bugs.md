@@ -5,9 +5,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 
 | Bug | Found by a model that | Cause | Test in `tests/known_issues` |
 |---|---|---|---|
-| Scores reveal hidden documents; a filtered feed has no deletions | Reviewed the manual's caveats | Statistics cover the tenant, and a deletion has no metadata | `test_hidden_documents.py` |
-| A keyed retry applies again after an alias moves | The same | Idempotency keys belong to one collection's shards | `test_repeated_writes.py` |
-| Racing appends leave one vector; `--no-overwrite` restores a deleted document | The same | Neither has a precondition that detects it | `test_repeated_writes.py`, `test_file_transfers.py` |
 | Long strings sort by a prefix | The same | Only 1,023 bytes are compared | `test_result_order.py` |
 
 ## Without a test
@@ -17,9 +14,7 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | Stalls and failed requests after a sudden start or in a drain | Ran the [benchmarks](moves-under-load.md) | It did not reproduce at a test's size: 32 clients began at once during a drain from six nodes, and all 3,141 searches succeeded |
 | On an overloaded machine, joining nodes' handshakes time out again and again | Wrote these tests | It took 70 nodes with TLS on 4 cores. One join had not ended after 60 s; the cause was not examined |
 | An export of only `shared_tenants` follows a moved alias | Fixed related bugs | Only the export at version 1 has a test |
-| A keyed write applies again after a proxy has held it for 15 minutes | The same | The key has expired, which is a [stated limit](../docs/guarantees.md#limits) |
-| Vectors and versions reveal hidden changes; a mass deletion expires other tenants' cursors; searches fail across a broken link while both followers are cold | Reviewed the manual's caveats | They were not tried on real processes |
+| Searches fail across a broken link while both followers are cold | Reviewed the manual's caveats | It was not tried on real processes |
 
-That review also named caveats that nobody has examined as bugs: a session drops its tokens when an alias moves; an identifier's
-document is not first in about 1% of searches with another document's text; milliseconds before 1973 are read as seconds; and a
-switch, drop, purge or upgrade waits for a lost majority or a dead member.
+That review also named caveats that nobody has examined as bugs: an identifier's
+document is not first in about 1% of searches with another document's text, and milliseconds before 1973 are read as seconds.

@@ -8,7 +8,7 @@ from support.proxy import Proxy
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a rejection by the alias's new collection counts for all attempts")
-def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves():
+def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves_at_version_2():
     def move_alias(request, forward):
         response = forward(request)
         if response.status != 200:
@@ -16,7 +16,11 @@ def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves():
         cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
         return None
 
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_alias) as proxy, Client(proxy.url) as client:
+    with (
+        Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster,
+        Proxy(cluster.get_port(1), move_alias) as proxy,
+        Client(proxy.url) as client,
+    ):
         cluster.write_bulk(cluster.create_collection("old"), [{"id": "1"}])
         cluster.create_collection("new", dimensions=3)
         cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})

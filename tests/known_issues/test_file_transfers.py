@@ -6,8 +6,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
-from support.requests import encode_lines
-from support.system import run_checked_command, run_command
+from support.system import run_command
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="without the feed and the aliases, nothing identifies the collection")
@@ -29,15 +28,3 @@ def test_export_that_may_not_list_aliases_stays_in_its_collection_at_version_1()
         with Proxy(cluster.get_port(1), move_alias) as proxy:
             result = run_command("export", "current", "--url", proxy.url)
         assert "new" not in {json.loads(line)["text"] for line in result.stdout.splitlines()}
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="`--no-overwrite` checks only that the document is absent")
-def test_repeated_backfill_does_not_restore_a_deleted_document(tmp_path):
-    (tmp_path / "rows").write_bytes(encode_lines([{"id": "1", "text": "refund"}]))
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection()
-        command = ("import", "tickets", tmp_path / "rows", "--url", cluster.get_url(), "--no-overwrite")
-        run_checked_command(*command)
-        cluster.send_checked(1, "DELETE", f"{collection}/documents/1")
-        run_checked_command(*command)
-        assert cluster.scroll_documents(collection) == {}

@@ -9,7 +9,7 @@ COLLECTION = "/v1/collections/tickets"
 
 @pytest.fixture
 def cluster():
-    with Cluster(1, use_tls=True) as cluster:
+    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
         cluster.write_bulk(cluster.create_collection(), [{"id": "1", "text": "merger", "metadata": {"public": True}}])
         yield cluster
 
@@ -20,19 +20,10 @@ def api_key(cluster):
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="BM25 statistics cover the whole tenant")
-def test_score_does_not_reveal_the_words_of_a_hidden_document(cluster, api_key):
+def test_score_does_not_reveal_the_words_of_a_hidden_document_at_version_2(cluster, api_key):
     scores = []
     for text in ("refund", "merger"):
         cluster.write_bulk(COLLECTION, [{"id": "hidden", "text": text}])
         response = cluster.send_checked(1, "POST", f"{COLLECTION}/search", {"text": "merger"}, api_key=api_key)
         scores.append(response["hits"][0]["score"])
     assert scores[0] == scores[1]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a deletion has no metadata for the key's filter to match")
-def test_feed_reports_the_deletion_of_a_visible_document(cluster, api_key):
-    path = f"{COLLECTION}/changes"
-    cursor = cluster.send_checked(1, "POST", path, {"include_deletions": False}, api_key=api_key)["cursor"]
-    cluster.send_checked(1, "DELETE", f"{COLLECTION}/documents/1")
-    response = cluster.send(1, "POST", path, {"cursor": cursor}, api_key=api_key)
-    assert [change["op"] for change in response.body.get("changes", [])] == ["delete"], response

@@ -6,16 +6,6 @@ from support.cluster import Cluster
 from support.system import get_release_binary
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request's record has no settings")
-def test_retry_of_a_creation_returns_its_result_after_a_drop():
-    with Cluster(1) as cluster:
-        collection, headers = "/v1/collections/tickets", {"Idempotency-Key": "creation"}
-        request = (1, "PUT", collection, {"dimensions": 2, "shards": 1})
-        expected = cluster.send_checked(*request, headers=headers)
-        cluster.send_checked(1, "DELETE", collection)
-        assert cluster.send(*request, headers=headers).body == expected
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key's filter names its rules only from version 3 on")
 def test_key_keeps_its_month_bound_while_the_cluster_version_is_2():
     with Cluster(1, binary=get_release_binary(2), use_tls=True) as cluster:
