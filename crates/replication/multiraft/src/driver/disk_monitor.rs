@@ -20,8 +20,10 @@ pub(super) struct DiskMonitor {
     tick: u64,
     /// A leaky bucket of the ticks with a late append.
     lateness: u64,
-    /// The disk counts as slow before this tick.
+    /// Appends count as slow before this tick.
     recovery_tick: u64,
+    /// Reads count as slow before this tick.
+    read_recovery_tick: u64,
     /// The oldest pending read, and the tick since which it has been that.
     oldest_read: (Option<u64>, u64),
     previous_bytes: u64,
@@ -38,6 +40,7 @@ impl DiskMonitor {
             tick: 0,
             lateness: 0,
             recovery_tick: 0,
+            read_recovery_tick: 0,
             oldest_read: (None, 0),
             previous_bytes: 0,
             recent_bytes: Default::default(),
@@ -50,7 +53,7 @@ impl DiskMonitor {
         let (is_late, limit) = (append_ticks >= LATE_APPEND_TICKS, self.timeout_ticks * LATE_TICK_WEIGHT);
         self.lateness =
             if is_late { limit.min(self.lateness + LATE_TICK_WEIGHT) } else { self.lateness.saturating_sub(1) };
-        if is_late && (self.lateness == limit || self.is_slow()) {
+        if is_late && (self.lateness == limit || self.has_slow_appends()) {
             if !self.is_slow() {
                 tracing::warn!("WAL appends keep taking over 100 ms: giving up leaderships");
             }
@@ -72,11 +75,15 @@ impl DiskMonitor {
             if !self.is_slow() {
                 tracing::warn!("a disk read hangs: giving up leaderships");
             }
-            self.recovery_tick = self.tick + self.penalty_ticks;
+            self.read_recovery_tick = self.tick + self.penalty_ticks;
         }
     }
 
     pub fn is_slow(&self) -> bool {
+        self.has_slow_appends() || self.tick < self.read_recovery_tick
+    }
+
+    pub fn has_slow_appends(&self) -> bool {
         self.tick < self.recovery_tick
     }
 

@@ -172,6 +172,7 @@ impl Driver {
         let is_disk_full = context.writer.get_log().is_disk_full();
         let append_ticks = context.writer.count_tick();
         maintenance.disk.record_tick(if is_disk_full { 0 } else { append_ticks }, context.writer.get_written_bytes());
+        context.has_slow_appends = maintenance.disk.has_slow_appends();
         maintenance.disk.record_oldest_read(context.shared.runtime.disk.get_oldest_pending_read());
         let wal_bytes = context.writer.get_log().get_byte_count();
         maintenance.space_account.set_usage(SpaceUsage {

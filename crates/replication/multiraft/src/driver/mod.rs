@@ -81,6 +81,7 @@ impl Driver {
             now,
             tick: 0,
             disturbance_tick: 0,
+            has_slow_appends: false,
             election_ticks: tuning.count_ticks(tuning.election_timeout),
             quorum_ticks: tuning.count_ticks(tuning.quorum_timeout),
             next_campaign_time: None,

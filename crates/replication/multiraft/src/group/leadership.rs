@@ -169,6 +169,12 @@ impl Group {
         if !must_leave && (is_preferred || context.transfer_budget == 0 || self.raft.has_pending_conf()) {
             return;
         }
+        // An election that waits for this node's slow vote is an outage, and the next leader needs the same disk.
+        let can_lead = !is_outgoing && !self.handle.is_damaged() && !self.is_stalled(context);
+        let is_live_peer = |voter: &Member| context.peers.get_live_member(voter).is_some();
+        if context.has_slow_appends && can_lead && !self.configuration.has_quorum(is_live_peer) {
+            return;
+        }
         let successors = self.configuration.voters.iter().filter(|voter| {
             voter.replica != self.raft.id
                 && (must_leave || preferred_leader == Some(voter.node))

@@ -70,6 +70,7 @@ pub(crate) struct Context {
     pub tick: u64,
     /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.
     pub disturbance_tick: u64,
+    pub has_slow_appends: bool,
     pub election_ticks: u64,
     pub quorum_ticks: u64,
     /// The earliest campaign time of any group.

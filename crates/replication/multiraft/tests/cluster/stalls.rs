@@ -90,6 +90,7 @@ fn an_election_waits_for_one_sync_of_a_slow_voter() {
             cluster.get_host(1).kill();
             let has_leader = || !cluster.list_leaders(GROUP).is_empty();
             assert!(cluster.simulation.wait_until(milliseconds(6_500), has_leader).await);
+            assert!(!cluster.simulation.wait_until(milliseconds(20_000), || !has_leader()).await);
         });
     }
 }
