@@ -1,4 +1,4 @@
-# A leader that receives no large packets keeps its shard (open)
+# A leader that receives no large packets keeps its shard
 
 **Found by** a model that tested the [fix for stalled leaders](bug-leader-without-progress.md), and wrote none of the code.
 
@@ -9,4 +9,13 @@ If only the leader's outgoing packets are dropped, it is replaced in 2 s.
 **Cause,** from reading the code. A leader measures a stall only while it has uncommitted entries (`multiraft/src/group/stalls.rs`), and the proposal never arrives.
 It blocks the later calls on its connection. Heartbeats arrive, so the coordinator does not ask a follower to relay (`coordinator/src/leader.rs`).
 
-**Test.** `test_write_succeeds_while_the_leader_loses_large_packets` in `tests/known_issues/test_link_faults.py`. It passes without the fault. No fix was tried.
+**Fix.** A node closes its connections to a peer when [a lane's backlog](bug-leaders-resign-on-slow-links.md) has not moved for nine samples. Handshakes are padded
+to 9 KiB, which every release ignores, so the two cannot reconnect over that link. The fault is then an ordinary partition: a third node
+[relays](bug-relay-misses-metadata-and-large-packets.md), or the others elect a leader. The relay's own check of the peer is padded too, so it finds its own faulty link at once.
+
+`TCP_USER_TIMEOUT` would be less code, but it cannot see past a proxy.
+
+**Test.** `test_write_succeeds_while_the_leader_loses_large_packets` in `tests/test_link_faults.py`.
+
+**Cost.** Such a link no longer carries small messages either, so a cluster with the fault on all links does not connect. A connection that TCP cannot
+advance for 2 s is replaced, and its calls are repeated.

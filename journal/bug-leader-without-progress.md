@@ -20,7 +20,7 @@ It now asks only the leader again.
 **Tests.** `stalls.rs` in `multiraft` and in the simulator's scenarios.
 
 **Cost and limits.** Syncs above 1.75 s on a majority make writes wait, and end as `no_quorum` at their deadline. On an idle shard the time counts
-from the first write. A sole replica waits for its disk. Reads that hang while no entry is applied move no leadership.
+from the first write. A sole replica waits for its disk. [Reads that hang while no entry is applied](bug-idle-leader-with-hanging-reads.md) were fixed later.
 
 **Independent test.** A model that did not write the fix froze both followers' disks: the first write was undecided, and the next six were refused at their deadlines and
 never applied. A leader whose outgoing large packets were dropped was replaced in 2 s. It found that [a loss in both directions goes unnoticed](bug-leader-loses-large-proposals.md),

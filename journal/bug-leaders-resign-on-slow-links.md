@@ -1,4 +1,4 @@
-# On slow links, leaders resign before a large write commits (open)
+# On slow links, leaders resign before a large write commits
 
 **Found by** a model that tested the [fix for stalled leaders](bug-leader-without-progress.md), and wrote none of the code. That fix introduced it.
 
@@ -14,5 +14,14 @@
 **Cause,** from the log and the code. `resign_if_commit_is_stalled` in `multiraft/src/group/stalls.rs` allows 1.75 s plus 1 s per megabyte, whether or not
 bytes are arriving. The coordinator then sends the write to the next leader, which has the same limit.
 
-**Test.** `test_large_write_commits_over_slow_links` in `tests/known_issues/test_link_faults.py`. It failed four of four runs, and passed four of four with b27c869.
-It takes 57 s, because smaller writes fail only at times: 0.8 MB at 4 Mbit/s committed in two of three further runs. No fix was tried.
+**Fix.** The transport measures progress (`transport/src/progress.rs`). A connection counts every read, also within a frame. While a lane has undelivered
+frames, a node fetches its peer's counters over the control lane every 250 ms. A leader resigns only after 1.75 s in which no backlog on a replication lane
+to a voter has moved. Earlier releases answer that they lack the service, and their lanes always count as moving.
+
+The coordinator also repeated a proposal after 1 s, so the entry was replicated several times. Its first attempt now waits for a transfer at 1 Mbit/s, up to half of its time.
+
+**Tests.** `test_large_write_commits_over_slow_links` in `tests/test_link_faults.py` now takes 9 s in all, and a second test has followers of each earlier release.
+`a_large_entry_on_a_slow_network_commits_without_an_election` also runs at 100 KiB/s.
+
+**Cost.** Up to four small calls per second, lane and peer. A coordinator without a replica notices later that a live leader does not answer a large write.
+Other writes to the shard still wait for the transfer, and end as `no_quorum` at their deadlines; health is red meanwhile.

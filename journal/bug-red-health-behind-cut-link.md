@@ -1,4 +1,4 @@
-# Health reports no leader for a shard behind one cut link (open)
+# Health reports no leader for a shard behind one cut link
 
 **Found by** a model that tested the [relay of writes](bug-cut-link-to-leader-fails-writes.md), and wrote none of the code.
 
@@ -7,4 +7,9 @@ The other nodes report `yellow`.
 
 **Cause,** from reading the code. `Survey::collect` in `node/src/health.rs` asks only connected nodes, and only the leader's own report shows that a group has one.
 
-**Test.** `test_health_is_not_red_for_a_writable_shard_behind_a_cut_link` in `tests/known_issues/test_link_faults.py`. Without the fault, health is green. No fix was tried.
+**Fix.** The [relay](bug-relay-misses-metadata-and-large-packets.md) carries the leader's report. Health is yellow and names the two nodes. Its code is
+`reduced_redundancy`, because earlier Rust clients refuse an unknown one.
+
+**Test.** `test_health_is_not_red_for_a_writable_shard_behind_a_cut_link` in `tests/test_link_faults.py`.
+
+**Limit.** Health is still red for the 1 to 2 s before the relay connects, and below cluster version 3.

@@ -54,7 +54,9 @@ The product has 0.75. It trades the time of a recovery for requests, and misses 
 - **Postponing the hedges of a coordinator that had stalled itself.** Only 9% of the hedges followed such a stall.
 - **New nodes that share cores**, to fit a join on one machine. They refused 36,147 searches, which measures the setup.
 
-## Not fixed: a drain from six nodes to five
+## A drain from six nodes to five
+
+This was [fixed later](bug-failed-requests-under-load.md).
 
 At 6,738 searches/s, three of four drains refused searches. The code before these changes failed 10,797 and 25,170 requests there. Six nodes without zones form three placement groups, and a search asks the two nodes of one. With five, each node is its
 own failure domain, and a search asks itself, the next node and one more: the calls per search rise from 2.0 to 2.8 in the drain's first second. The nodes then use 90% of their cores

@@ -11,10 +11,8 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 
 | Bug | Found by a model that | Why it has none |
 |---|---|---|
-| Stalls and failed requests after a sudden start or in a drain | Ran the [benchmarks](moves-under-load.md) | It did not reproduce at a test's size: 32 clients began at once during a drain from six nodes, and all 3,141 searches succeeded |
-| On an overloaded machine, joining nodes' handshakes time out again and again | Wrote these tests | It took 70 nodes with TLS on 4 cores. One join had not ended after 60 s; the cause was not examined |
+| Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
 | An export of only `shared_tenants` follows a moved alias | Fixed related bugs | Only the export at version 1 has a test |
-| Searches fail across a broken link while both followers are cold | Reviewed the manual's caveats | It was not tried on real processes |
 
 That review also named caveats that nobody has examined as bugs: an identifier's
 document is not first in about 1% of searches with another document's text, and milliseconds before 1973 are read as seconds.

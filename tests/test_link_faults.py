@@ -4,9 +4,11 @@ import random
 import subprocess
 import time
 
+import pytest
+
 from support.cluster import FIRST_GROUP_ID
 from support.network import PartitionableCluster, list_cut_links, run_nft
-from support.system import poll_until, require_programs, wait_until
+from support.system import get_release_binary, poll_until, require_programs, wait_until
 
 FAILURE_DETECTION_SECONDS = 2
 
@@ -53,14 +55,18 @@ def limit_peer_egress(cluster, rate):
     run_nft(rules)
 
 
+def assert_large_write_commits_at_8_mbit(cluster, collection):
+    cluster.wait_until_green()
+    limit_peer_egress(cluster, "8mbit")
+    path = f"{collection}/documents/1?timeout_ms=55000"
+    response = cluster.send(1, "PUT", path, {"text": random.Random(1).randbytes(1_600_000).hex(" ", 16)})
+    assert response.status == 200, response
+
+
 def test_large_write_commits_over_slow_links():
     require_programs("tc")
     with PartitionableCluster() as cluster:
-        path = f"{cluster.create_collection()}/documents/1?timeout_ms=55000"
-        cluster.wait_until_green()
-        limit_peer_egress(cluster, "8mbit")
-        response = cluster.send(1, "PUT", path, {"text": random.Random(1).randbytes(1_600_000).hex(" ", 16)})
-        assert response.status == 200, response
+        assert_large_write_commits_at_8_mbit(cluster, cluster.create_collection())
 
 
 def test_write_through_alias_succeeds_with_cut_link():
@@ -96,3 +102,14 @@ def test_node_without_a_link_to_the_metadata_leader_learns_of_a_new_collection()
         cluster.set_link_faults(list_cut_links([1], [3]))
         request = (3, "PUT", f"{cluster.create_collection(node=2)}/documents/1?timeout_ms=2000", {})
         assert poll_until(lambda: cluster.send(*request).status == 200, 8), cluster.send(*request)
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_large_write_commits_over_slow_links_to_an_earlier_release(version):
+    """That release gets padded handshakes and progress calls, and reports no progress."""
+    require_programs("tc")
+    with PartitionableCluster(binary=get_release_binary(version)) as cluster:
+        collection = cluster.create_collection()
+        cluster.replace_binary(1)
+        wait_until(lambda: cluster.list_shards(collection)[0]["leader"] == 1)
+        assert_large_write_commits_at_8_mbit(cluster, collection)

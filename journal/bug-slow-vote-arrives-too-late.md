@@ -1,0 +1,17 @@
+# An election that needed a slow voter took 45 s
+
+**Found by** a model that tested disk faults.
+
+**Symptom.** With one of three nodes dead and syncs of 3 s on another, a shard had no leader for 45 s.
+
+**Cause.** The candidate timed out and began a pre-vote, in which `raft-rs` ignores votes. The slow voter's grant of that pre-vote then started the next term.
+
+**Fix.** A grant of the current term resumes the campaign, with its earlier votes. That is safe, because a pre-vote changes neither term, vote nor log.
+A voter ignores pre-votes while its own vote is not durable.
+
+**The first fix was incomplete.** When an unrelated change shifted the test's timing, the slow node won, and at once transferred its leadership. That second election
+waited for its disk again. A node with slow appends now keeps a group that has no majority without it.
+
+**Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/test_slow_disks.py`.
+
+**Cost.** An ignored pre-vote is repeated after 40 ms or more.
