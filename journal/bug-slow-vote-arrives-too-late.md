@@ -12,6 +12,9 @@ A voter ignores pre-votes while its own vote is not durable.
 **The first fix was incomplete.** When an unrelated change shifted the test's timing, the slow node won, and at once transferred its leadership. That second election
 waited for its disk again. A node with slow appends now keeps a group that has no majority without it.
 
+A trace of the system calls then showed that four of seven syncs saved the identity files. They are saved when the log is idle, and a slow append counted as
+idleness. That check now runs behind the append, and the disk's probe record waits 100 ms for real ones. In 12 runs, the shard then served after 9 to 12 s, instead of 15 to 24.
+
 **Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/test_slow_disks.py`.
 
 **Cost.** An ignored pre-vote is repeated after 40 ms or more.

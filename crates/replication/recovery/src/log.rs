@@ -221,7 +221,11 @@ async fn run_maintenance(boot: Arc<Boot>) {
         let is_outdated = |state: &State| {
             !state.unsaved_peers.is_empty() || state.identity.history.current.sequence < previous_sequence
         };
-        if is_log_idle && is_outdated(&boot.state.lock()) {
+        // A slow append looks like idleness until a job behind it has run.
+        let job_boot = Arc::clone(&boot);
+        let is_unchanged = move || job_boot.wal.get_synced_sequence() == previous_sequence;
+        let must_save = is_log_idle && is_outdated(&boot.state.lock());
+        if must_save && boot.runtime.run_blocking(Pool::Log, is_unchanged).await {
             boot.update_identity(|_| {}).await;
         }
         // Saves the members that were added or removed.

@@ -60,6 +60,8 @@ pub(super) struct Maintenance {
     /// The writer's last batch at the previous tick, and the last tick that saw a new one.
     observed_batch: BatchNumber,
     write_tick: u64,
+    /// The consecutive ticks without a pending WAL record.
+    idle_ticks: u64,
     peer_timeouts: metrics::Counter,
     gauges: Gauges,
 }
@@ -101,6 +103,7 @@ impl Maintenance {
             cache_bytes: 0,
             observed_batch: 0,
             write_tick: 0,
+            idle_ticks: 0,
             peer_timeouts: metrics::counter!("raftsearch_raft_peer_timeouts_total"),
             gauges,
         }
@@ -125,8 +128,10 @@ impl Driver {
         let writer = &self.context.writer;
         let durable_waiters = self.maintenance.sync_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
         durable_waiters.for_each(|(_, sender)| _ = sender.send(()));
+        self.maintenance.idle_ticks = if writer.get_pending_bytes() == 0 { self.maintenance.idle_ticks + 1 } else { 0 };
+        // An immediate probe would delay the record with which a peer responds to the last append.
         if self.maintenance.disk.is_slow()
-            && writer.get_pending_bytes() == 0
+            && self.maintenance.idle_ticks > 2
             && let Some(group) = self.groups.values_mut().next()
         {
             group.write_probe_record(&mut self.context);
