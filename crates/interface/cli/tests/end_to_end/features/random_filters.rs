@@ -127,6 +127,7 @@ impl Fixture {
             self.nodes[0].send_raw(Method::POST, "/bulk?timeout_ms=60000", body).expect_success()["errors"],
             false
         );
+        self.nodes[0].wait_until_converged(self.nodes.len());
     }
 
     /// Checks the total, and the ids and the metadata of two pages.

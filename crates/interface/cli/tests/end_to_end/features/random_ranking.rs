@@ -20,6 +20,7 @@ const PAGE_SIZE: usize = 7;
 struct Fixture {
     random: StdRng,
     nodes: Vec<Resource>,
+    tokens: Vec<Value>,
     tickets: BTreeMap<Key, TimedTicket>,
     id_count: usize,
 }
@@ -93,7 +94,7 @@ impl Fixture {
                 _ => self.tickets.entry(key).insert_entry(new).get().ticket.format_line(tenant, &id),
             });
         }
-        self.nodes[0].load(lines);
+        self.tokens.extend_from_slice(self.nodes[0].load(lines).as_array().unwrap());
     }
 
     fn generate_text(&mut self, body: &mut Value) -> TextSearch {
@@ -143,6 +144,7 @@ impl Fixture {
         body["shared_tenant"] = json!(search.is_shared.then_some(TENANTS[1]));
         body["boosts"] = search.boosts.iter().map(Boost::format_json).collect();
         body["group_by"] = json!(search.group_key);
+        body["tokens"] = json!(self.tokens);
         (body, search)
     }
 
@@ -229,7 +231,7 @@ impl Fixture {
         expected.retain(|(key, _)| key.1.starts_with("11"));
         expected.sort_by(|left, right| left.1.ticket.compare_by(&right.1.ticket, "status", true));
         let mut body = json!({"tenant": TENANTS[0], "shared_tenant": TENANTS[1], "filter": {"$id": {"$prefix": "11"}},
-                              "sort": [{"status": "desc"}], "limit": expected.len() / 9 + 1});
+                              "sort": [{"status": "desc"}], "limit": expected.len() / 9 + 1, "tokens": self.tokens});
         while let Some(hits @ [.., last]) =
             self.nodes[1].search(body.clone()).expect_success()["hits"].as_array().map(Vec::as_slice)
         {
@@ -242,7 +244,7 @@ impl Fixture {
     /// Wider windows of a hybrid search may choose another document of a group that an earlier page has returned.
     fn check_deep_grouped_pages(&self) {
         let mut body = json!({"tenant": TENANTS[0], "shared_tenant": TENANTS[1], "text": "zone", "vector": [1, 2],
-                              "group_by": "thread", "rank_window": 5, "limit": 9});
+                              "group_by": "thread", "rank_window": 5, "limit": 9, "tokens": self.tokens});
         let mut groups = BTreeSet::new();
         for _ in 0..6 {
             let page = self.nodes[2].search(body.clone()).expect_success();
@@ -286,7 +288,13 @@ fn check_shard_count(shard_count: u64, id_count: usize, search_count: usize) {
     let settings =
         json!({"dimensions": 2, "metric": "dot", "shards": shard_count, "replicas": replicas, "multi_tenant": true});
     let nodes = cluster.create_collection(settings);
-    let mut fixture = Fixture { random: StdRng::seed_from_u64(shard_count), nodes, tickets: BTreeMap::new(), id_count };
+    let mut fixture = Fixture {
+        random: StdRng::seed_from_u64(shard_count),
+        nodes,
+        tokens: Vec::new(),
+        tickets: BTreeMap::new(),
+        id_count,
+    };
     for write_count in [id_count * 3, id_count / 4] {
         fixture.write_randomly(write_count);
         (0..search_count).for_each(|_| fixture.check_random_search());

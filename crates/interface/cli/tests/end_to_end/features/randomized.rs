@@ -17,6 +17,7 @@ const RANK_WINDOW: usize = 20;
 struct Fixture {
     random: StdRng,
     nodes: Vec<Resource>,
+    tokens: Vec<Value>,
     /// The tickets of the searched tenant.
     tickets: BTreeMap<String, Ticket>,
 }
@@ -69,7 +70,7 @@ impl Fixture {
                 _ => self.tickets.entry(id.clone()).insert_entry(ticket).get().format_line("acme", &id),
             });
         }
-        self.nodes[0].load(lines);
+        self.tokens.extend_from_slice(self.nodes[0].load(lines).as_array().unwrap());
     }
 
     /// Adds a random text and its options to `body`, and returns their meaning.
@@ -133,6 +134,7 @@ impl Fixture {
             .collect();
         body["sort"] = json!((!sort.is_empty()).then_some(sort));
         let node = self.nodes.choose(&mut self.random).unwrap();
+        body["tokens"] = json!(self.tokens);
         let response = node.search(body.clone()).expect_success();
 
         let is_in_filter = |ticket: &Ticket| status.is_none_or(|status| ticket.metadata["status"] == status);
@@ -222,7 +224,8 @@ fn check_shard_count(shard_count: u64, id_count: usize, search_count: usize) {
     let cluster = TestCluster::get_shared();
     let settings = json!({"dimensions": 2, "metric": "dot", "shards": shard_count, "multi_tenant": true});
     let nodes = cluster.create_collection(settings);
-    let mut fixture = Fixture { random: StdRng::seed_from_u64(shard_count), nodes, tickets: BTreeMap::new() };
+    let mut fixture =
+        Fixture { random: StdRng::seed_from_u64(shard_count), nodes, tokens: Vec::new(), tickets: BTreeMap::new() };
     // An odd count gives long ids, which a segment stores apart from short ones.
     for write_count in [id_count * 2, id_count / 10 * 2 + 1, id_count / 10 * 2] {
         fixture.write_randomly(write_count, id_count);

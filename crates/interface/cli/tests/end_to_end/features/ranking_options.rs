@@ -21,6 +21,7 @@ fn load_tickets(cluster: &TestCluster) -> Vec<Resource> {
         json!({"tenant": tenant, "id": id, "text": text, "vector": vector,
                "metadata": {"ticket": ticket, "created_at": created_at}})
     }));
+    nodes[0].wait_until_converged(3);
     nodes
 }
 
