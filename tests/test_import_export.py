@@ -279,3 +279,26 @@ def test_later_part_of_a_batch_does_not_precede_a_failed_line(cluster, tmp_path)
         is_failing = False
         run_checked_command(*command, cwd=tmp_path)
         assert cluster.scroll_documents(path)["1"]["text"].startswith("b")
+
+
+@pytest.mark.parametrize("version", ["1", "3"])
+def test_export_without_the_feed_and_the_aliases_fails_when_its_alias_moves(version):
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
+        for name in ("old", "new"):
+            collection = cluster.create_collection(name, multi_tenant=False)
+            cluster.write_bulk(collection, [{"id": str(index), "text": name} for index in range(60)])
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
+
+        def move_alias(request, forward):
+            if request.path.startswith("/v1/aliases") or "/changes" in request.path:
+                return ProxyResponse(403, b'{"error": {"code": "forbidden", "message": "not allowed"}}')
+            response = forward(request)
+            if request.path.endswith("/scroll"):
+                cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+            return response
+
+        with Proxy(cluster.get_port(1), move_alias) as proxy:
+            moved, repeated = (run_command("export", "current", "--url", proxy.url) for _ in range(2))
+        assert moved.returncode != 0
+        assert {json.loads(line)["text"] for line in moved.stdout.splitlines()} == {"old"}
+        assert [json.loads(line)["text"] for line in repeated.stdout.splitlines()] == ["new"] * 60

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{CollectionId, CollectionSettings, Error, ErrorCode, NodeId, Result, ShardId, Token};
+use raftsearch_model::{
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, NodeId, Result, ShardId, Token,
+};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -100,6 +102,11 @@ impl CollectionRoutes {
             route.group.set_placement(placement);
         }
         self.set_distances(distances);
+    }
+
+    /// Returns a token that stands for no write.
+    pub fn create_initial_token(&self) -> Token {
+        Token { collection: self.id, shard: 0, index: self.get_group(0).get_placement().epoch << EPOCH_SHIFT }
     }
 
     pub(crate) fn get_group(&self, shard: ShardId) -> &GroupRoute {

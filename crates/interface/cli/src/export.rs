@@ -138,9 +138,14 @@ async fn pin_collection(
             Err(_) => {}
         }
     }
-    match client.list_aliases().await {
+    let name = match client.list_aliases().await {
+        Err(error) if error.is_transient() => return Err(error),
+        aliases => aliases.unwrap_or_default().remove(name).unwrap_or_else(|| name.to_owned()),
+    };
+    match client.open_collection(&name).fetch_initial_tokens().await {
         Err(error) if error.is_transient() => Err(error),
-        aliases => Ok((aliases.unwrap_or_default().remove(name).unwrap_or_else(|| name.to_owned()), Vec::new())),
+        // A node of an earlier release refuses the request.
+        tokens => Ok((name, tokens.unwrap_or_default())),
     }
 }
 

@@ -61,9 +61,7 @@ impl Collection {
     /// Replaces `tokens` of the session by those of the current shards, and returns those. A token of another
     /// collection is left out if this handle names an alias, and else gives `invalid_token`.
     pub async fn resolve_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
-        let (target, body) = (format!("{}/resolve_tokens", self.path), json::encode(&TokenListJson::new(tokens)));
-        let request = Request::new(Method::POST, target, body, DEFAULT_SCAN_TIMEOUT);
-        let resolved = send_idempotent(&self.transport, &request, json::decode_tokens).await?;
+        let resolved = self.send_token_resolution("", tokens).await?;
         if let Some(mut session_tokens) = self.session_tokens.as_ref().map(|tokens| tokens.lock()) {
             // `tokens` has the order of the map.
             let get_rank = |token: &Token| (token.collection, token.shard, token.index);
@@ -72,6 +70,18 @@ impl Collection {
             resolved.iter().for_each(|&token| insert_token(&mut session_tokens, token));
         }
         Ok(resolved)
+    }
+
+    /// Returns tokens that stand for no write, and that any other collection refuses.
+    pub async fn fetch_initial_tokens(&self) -> Result<Vec<Token>> {
+        self.send_token_resolution("?pin_collection=true", &[]).await
+    }
+
+    async fn send_token_resolution(&self, query: &str, tokens: &[Token]) -> Result<Vec<Token>> {
+        let (target, body) =
+            (format!("{}/resolve_tokens{query}", self.path), json::encode(&TokenListJson::new(tokens)));
+        let request = Request::new(Method::POST, target, body, DEFAULT_SCAN_TIMEOUT);
+        send_idempotent(&self.transport, &request, json::decode_tokens).await
     }
 }
 

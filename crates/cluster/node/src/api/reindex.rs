@@ -122,6 +122,14 @@ impl Node {
         tokens.dedup_by_key(|token| token.shard);
         Ok(tokens)
     }
+
+    /// Returns a token that stands for no write, and that only the collection with the name or alias `name` accepts.
+    pub async fn create_initial_token(&self, name: &str) -> Result<Token> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        let entry = context.member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
+        Ok(entry.routes.create_initial_token())
+    }
 }
 
 /// Returns the collection that has the name or alias `name`, if the cluster version has `feature`.

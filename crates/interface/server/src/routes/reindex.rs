@@ -3,12 +3,14 @@
 use axum::extract::State;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson, TokenListJson};
 use raftsearch_model::{Action, ReindexRequest, SettingsUpdate};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::collections::CollectionPath;
 use super::idempotency::{IdempotencyHeader, Mutation};
 use crate::authorization::Caller;
 use crate::body::RequestBody;
-use crate::extract::{PathParameters, check_empty_body};
+use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
 
@@ -74,18 +76,31 @@ pub(super) async fn update_settings(
     }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TokenResolutionQuery {
+    /// Whether an empty result gets a token that stands for no write, and that any other collection refuses.
+    #[serde(default)]
+    pin_collection: bool,
+}
+
 /// Returns at most one token for each current shard, which together stand for the given ones. Through an alias, the
 /// tokens of other collections are left out, so that a session continues after the alias has moved.
 #[utoipa::path(post, path = "/v1/collections/{collection}/resolve_tokens", tag = "search",
-    params(CollectionPath), request_body = TokenListJson,
+    params(CollectionPath, TokenResolutionQuery), request_body = TokenListJson,
     responses((status = 200, description = "The tokens.", body = TokenListJson)))]
 pub(super) async fn resolve_tokens(
     State(state): SharedState,
     caller: Caller,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    QueryParameters(query): QueryParameters<TokenResolutionQuery>,
     mut body: RequestBody,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Search, Action::Write], &collection)?;
     let tokens = body.parse(&state.bodies, json::decode_tokens).await?;
-    Ok(JsonBody::encode(TokenListJson::new(&state.node.resolve_tokens(&collection, tokens).await?)))
+    let mut tokens = state.node.resolve_tokens(&collection, tokens).await?;
+    if tokens.is_empty() && query.pin_collection {
+        tokens.push(state.node.create_initial_token(&collection).await?);
+    }
+    Ok(JsonBody::encode(TokenListJson::new(&tokens)))
 }
