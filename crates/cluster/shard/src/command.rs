@@ -78,6 +78,8 @@ pub enum IdempotencyScope {
         scoped_key: [u8; 16],
         /// The fingerprint that the record must have, if any.
         fingerprint: Option<u64>,
+        /// The hashes under which the same write of another caller is recorded.
+        shared_keys: [Option<[u8; 16]>; 2],
     },
 }
 
@@ -164,7 +166,8 @@ pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
     let write = write.decode().ok()?;
     let (scoped_key, fingerprint) = write.compute_identity()?;
     let fingerprint = (!write.accepts_any_fingerprint).then_some(fingerprint);
-    let idempotency = Idempotency { key: String::new(), scope: IdempotencyScope::Lookup { scoped_key, fingerprint } };
+    let scope = IdempotencyScope::Lookup { scoped_key, fingerprint, shared_keys: write.compute_shared_keys() };
+    let idempotency = Idempotency { key: String::new(), scope };
     Some(encode_write(FormatVersion::V3, write.attempt, Some(&idempotency), &[] as &[Operation]))
 }
 
@@ -279,6 +282,7 @@ pub(crate) struct EncodedWrite<'a> {
 }
 
 pub(crate) struct DecodedWrite {
+    pub(crate) version: FormatVersion,
     pub(crate) attempt: AttemptId,
     /// The client's key, and a hash of the operations.
     pub(crate) idempotency: Option<(Idempotency, u64)>,
@@ -346,6 +350,7 @@ impl EncodedWrite<'_> {
             _ => (idempotency, xxh3_64(operations)),
         };
         Ok(DecodedWrite {
+            version: self.version,
             attempt,
             accepts_any_fingerprint: self.version >= FormatVersion::V3
                 && matches!(

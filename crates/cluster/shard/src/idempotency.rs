@@ -8,14 +8,17 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use raftsearch_model::{DocumentKey, LogIndex};
+use bytes::Bytes;
+use raftsearch_model::{Change, DocumentKey, FormatVersion, LogIndex, Metadata, WriteOptions};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::chunk::Chunk;
 use crate::command::{DecodedWrite, Stamp};
-use crate::{Idempotency, IdempotencyScope};
+use crate::key_table::KeyTable;
+use crate::output::Output;
+use crate::{Idempotency, IdempotencyScope, compute_fingerprint};
 
 pub(crate) const FILE_PREFIX: &str = "idempotency-";
 /// The most that one entry advances the table's time, so that one wrong stamp cannot expire a key early.
@@ -76,6 +79,69 @@ impl DecodedWrite {
     pub(crate) fn compute_identity(&self) -> Option<(ScopedKey, u64)> {
         let (idempotency, fingerprint) = self.idempotency.as_ref()?;
         Some((compute_scoped_key(idempotency, self.operations.first().map(|operation| &operation.key)), *fingerprint))
+    }
+
+    /// Returns the keys under which the same bulk lines of another caller are recorded, from version 3 on. The first
+    /// stands for all private keys. It covers the lines and a tenant, so only a caller that may write them can use it.
+    /// The second is that of a caller without `tenants`, if this write's key is private.
+    pub(crate) fn compute_shared_keys(&self) -> [Option<ScopedKey>; 2] {
+        let Some((Idempotency { key, scope }, fingerprint)) = &self.idempotency else { return [None; 2] };
+        let lines = match *scope {
+            _ if self.version < FormatVersion::V3 => return [None; 2],
+            IdempotencyScope::Document => return [None; 2],
+            IdempotencyScope::Lookup { shared_keys, .. } => return shared_keys,
+            IdempotencyScope::Shard | IdempotencyScope::FirstPart { .. } => (*fingerprint, 0),
+            IdempotencyScope::LaterPart { fingerprint, offset } => (fingerprint, offset),
+        };
+        let private_header = key.rsplit_once(WriteOptions::TENANT_SCOPE_PREFIX).map(|(_, header)| header);
+        let tenant = self.operations.first().map(|operation| &operation.key.tenant);
+        // No scoped key's encoding has a 2 after its first string.
+        let bytes = postcard::to_stdvec(&(private_header.unwrap_or(key), 2_u8, tenant, lines));
+        [
+            Some(xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()),
+            private_header.map(|key| compute_scoped_key(&Idempotency { key: key.to_owned(), scope: *scope }, None)),
+        ]
+    }
+
+    /// Returns the output of an earlier request with the write's key, or a conflict if that had other operations.
+    pub(crate) fn find_output(&self, table: &KeyTable) -> anyhow::Result<Option<Bytes>> {
+        let Some((key, fingerprint)) = self.compute_identity() else { return Ok(None) };
+        let get_output = |record: Record<'_>| {
+            let is_retry = self.accepts_any_fingerprint
+                || record.fingerprint == fingerprint
+                || self.compute_version_1_fingerprint() == Some(record.fingerprint);
+            is_retry.then(|| Bytes::copy_from_slice(record.output))
+        };
+        if let Some(output) = table.find_record(&key, get_output)? {
+            return Ok(Some(output.unwrap_or_else(|| Output::IdempotencyConflict.encode())));
+        }
+        for key in self.compute_shared_keys().iter().flatten() {
+            if let Some(output) = table.find_record(key, get_output)?.flatten() {
+                return Ok(Some(output));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the fingerprint that release 0.1.0, which rounds integers beyond 64 bits, gave the same request.
+    fn compute_version_1_fingerprint(&self) -> Option<u64> {
+        let is_whole =
+            matches!(self.idempotency.as_ref()?.0.scope, IdempotencyScope::Document | IdempotencyScope::Shard);
+        let mut operations = (is_whole && self.version >= FormatVersion::V3).then(|| self.operations.clone())?;
+        for operation in &mut operations {
+            if let Change::Put(content) | Change::Patch(content) = &mut operation.change
+                && content.metadata.has_wide_integer()
+            {
+                content.metadata = Metadata::from_object(&content.metadata.to_object());
+            }
+        }
+        Some(compute_fingerprint(&operations))
+    }
+
+    /// Returns the keys under which to record the write's output, and its fingerprint.
+    pub(crate) fn list_record_keys(&self) -> impl Iterator<Item = (ScopedKey, u64)> + use<> {
+        let (identity, [shared_key, public_key]) = (self.compute_identity(), self.compute_shared_keys());
+        identity.into_iter().chain(public_key.and(shared_key).zip(identity.map(|(_, fingerprint)| fingerprint)))
     }
 }
 

@@ -7,14 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use raftsearch_model::LogIndex;
 use raftsearch_runtime::Runtime;
 
 use crate::chunk::Chunk;
 use crate::command::Stamp;
 use crate::idempotency::{IdempotencyTable, Record, Retention, ScopedKey, TableManifest, iterate_chunk};
-use crate::output::Output;
 
 /// The low bits of an index entry, which number its chunk. They wrap around long after the chunk has expired.
 const CHUNK_MASK: u64 = (1 << 24) - 1;
@@ -109,16 +107,6 @@ impl KeyTable {
             self.index.shrink_to_fit();
             self.expired_count = 0;
         }
-    }
-
-    /// Returns the output of the first write with `key`, or a conflict if that differs from a given `fingerprint`. It
-    /// fails if a file is damaged.
-    pub fn find_output(&self, key: &ScopedKey, fingerprint: Option<u64>) -> anyhow::Result<Option<Bytes>> {
-        let get_output = |record: Record<'_>| match fingerprint.is_none_or(|given| given == record.fingerprint) {
-            true => Bytes::copy_from_slice(record.output),
-            false => Output::IdempotencyConflict.encode(),
-        };
-        self.find_record(key, get_output)
     }
 
     /// Returns the result of `convert` for the latest record of `key`. It fails if a file is damaged.
@@ -279,15 +267,19 @@ mod tests {
             table.prefetch_records((minute..6000).step_by(2 * 97).map(create_key)).unwrap();
             for key in (minute..6000).step_by(97).map(create_key) {
                 let expected = reference.find_record(&key).map(|record| record.output);
-                assert_eq!(table.find_output(&key, Some(7)).unwrap().as_deref(), expected, "minute {minute}");
+                assert_eq!(
+                    table.find_record(&key, |it| it.output.to_vec()).unwrap().as_deref(),
+                    expected,
+                    "minute {minute}"
+                );
             }
             table.clear_prefetched_records();
             assert_eq!(table.create_manifest().chunk_files, reference.create_manifest().chunk_files);
             if minute == 30 {
                 let key = create_key(20 * KEYS_PER_MINUTE);
-                assert_eq!(table.find_output(&key, Some(8)).unwrap(), Some(Output::IdempotencyConflict.encode()));
+                assert_eq!(table.find_record(&key, |it| it.fingerprint).unwrap(), Some(7));
                 host.get_disk().set_failing_operation(Some(raftsearch_simulation::DiskOperation::Read));
-                assert!(table.find_output(&key, Some(7)).is_err());
+                assert!(table.find_record(&key, |it| it.output.to_vec()).is_err());
                 host.get_disk().set_failing_operation(None);
             }
         }

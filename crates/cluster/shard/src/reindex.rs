@@ -123,13 +123,10 @@ pub struct RetiredAnswer {
 
 impl RetiredTables {
     pub fn answer_write(&self, write: &DecodedWrite) -> anyhow::Result<RetiredAnswer> {
-        let (output, is_keyed) = match (self.attempts.get_state(&write.attempt), write.compute_identity()) {
-            (AttemptState::Applied(output), _) => (Some(output), false),
-            (AttemptState::Abandoned, _) => (Some(Output::Abandoned.encode()), false),
-            (AttemptState::New, Some((key, fingerprint))) => {
-                (self.idempotency.find_output(&key, (!write.accepts_any_fingerprint).then_some(fingerprint))?, true)
-            }
-            (AttemptState::New, None) => (None, false),
+        let (output, is_keyed) = match self.attempts.get_state(&write.attempt) {
+            AttemptState::Applied(output) => (Some(output), false),
+            AttemptState::Abandoned => (Some(Output::Abandoned.encode()), false),
+            AttemptState::New => (write.find_output(&self.idempotency)?, true),
         };
         let is_from_earlier_request = is_keyed && output.is_some();
         Ok(RetiredAnswer { output: output.unwrap_or_else(|| Output::Dropped.encode()), is_from_earlier_request })

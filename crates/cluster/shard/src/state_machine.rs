@@ -361,11 +361,7 @@ impl ShardStateMachine {
         entry: &EncodedWrite<'_>,
         write: DecodedWrite,
     ) -> anyhow::Result<Bytes> {
-        let identity = write.compute_identity();
-        if let Some((key, fingerprint)) = identity
-            && let Some(output) =
-                self.idempotency.find_output(&key, (!write.accepts_any_fingerprint).then_some(fingerprint))?
-        {
+        if let Some(output) = write.find_output(&self.idempotency)? {
             self.deduplicated_writes.increment(1);
             return Ok(output);
         }
@@ -373,8 +369,9 @@ impl ShardStateMachine {
             return Ok(Output::Dropped.encode());
         }
         self.reindex.has_writes = true;
+        let record_keys = write.list_record_keys();
         let output = self.apply_operations(log_index, entry, write.operations)?;
-        if let Some((key, fingerprint)) = identity {
+        for (key, fingerprint) in record_keys {
             self.idempotency.insert_record(key, fingerprint, &output);
         }
         Ok(output)
