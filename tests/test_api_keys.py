@@ -4,12 +4,15 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.cluster import Cluster
 from support.requests import encode_lines
 from support.system import get_release_binary, wait_until
 
 
-def test_key_keeps_the_month_and_year_bounds_of_version_2():
+@pytest.mark.parametrize("version", [2, 3])
+def test_key_keeps_the_month_and_year_bounds_of_version_2(version):
     with Cluster(1, binary=get_release_binary(2), use_tls=True) as cluster:
         collection = cluster.create_collection()
         values = ["1850-01", "2024-10", "2024-25", "9999-12", "21 Main St", "2024-03-15", "2150-01-01"]
@@ -22,9 +25,47 @@ def test_key_keeps_the_month_and_year_bounds_of_version_2():
             return [cluster.send(1, "POST", f"{collection}/scroll", {}, api_key=key["secret"]).body for key in keys]
 
         expected = [page["documents"] for page in read_pages()]
+        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = str(version)
         cluster.replace_binary(1)
-        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 3)
+        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
         assert [page.get("documents") for page in read_pages()] == expected
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_key_reads_the_same_documents_through_both_releases_of_a_mixed_cluster(version):
+    with Cluster(4, binary=get_release_binary(version), use_tls=True) as cluster:
+        collection = cluster.create_collection(shards=8)
+        cluster.write_bulk(collection, [{"id": it, "metadata": {"k": it}} for it in ("2024-01", "2024-10", "9999-12")])
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"k": {"$gte": "2024-03"}}})
+        cluster.replace_binary(1)
+        reads = [("scroll", {}, "documents"), ("changes", {"include_deletions": False}, "changes")][:version]
+        for route, body, field in reads:
+            request = ("POST", f"{collection}/{route}", {**body, "timeout_ms": 20_000})
+            upgraded, earlier = (cluster.send_checked(node, *request, api_key=key["secret"])[field] for node in (1, 2))
+            assert sorted(it["id"] for it in upgraded) == sorted(it["id"] for it in earlier) != []
+
+
+@pytest.mark.parametrize("document_count", [1, 2100])
+def test_bulk_retry_with_any_other_api_key_applies_once(document_count):
+    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
+
+        def create_key(**scope):
+            return cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["write"], **scope})["secret"]
+
+        secrets = [create_key(), create_key(tenants=["a"]), create_key(tenants=["a"])]
+        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+        secrets.append(create_key(tenants=["a"]))
+        collection = cluster.create_collection(shards=1, multi_tenant=True)
+        # Over 2,048 patches are committed in several parts.
+        documents = [{"id": str(index), "tenant": "a"} for index in range(document_count)]
+        cluster.write_bulk(collection, [{**it, "text": "subject"} for it in documents])
+        for index, first_secret in enumerate(secrets):
+            body = encode_lines([{**it, "op": "patch", "append": str(index)} for it in documents])
+            for secret in (first_secret, *secrets):
+                options = {"api_key": secret, "headers": {"Idempotency-Key": str(index)}}
+                assert not cluster.send_checked(1, "POST", f"{collection}/bulk", body, **options)["errors"]
+        texts = {it["text"] for it in cluster.scroll_documents(collection, tenant="a").values()}
+        assert texts == {"subject\n0\n1\n2\n3"}
 
 
 def test_retry_of_the_last_bulk_lines_of_several_tenants_does_not_apply_again():

@@ -10,6 +10,8 @@ from support.proxy import Proxy
 from support.requests import encode_lines
 from support.system import get_release_binary, run_command, wait_until
 
+WIDE_INTEGER = 89014103211118510720
+
 
 def wait_until_upgraded(cluster):
     def is_upgraded():
@@ -160,3 +162,37 @@ def test_cancelled_reindex_to_the_new_analyzer_version_is_reported():
             assert "was cancelled" in run_command("reindex", "tickets", *options).stderr
             with pytest.raises(RaftsearchError, match="was cancelled"):
                 client.reindex("tickets", analyzer="standard", max_documents_per_second=1)
+
+
+def test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_rounded():
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "rounded", "metadata": {"iccid": WIDE_INTEGER}}])
+        cluster.replace_binary(1)
+        wait_until_upgraded(cluster)
+
+        def delete_documents(condition):
+            return cluster.send(1, "POST", f"{collection}/delete_by_query", {"filter": {"iccid": condition}}).status
+
+        assert [delete_documents({operator: [WIDE_INTEGER]}) for operator in ("$nin", "$in")] == [400, 400]
+        cluster.write_bulk(collection, [{"id": "other", "metadata": {"iccid": 1}}])
+        assert delete_documents({"$nin": [WIDE_INTEGER, float(WIDE_INTEGER)]}) == 200
+        assert list(cluster.scroll_documents(collection)) == ["rounded"]
+        values = {"rounded": WIDE_INTEGER, "neighbor": int(float(WIDE_INTEGER))}
+        cluster.write_bulk(collection, [{"id": id, "metadata": {"iccid": value}} for id, value in values.items()])
+        assert delete_documents({"$nin": [WIDE_INTEGER]}) == 200
+        assert list(cluster.scroll_documents(collection)) == ["rounded"]
+
+
+def test_keyed_retry_of_an_integer_that_the_first_release_rounded_returns_the_first_result():
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        collection, content = cluster.create_collection(), {"metadata": {"iccid": WIDE_INTEGER}}
+        requests = [
+            (1, "PUT", f"{collection}/documents/1", content),
+            (1, "POST", f"{collection}/bulk", encode_lines([{"id": "2", **content}])),
+        ]
+        headers = {"Idempotency-Key": "key"}
+        expected = [cluster.send_checked(*request, headers=headers) for request in requests]
+        cluster.replace_binary(1)
+        wait_until_upgraded(cluster)
+        assert [cluster.send(*request, headers=headers).body for request in requests] == expected

@@ -37,8 +37,8 @@ pub enum Filter {
         /// Its keys are `key`, which is the element, and paths that start with `key`.
         filter: Box<Filter>,
     },
-    /// The filter matches by the rules of this earlier version. Only an API key from before an upgrade gives one, and
-    /// it needs version 3.
+    /// The filter matches by the rules of this earlier version. Only an API key from before version 3 gives one,
+    /// and sending it to a peer needs version 3.
     Versioned(crate::FormatVersion, Box<Filter>),
     /// The filter of an API key matches. See [`Filter::get_restriction`]. It needs version 3.
     Restriction(Box<Filter>),
@@ -49,6 +49,23 @@ impl Filter {
     pub fn get_restriction(&self) -> Option<&Self> {
         let Self::And(filters) = self else { return None };
         filters.first().filter(|filter| matches!(filter, Self::Restriction(_)))
+    }
+
+    /// Returns whether the filter is a [`Filter::Versioned`], or a conjunction that begins with one.
+    pub fn is_versioned(&self) -> bool {
+        match self {
+            Self::And(filters) => filters.first().is_some_and(Self::is_versioned),
+            _ => matches!(self, Self::Versioned(..)),
+        }
+    }
+
+    /// Replaces the [`Filter::Versioned`] that [`Filter::is_versioned`] finds with its operand.
+    pub fn remove_version(&mut self) {
+        match self {
+            Self::And(filters) => filters.iter_mut().take(1).for_each(Self::remove_version),
+            Self::Versioned(_, filter) => *self = Self::clone(filter),
+            _ => {}
+        }
     }
 
     /// Returns the name of a part of the filter that nodes of format version 1 cannot evaluate.
@@ -62,9 +79,7 @@ impl Filter {
             Self::ElementMatch { .. } => Some("`$elemMatch`"),
             Self::Condition { predicate: Predicate::Prefix(_), .. } => Some("`$prefix`"),
             Self::Condition { predicate, .. } => predicate.get_operands().iter().find_map(|operand| match operand {
-                Scalar::Integer(integer) if !(i64::MIN.into()..=u64::MAX.into()).contains(integer) => {
-                    Some("an integer beyond 64 bits")
-                }
+                _ if operand.round_wide_integer().is_some() => Some("an integer beyond 64 bits"),
                 Scalar::String(text) if !matches!(predicate, Predicate::In(_)) && is_relative_time(text) => {
                     Some("a relative time")
                 }
@@ -122,6 +137,12 @@ pub enum Scalar {
 }
 
 impl Scalar {
+    /// Returns the float that nodes of format version 1 store for an integer beyond 64 bits.
+    pub(crate) fn round_wide_integer(&self) -> Option<Self> {
+        let &Self::Integer(integer) = self else { return None };
+        (!(i64::MIN.into()..=u64::MAX.into()).contains(&integer)).then_some(Self::Float(integer as f64))
+    }
+
     /// Returns the text of a string.
     pub fn as_str(&self) -> Option<&str> {
         if let Self::String(text) = self { Some(text) } else { None }

@@ -1,6 +1,6 @@
 //! Replaces the relative times, months and years of a filter with timestamps, so that all shards use the same bounds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use time::OffsetDateTime;
@@ -51,6 +51,33 @@ impl Filter {
                 {
                     bound.push_str(if uses_period_end { "-12" } else { "-01" });
                     keys.insert(key.clone());
+                }
+            }
+            Self::Id(_) | Self::Versioned(..) | Self::Restriction(_) => {}
+        }
+    }
+
+    /// Replaces each integer beyond 64 bits with its nearest float, and adds that to `floats` under its key.
+    pub fn round_wide_integers(&mut self, floats: &mut BTreeMap<String, Vec<Scalar>>) {
+        match self {
+            Self::And(filters) | Self::Or(filters) => {
+                filters.iter_mut().for_each(|filter| filter.round_wide_integers(floats))
+            }
+            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.round_wide_integers(floats),
+            Self::Condition { key, predicate } => {
+                let operands = match predicate {
+                    Predicate::Exists | Predicate::Prefix(_) => return,
+                    Predicate::In(operands) => operands,
+                    Predicate::Greater(bound)
+                    | Predicate::GreaterOrEqual(bound)
+                    | Predicate::Less(bound)
+                    | Predicate::LessOrEqual(bound) => std::slice::from_mut(bound),
+                };
+                for operand in operands {
+                    if let Some(float) = operand.round_wide_integer() {
+                        floats.entry(key.clone()).or_default().push(float.clone());
+                        *operand = float;
+                    }
                 }
             }
             Self::Id(_) | Self::Versioned(..) | Self::Restriction(_) => {}

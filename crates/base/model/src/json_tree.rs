@@ -63,6 +63,12 @@ impl Metadata {
         let mut integers = WideIntegers::new(self.as_json());
         std::iter::from_fn(|| integers.read_large_float()).any(is_integer)
     }
+
+    /// Returns whether a value is a float that may be the result of such rounding.
+    pub fn has_large_float(&self) -> bool {
+        let mut integers = WideIntegers::new(self.as_json());
+        !std::iter::from_fn(|| integers.read_large_float()).all(is_integer)
+    }
 }
 
 impl Serialize for JsonTree {

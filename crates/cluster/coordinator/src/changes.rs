@@ -68,8 +68,8 @@ impl Coordinator {
         })?;
         let _memory = self.runtime.memory.charge(MemoryUse::Searches, MAX_PAGE_BYTES as u64);
         let last_call_time = compute_midpoint(self.runtime.now());
-        let filter =
-            request.filter.as_ref().map(|filter| self.resolve_filter(filter, FormatVersion::V2)).transpose()?;
+        let version = self.get_cluster_version().max(FormatVersion::V2);
+        let filter = request.filter.as_ref().map(|filter| self.resolve_filter(filter, version)).transpose()?;
         let (mut changes, mut byte_count) = (Vec::new(), 0);
         let mut called_shards = BTreeSet::new();
         while !queue.is_empty() && changes.len() < request.limit && byte_count < MAX_PAGE_BYTES / 2 {

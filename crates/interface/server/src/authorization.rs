@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use raftsearch_model::{
-    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, Grant, Result, SearchRequest, WriteOptions,
+    Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, FormatVersion, Grant, Result, SearchRequest,
+    WriteOptions,
 };
 use raftsearch_node::Node;
 
@@ -49,12 +50,17 @@ impl Caller {
         self.get_grant()?.tenants.as_ref()
     }
 
-    fn get_filter(&self) -> Option<Filter> {
-        let Grant { filter, earlier_version, .. } = self.get_grant()?;
-        match *earlier_version {
-            Some(version) => Some(Filter::Versioned(version, Box::new(filter.clone()?))),
-            None => filter.clone(),
-        }
+    fn has_filter(&self) -> bool {
+        self.get_grant().is_some_and(|grant| grant.filter.is_some())
+    }
+
+    fn get_filter(&self, node: &Node) -> Option<Filter> {
+        let Self::Key(key) = self else { return None };
+        let filter = key.grant.filter.clone()?;
+        Some(match node.get_key_version(key) {
+            version if version < FormatVersion::V3 => Filter::Versioned(version, Box::new(filter)),
+            _ => filter,
+        })
     }
 
     fn may_access_collection(&self, collection: &str) -> bool {
@@ -94,7 +100,7 @@ impl Caller {
     /// Checks for access to all documents, because hashes do not prove which one a deleted version belongs to.
     pub fn authorize_deleted_versions(&self) -> Result<()> {
         check_permission(
-            self.get_tenants().is_none() && self.get_filter().is_none(),
+            self.get_tenants().is_none() && !self.has_filter(),
             format_args!("the external versions of deleted documents, because it has `tenants` or a `filter`"),
         )
     }
@@ -119,7 +125,7 @@ impl Caller {
             grant.extension.hidden_fields.check_search(&request)?;
             request.hidden_fields = grant.extension.hidden_fields.clone();
         }
-        if let Some(filter) = self.get_filter() {
+        if let Some(filter) = self.get_filter(node) {
             // The scores would describe a document that the filter may hide.
             check_permission(request.similar_to.is_none(), format_args!("`similar_to`, because it has a filter"))?;
             request.filter =
@@ -130,7 +136,7 @@ impl Caller {
 
     /// Returns a function that removes the key's hidden fields from a document, and tells whether it matched its filter.
     pub fn compile_read_restriction(&self, node: &Node) -> Result<impl Fn(&mut Document) -> bool + use<>> {
-        let filter = self.get_filter().map(|filter| node.compile_filter(&filter)).transpose()?;
+        let filter = self.get_filter(node).map(|filter| node.compile_filter(&filter)).transpose()?;
         let hidden_fields = self.get_grant().map(|grant| grant.extension.hidden_fields.clone()).unwrap_or_default();
         Ok(move |Document { key, content, .. }: &mut Document| {
             let is_match = filter.as_ref().is_none_or(|filter| filter.matches(&key.id, &content.metadata));
@@ -140,20 +146,20 @@ impl Caller {
     }
 
     /// Checks the tenant of `request`, and adds the key's filter. That could not hide a deletion, which has no metadata.
-    pub fn restrict_changes(&self, request: ChangesRequest) -> Result<ChangesRequest> {
+    pub fn restrict_changes(&self, request: ChangesRequest, node: &Node) -> Result<ChangesRequest> {
         self.authorize_tenant(request.tenant.as_deref().unwrap_or_default())?;
         check_permission(
-            !request.include_deletions || self.get_filter().is_none(),
+            !request.include_deletions || !self.has_filter(),
             format_args!("deletions in the change feed, because it has a filter; pass `include_deletions=false`"),
         )?;
-        Ok(ChangesRequest { filter: self.get_filter(), ..request })
+        Ok(ChangesRequest { filter: self.get_filter(node), ..request })
     }
 
     /// Makes the idempotency key of a tenant's bulk request private to a tenant, because it spans a whole shard.
     /// Releases before version 3 make it private to the API key, so their keys keep that.
     pub fn isolate_bulk_options(&self, mut options: WriteOptions, node: &Node) -> WriteOptions {
         if let (Self::Key(key), Some(_), Some(text)) = (self, self.get_tenants(), &mut options.idempotency_key) {
-            *text = match node.is_version_3_key(key) {
+            *text = match node.get_key_version(key) >= FormatVersion::V3 {
                 true => format!("{}{text}", WriteOptions::TENANT_SCOPE_PREFIX),
                 false => format!("{}\n{text}", key.id),
             };

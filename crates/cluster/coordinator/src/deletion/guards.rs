@@ -1,10 +1,10 @@
 //! Finds the mistakes in a deletion's filter that only the stored documents reveal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raftsearch_columns::DocumentFilter;
-use raftsearch_model::{Document, Error, Filter, FormatVersion, Predicate, Result, Scalar};
+use raftsearch_model::{Document, Error, Filter, FormatVersion, Metadata, Predicate, Result, Scalar};
 
 use super::scan::Selection;
 
@@ -48,13 +48,8 @@ impl Selection<'_> {
             key: key.clone(),
             predicate: Predicate::GreaterOrEqual(Scalar::String(String::new())),
         };
-        let mut scan = self.scan_filter(Some(Filter::Or(keys.iter().map(select_strings).collect())), &["metadata"]);
-        let [as_strings, as_years] =
-            [as_strings, as_years].map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST));
-        scan.verifier = Arc::new(move |Document { key, content, .. }| {
-            as_strings.matches(&key.id, &content.metadata) != as_years.matches(&key.id, &content.metadata)
-        });
-        scan.read_page().await?.first().map_or(Ok(()), |document| {
+        let candidates = keys.iter().map(select_strings).collect();
+        self.find_ambiguous_document(candidates, |_| true, [as_strings, as_years]).await?.map_or(Ok(()), |document| {
             Err(Error::invalid_request(format!(
                 "in `filter`, a bound of four digits, as on `{first_key:.64}`, may be a year or a string, and the document \
                  \"{:.64}\" matches only one reading; write a year as a month or a date, such as 2024-01, and compare \
@@ -62,5 +57,41 @@ impl Selection<'_> {
                 document.key.id
             )))
         })
+    }
+
+    /// Fails if it depends on the digits that release 0.1.0 has rounded off an integer whether a document matches.
+    pub async fn check_wide_integers(self) -> Result<()> {
+        let Some(filter) = &self.request.filter else { return Ok(()) };
+        let exact = self.resolve_by_latest_rules(filter)?;
+        let (mut rounded, mut floats) = (exact.clone(), BTreeMap::new());
+        rounded.round_wide_integers(&mut floats);
+        let Some(first_key) = floats.keys().next().cloned() else { return Ok(()) };
+        let select_floats = |(key, floats)| Filter::Condition { key, predicate: Predicate::In(floats) };
+        let candidates = floats.into_iter().map(select_floats).collect();
+        let document = self.find_ambiguous_document(candidates, Metadata::has_large_float, [exact, rounded]).await?;
+        document.map_or(Ok(()), |document| {
+            Err(Error::invalid_request(format!(
+                "`filter` has an integer beyond 64 bits, as on `{first_key:.64}`, and the document \"{:.64}\" has its \
+                 nearest float, to which release 0.1.0 rounded such integers; write that document again, or add its \
+                 float to `$in` or `$nin`",
+                document.key.id
+            )))
+        })
+    }
+
+    /// Returns a document that matches one of `candidates`, `is_affected`, and exactly one of `filters`.
+    async fn find_ambiguous_document(
+        self,
+        candidates: Vec<Filter>,
+        is_affected: fn(&Metadata) -> bool,
+        filters: [Filter; 2],
+    ) -> Result<Option<Document>> {
+        let mut scan = self.scan_filter(Some(Filter::Or(candidates)), &["metadata"]);
+        let [first, second] = filters.map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST));
+        scan.verifier = Arc::new(move |Document { key, content, .. }| {
+            let metadata = &content.metadata;
+            is_affected(metadata) && first.matches(&key.id, metadata) != second.matches(&key.id, metadata)
+        });
+        Ok(scan.read_page().await?.into_iter().next())
     }
 }

@@ -72,6 +72,7 @@ impl Coordinator {
         let selection = Selection { coordinator: self, routes, request, resolver, deadline };
         let mut scan = selection.scan_matches().await?;
         selection.check_year_bounds().await?;
+        selection.check_wide_integers().await?;
         let witness_ids = selection.find_witnesses().await?;
         let mut page = scan.read_page().await?;
         // A deletion that finds nothing is not refused, so that repeating a finished one succeeds.

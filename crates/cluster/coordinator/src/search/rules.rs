@@ -38,6 +38,9 @@ impl TimeResolver {
         } else if let Some(feature) = filter.find_version2_feature() {
             version.check_feature(FormatVersion::V2, format_args!("{feature} in `filter`"))?;
         }
+        if version < FormatVersion::V3 {
+            filter.remove_version();
+        }
         Ok(filter)
     }
 

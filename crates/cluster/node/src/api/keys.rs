@@ -64,11 +64,10 @@ impl Node {
         })
     }
 
-    /// Returns whether `key`, which may just have been revoked, was created at cluster version 3 or later.
-    pub fn is_version_3_key(&self, key: &ApiKey) -> bool {
-        self.0.member.get().map(|member| member.catalog.get_state()).is_some_and(|state| {
-            state.version >= FormatVersion::V3
-                && state.api_keys.get(&key.id).map_or(key, Arc::as_ref).grant.earlier_version.is_none()
+    /// Returns the version whose rules apply to `key`, which may just have been revoked.
+    pub fn get_key_version(&self, key: &ApiKey) -> FormatVersion {
+        self.0.member.get().map(|member| member.catalog.get_state()).map_or(FormatVersion::V1, |state| {
+            state.api_keys.get(&key.id).map_or(key, Arc::as_ref).grant.earlier_version.unwrap_or(state.version)
         })
     }
 

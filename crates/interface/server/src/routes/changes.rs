@@ -37,7 +37,7 @@ pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body 
 }
 
 async fn read_changes(state: &ServerState, caller: &Caller, collection: &str, request: ChangesRequest) -> ApiResult {
-    let request = caller.restrict_changes(request)?;
+    let request = caller.restrict_changes(request, &state.node)?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     let mut page = state.node.read_changes(collection, request).await?;
     caller.confirm_key(&state.node).await?;
