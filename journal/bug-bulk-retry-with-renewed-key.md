@@ -9,11 +9,17 @@ edit was overwritten.
 
 **Fix.** The prefix is the set of tenants that the request writes to, all of which the caller has access to. An API key from before
 cluster version 3 keeps its id as the prefix, because otherwise a retry across the upgrade, or through a node of an earlier release,
-would apply twice. So the retry still applies again when such a key is replaced, or when only one of the two keys has `tenants`.
+would apply twice.
 
-**Test.** `bulk_retry_applies_once_across_an_upgrade_and_a_renewed_key`.
+That left retries whose two prefixes differ, or of which one has none. From version 3 on, a shard also records a prefixed request
+under a hash of the header, the first tenant and the lines, which any caller with the same lines finds. A prefixed retry also looks
+for the unprefixed key, and ignores a record of other lines there.
 
-**Cost.** None that was measured.
+**What remains.** A first attempt at version 1 or 2 is recorded only under its own prefix, and the result of applying such an entry cannot change.
+
+**Tests.** `bulk_retry_applies_once_across_an_upgrade_and_a_renewed_key`, `test_bulk_retry_with_any_other_api_key_applies_once`.
+
+**Cost.** A keyed bulk request of an API key with `tenants` takes two records in each shard instead of one. Each keyed bulk entry needs one or two more lookups.
 
 **Independent test.** A model that did not write the fix retried a part of a request for two tenants, and found [a
 regression](bug-partial-bulk-retry-applies-twice.md), whose fix changed the prefix.

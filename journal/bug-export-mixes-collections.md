@@ -12,9 +12,9 @@ from the change feed, the only source that a key with just `search` has. Cluster
 alias is resolved once if the key may list aliases. Tenants are sorted. A link is followed, and one to the standard
 output is written as that.
 
-Not fixed: a key that may not list aliases, at cluster version 1 or when it exports only its `shared_tenants`.
+Without a feed, at version 1 or for only `shared_tenants`, the token comes from `resolve_tokens?pin_collection=true`. Earlier releases lack that.
 
-**Test.** The last three tests of `tests/test_import_export.py`.
+**Test.** The tests of `export` in `tests/test_import_export.py`.
 
 **Cost.** One more request. It counts as a read of the feed, so a purge in the next minute waits up to 10 s.
 

@@ -9,10 +9,12 @@ every earlier timestamp, and one with the bound `2024-25` got a 400 for every re
 
 **Fix.** The bounds of a `Filter::Versioned` are resolved by the rules of its version.
 
-**What remains.** While the cluster version is still 2, an upgraded node resolves a key's bounds by the new rules, because it cannot send
-`Filter::Versioned` to its peers yet. And at version 3, a stored RFC 2822 time with an offset from `-0001` to `-0059` has
+While the cluster version was still 2, an upgraded node used the new rules, because its peers cannot decode `Filter::Versioned`. It now
+resolves the bounds by the old rules and removes that wrapper before it sends the filter.
+
+**Limit.** At version 3, a stored RFC 2822 time with an offset from `-0001` to `-0059` has
 [its true instant](bug-rfc-2822-offset-sign.md) for every key.
 
-**Tests.** `test_key_keeps_the_month_and_year_bounds_of_version_2`. `test_key_keeps_its_month_bound_while_the_cluster_version_is_2` is expected to fail.
+**Tests.** `test_key_keeps_the_month_and_year_bounds_of_version_2`, `test_key_reads_the_same_documents_through_both_releases_of_a_mixed_cluster`.
 
-**Cost.** None that was measured.
+**Cost.** At version 2, an upgraded node forwards no search of a key with a filter to a time slot's owner.

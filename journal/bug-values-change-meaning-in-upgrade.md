@@ -10,9 +10,24 @@
 
 **Test.** `sort_key_of_version_1_is_accepted_only_if_it_keeps_its_position`. **Cost.** Such a search starts over.
 
-**Not fixed.** Neither case concerns an upgrade from version 2.
+## Integers beyond 64 bits
 
-- Release 0.1.0 stored an integer beyond 64 bits as a float, and its digits are lost. Matching the float would make a deletion of
-  one number delete its neighbors.
-- A keyed retry gets a 400 or 409 if 0.1.0 applied the request and parsed it differently: a wide integer, a dot segment in an id, a
-  null text field. Its fingerprint is a hash of what that parser produced, so the fix would be to keep that parser.
+**Symptom.** A deletion with `$nin` deleted a listed document, and a keyed retry got a 409.
+
+**Cause.** Release 0.1.0 stored and hashed such an integer as a float.
+
+**Fix.** A deletion is a 400 that names the document if the exact and the rounded filter disagree on a stored float. From version 3 on, a
+shard also accepts the fingerprint of the rounded operations.
+
+**Tests.** The two in `tests/test_upgrade.py` whose names have `first_release_rounded`. **Cost.** One more search for a deletion with such an integer.
+
+**Limit.** A search for the integer does not find the float. Its digits are lost, and thousands of integers round to it.
+
+## Retries that still conflict
+
+No fix was tried for these. None applies a line twice, and they end 15 minutes after the last write through 0.1.0.
+
+- A line with a dot segment or a null text field is accepted by only one of the releases, so the shard's lines differ. The fix would be
+  to keep the old parser and to commit a lookup of its result.
+- A rounded integer conflicts below version 3, where the result of applying an entry cannot change, and if the retry's entry lacks
+  some of the shard's lines, as a part or a lookup after an alias's move does.

@@ -4,11 +4,11 @@ import pytest
 
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
+from support.requests import encode_lines
 from support.system import BINARY, get_release_binary, poll_until, run_checked_command, wait_until
 
 HELD_AT_VERSION_2 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
-WIDE_INTEGER = 89014103211118510720
 
 
 def upgrade_cluster(cluster, version=3, binary=BINARY):
@@ -21,20 +21,11 @@ def restore_collection(cluster, collection, location):
     run_checked_command("restore", location, "--url", cluster.get_url())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="release 0.1.0 stored the integer as a float")
-def test_deletion_spares_a_wide_integer_of_the_first_release():
-    with Cluster(1, binary=get_release_binary(1)) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "metadata": {"iccid": WIDE_INTEGER}}])
-        upgrade_cluster(cluster)
-        cluster.send(1, "POST", f"{collection}/delete_by_query", {"filter": {"iccid": {"$nin": [WIDE_INTEGER]}}})
-        assert list(cluster.scroll_documents(collection)) == ["1"]
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="the releases parse the body into different fingerprints")
-def test_keyed_retry_of_a_wide_integer_returns_the_first_result_after_an_upgrade():
+@pytest.mark.parametrize("line", [{"id": "a/../b"}, {"id": "2", "text": {"body": None}}])
+def test_keyed_retry_of_a_line_that_only_one_release_accepts_returns_the_first_result(line):
     with Cluster(1, binary=get_release_binary(1)) as cluster:
-        request = (1, "PUT", f"{cluster.create_collection()}/documents/1", {"metadata": {"iccid": WIDE_INTEGER}})
+        request = (1, "POST", f"{cluster.create_collection(shards=1)}/bulk", encode_lines([{"id": "1"}, line]))
         expected = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
         upgrade_cluster(cluster)
         assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected

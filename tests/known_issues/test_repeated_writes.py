@@ -15,12 +15,11 @@ def create_ticket(cluster, name="tickets", text="subject"):
     return collection
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the two API keys give the idempotency key different prefixes")
-@pytest.mark.parametrize(("version", "first_scope"), [("3", {}), ("2", {"tenants": ["acme"]})])
-def test_bulk_retry_with_another_api_key_applies_once(version, first_scope):
-    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
+@pytest.mark.xfail(raises=AssertionError, reason="version 2 records the request only under the id of its API key")
+def test_bulk_retry_with_another_api_key_applies_once_after_version_2():
+    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
         collection = create_ticket(cluster)
-        for scope in (first_scope, {"tenants": ["acme"]}):
+        for scope in [{"tenants": ["acme"]}] * 2:
             secret = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["write"], **scope})["secret"]
             cluster.send_checked(1, "POST", f"{collection}/bulk", APPEND, api_key=secret, headers=IDEMPOTENCY_HEADERS)
             cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
