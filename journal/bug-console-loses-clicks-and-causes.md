@@ -9,8 +9,9 @@ panel was absent without a message. A key outside Latin-1 showed the browser's e
 list, and the error of the collection list had no element.
 
 **Fix.** A refresh updates the buttons in place, and drops the selection of a missing node. Both failures have a message. Over HTTPS,
-the first steps pass the key and the CA.
+the first steps pass the key and the CA. The tests later showed that the first collection's name could be inserted while a user typed
+another; a focused field is now left alone.
 
-**Test.** The last four tests of `python/tests/test_console.py`, and `test_key_is_sent_only_over_https`, in Chromium.
+**Test.** The last five tests of `python/tests/test_console.py`, and `test_key_is_sent_only_over_https`, in Chromium.
 
 **Cost.** None was measured; a refresh visits the same elements as before.

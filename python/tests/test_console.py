@@ -248,6 +248,16 @@ def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change
     expect(page.locator("#rankings li")).to_have_count(0, timeout=5000)
 
 
+def test_first_collection_is_not_inserted_into_the_focused_field(page: Page) -> None:
+    names: list[str] = []
+    page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": names}))
+    page.goto("/console")
+    page.get_by_label("Collection").focus()
+    names.append("tickets")
+    expect(page.locator("#collections option")).to_have_count(1)
+    assert page.get_by_label("Collection").input_value() == ""
+
+
 def test_map_is_not_dimmed_after_the_selected_node_leaves(page: Page) -> None:
     nodes = [{"id": id, "zone": "a", "state": "up"} for id in (1, 2)]
     shard = {"shard": 0, "leader": 1, "replicas": [{"node": 1, "state": "ready", "applied_index": 7}]}

@@ -29,9 +29,10 @@ function renderCollections() {
   setText("collections-error", getCollectionName() || !catalog.error ? "" : `Cannot list the collections: ${catalog.error}`);
   if (names && names.join() !== [...list.options].map((option) => option.value).join()) {
     list.replaceChildren(...names.map((value) => createElement("option", { value })));
-    if (getElement("collection").value === "" && names.length > 0) {
-      getElement("collection").value = names[0];
-      getElement("collection").dispatchEvent(new Event("input"));
+    const input = getElement("collection");
+    if (input.value === "" && input !== document.activeElement && names.length > 0) {
+      input.value = names[0];
+      input.dispatchEvent(new Event("input"));
     }
   }
 }
