@@ -109,6 +109,21 @@ impl Fixture {
         scopes.into_iter().map(read_scope).collect()
     }
 
+    /// Releases before version 3 score a key's search as one that has the key's filter in its body. Returns the response
+    /// to that one, after checking that the key finds the same documents.
+    fn search_with_key_filter(&self, request: &Value) -> Value {
+        let mut filtered = request.clone();
+        filtered["api_key"].take();
+        filtered["body"]["filter"] = self.send_as_admin("GET", "/v1/keys", Value::Null)["keys"][0]["filter"].take();
+        let [actual, expected] = [request.clone(), filtered.clone()].map(|mut request| {
+            request["body"]["sort"] = json!([{"score": "asc"}]);
+            request["body"]["track_total_hits"] = json!(true);
+            self.send_request(&request)
+        });
+        assert!(actual["hits"].is_array() && actual == expected, "{request}");
+        self.send_request(&filtered)
+    }
+
     fn check_recorded_responses(&self, is_purged: bool) {
         for exchange in self.read_json("exchanges.json").as_array().unwrap() {
             let (request, expected) = (&exchange["request"], &exchange["response"]);
@@ -119,6 +134,9 @@ impl Fixture {
                 let path = format!("{}&include_deletions=false", request["path"].as_str().unwrap());
                 assert_eq!(self.send_as_admin("GET", &path, Value::Null)["changes"], json!([]));
                 continue;
+            }
+            if request["api_key"].is_string() && expected["hits"].is_array() {
+                actual = self.search_with_key_filter(request);
             }
             if let Some(fields) = actual.as_object_mut().filter(|_| expected.is_object()) {
                 // Later releases may add fields to a response.
