@@ -211,8 +211,8 @@ impl Tenant<'_> {
         self.compare_answer("the result of a local read with the deletion's tokens", found_ids, ids)
     }
 
-    /// Creates, moves and removes an alias, and counts through it after each step. An unresolved attempt may take
-    /// effect after the next step, so it ends the sequence.
+    /// Creates, moves and removes an alias, and counts through it after each step. Below the latest version, an unresolved
+    /// attempt may take effect after the next step, so it ends the sequence.
     async fn check_alias(&self, documents: &Documents) -> Outcome {
         let [other_collection, _, collection] = self.client.cluster.list_main_collections();
         let alias = format!("{collection}-{}", self.name);
@@ -221,13 +221,16 @@ impl Tenant<'_> {
             (Some(collection), Ok(documents.len() as u64)),
             (None, Err(ErrorCode::CollectionNotFound)),
         ];
-        for (target, expected) in steps {
+        let is_recorded = self.client.cluster.has_latest_version();
+        for (number, (target, expected)) in steps.into_iter().enumerate() {
             let path = format!("/v1/aliases/{alias}");
             let change = match target {
                 Some(target) => Request::new(Method::PUT, path, json!({"collection": target}).to_string()),
                 None => Request::new(Method::DELETE, path, ""),
             };
+            let change = Request { idempotency_key: is_recorded.then(|| format!("{alias}-{number}")), ..change };
             let Answer { result, has_unresolved_attempt } = self.client.resolve_request("alias change", change).await?;
+            let has_unresolved_attempt = has_unresolved_attempt && !is_recorded;
             // A removal that follows its own unresolved attempt may find the alias gone.
             let is_repeated_removal = expected.is_err() && has_unresolved_attempt;
             let error = result.err().filter(|&code| !(is_repeated_removal && code == ErrorCode::NotFound));
