@@ -36,13 +36,25 @@ recovery, and quarantines across the purge that ends an upgrade.
 **Failed attempts.** Rejecting every `overloaded` failed rightly refused writes, because the simulator's thresholds make a few rows a backlog. Runs with
 slow or full disks or the smallest limit still accept that refusal of a leader. A check that no undamaged node quarantines its data did not catch the WAL breakage in 600 seeds, and was dropped.
 
-**Still accepted.** Any 410 of the feed in a run with purges, and any error of an export or `mget` outside the availability check.
+**Still accepted.** A 410 of the feed in a run with purges, if the reader may lack a deletion, whether or not a purge followed that deletion.
 
 **Independent review.** A model that wrote none of the checkers' changes read them, and found three that were weaker than before. The oracle
 accepted a 400 for the retry of an applied patch of named fields (`a_retry_of_an_applied_field_patch_is_not_refused`), and the simulator
-no longer searched a re-created collection for its predecessor's document. Both are strict again. Still open: after a two-replica group has
-stopped, the simulator discards the workload's error, and skips its final checks of upgrades, purges and power loss.
+no longer searched a re-created collection for its predecessor's document. Both are strict again.
 
-**A false alarm.** Seed 9300090 aside, which showed [a real bug](bug-checkpoint-fails-forever.md), one of 4,100 new seeds failed: with `--reindex`,
-seed 9800230 found write 80 after a purge. The bytes were `"write":080` in a parity block, at the offset of the live `"write":180`. The scan now
-accepts only JSON numbers; no second model has checked that change. Parity could still turn one valid number into another.
+**Second review.** A model that wrote none of those changes reviewed the last of them, and the limits that fixes had loosened. It then
+[reverted the real fixes](reverted-fixes.md). No further model has reviewed its changes.
+
+| Check | Verdict | Now |
+|---|---|---|
+| A run in which a pair stops | It discarded any error of the workload, and skipped the final checks | The recovery runs beside the workload, so every wait must succeed and the history spans it. `final_checks_follow_the_recovery_of_a_stopped_pair` |
+| The 400 of version 1 for a patch of named fields | Right, but incomplete. It passed after a first result of 404 or 409, after a read had shown the patch, and after the upgrade when the first attempt had got `no_quorum` | All are rejected. `version_1_refuses_a_retry_only_if_it_may_have_refused_the_first_attempt`, `a_retry_of_an_applied_field_patch_is_not_refused` |
+| The search of a re-created collection | Right, but nothing showed that it could find a document, and any error passed for an old token or a dropped collection | It must find the cycle's own document. Only the documented error or an outage passes |
+| The scan after a purge, limited to JSON numbers since a parity block had turned `180` into `080` (seed 9800230) | That limit hid no copy, but false alarms remained possible. The scan missed compressed segments, columns and truncated copies, and skipped damaged nodes. In 26 of 150 seeds it missed live documents too | The value is a string with check digits. All nodes are scanned, and every live value must be found. Quarantines stay until a purge names one. `a_truncated_copy_of_a_replaced_document_is_a_violation` |
+| Cursors of the format archives | Too weak: two equally wrong pages passed | Both cursors must continue the recorded page |
+| The archived feed cursor after a purge | Right, since its reader lacks deletions | That is now the condition, and the cursor must still work with `include_deletions=false` |
+| Any 410 with purges; any error of `mget` or an export | Too weak | An expiry needs an unread deletion, and an error a fault that explains it. `a_feed_cursor_expires_only_if_a_purge_may_have_erased_an_unread_deletion` |
+| 60 s for the purge scenarios | Not needed | 20 s again |
+| 15 s for each retry of a metadata request | Only a revocation needs it, for the lease of 5.5 s | 3 s again for all others |
+| At least as many damaged replicas as the shard has | The counter rightly counts a reopened replica again, but any excess passed | Exactly the shard's replicas are damaged |
+| `verify` ended an alias's sequence at a lost reply, and took no backups | Avoided cases | It sends idempotency keys and continues. It restores every backup. `a_lost_outdated_or_undeleted_document_is_rejected` |

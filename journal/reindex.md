@@ -68,7 +68,7 @@ Each ran on seeds 0 to 199. Failures of the progress check are not counted.
 | Late imports are applied | 13 | `NotAPrefix`, `StaleRead`, `WriteResult` |
 | A new replica serves before its last import | 2 | `NotAPrefix` |
 | Keyed writes skip the retired shards | 0, then 182 | `Idempotency`, once the clients also repeated much earlier writes |
-| New shards accept writes before all old ones are retired | **0** | It needs a stale coordinator, and a write and a read of one key within one commit |
+| New shards accept writes before all old ones are retired | **0** | It needs a stale coordinator, and a write and a read of one key within one commit. The later check `retirement` [catches it](reverted-fixes.md) |
 
 ## Measurements
 
