@@ -8,7 +8,8 @@ of the documents freed nothing.
 **Cause.** Any snapshot could take the space that is kept for rewrites.
 
 **Fix.** A snapshot that adds bytes must leave a headroom of one margin, or for a lagging follower of minus one, as its entries would. Only a
-repair, which restores what the node had, may still take the reserve.
+repair, which restores what the node had, may still take the reserve. A node without space also ends its lease, which kept the source's replaced
+files and so filled that disk instead.
 
 **Test.** `new_replicas_leave_the_reserve_of_a_small_disk`.
 

@@ -155,6 +155,7 @@ impl Group {
 
     /// Returns a checkpoint at or above `min_index` for `recipient`, and keeps its files. An interrupted transfer gets
     /// the same checkpoint again. Without a suitable checkpoint, one is requested for the recipient's next attempt.
+    /// The highest `min_index` only ends the recipient's lease.
     pub fn lease_checkpoint(
         &mut self,
         context: &Context,
@@ -171,7 +172,10 @@ impl Group {
         let mut candidates =
             previous.map(|lease| lease.checkpoint).into_iter().chain([self.checkpoints.newest.clone()]);
         let Some(checkpoint) = candidates.find(|checkpoint| checkpoint.index >= min_index) else {
-            self.require_checkpoint(min_index.min(self.raft.raft_log.committed));
+            match min_index {
+                LogIndex::MAX => self.request_cleanup(),
+                _ => self.require_checkpoint(min_index.min(self.raft.raft_log.committed)),
+            }
             return None;
         };
         leases.push(Lease { replica: recipient.replica, checkpoint: checkpoint.clone(), renewal_tick: context.tick });

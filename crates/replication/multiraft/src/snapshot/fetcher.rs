@@ -100,7 +100,7 @@ impl Fetcher {
             return Ok(snapshot);
         }
         if fetch.is_purge_waiting {
-            self.record_lack_of_space(fetch, &snapshot);
+            self.decline_files(fetch, source, &snapshot).await;
             return Ok(snapshot);
         }
         let (shared, group) = (self.shared.clone(), fetch.group);
@@ -127,7 +127,7 @@ impl Fetcher {
                     let shared = self.shared.clone();
                     self.run_on_disk(move || prepare_incoming_directory(&shared, group, &[])).await?;
                 }
-                self.record_lack_of_space(fetch, &snapshot);
+                self.decline_files(fetch, source, &snapshot).await;
                 bail!("the disk has no space for {} files", missing_files.len());
             }
         };
@@ -139,10 +139,13 @@ impl Fetcher {
         Ok(snapshot)
     }
 
-    fn record_lack_of_space(&self, fetch: &Fetch, snapshot: &Snapshot) {
+    /// Records that the files of `snapshot` do not fit, and ends the lease that would keep them on the source's disk.
+    async fn decline_files(&self, fetch: &Fetch, source: NodeId, snapshot: &Snapshot) {
         fetch.lacks_space.store(true, Relaxed);
         let offer = (snapshot.checkpoint.index, self.shared.runtime.now());
         self.shared.blocked_snapshots.offers.lock().insert(fetch.group, offer);
+        let operation = Operation::Lease { disk: self.shared.disk, min_index: LogIndex::MAX };
+        self.call::<Snapshot>(fetch, source, operation).await.ok();
     }
 
     /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space. Only a

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    CollectionRequest, ErrorCode, HealthCode, NodeId, RecoveryRequest, ReindexRequest, WriteOptions,
+    CollectionRequest, ErrorCode, HealthCode, NodeId, RecoveryRequest, ReindexRequest, SettingsUpdate, WriteOptions,
 };
 use raftsearch_runtime::Pool;
 
@@ -208,20 +208,22 @@ fn quarantine_is_removed_for_lack_of_space_except_for_a_last_copy() {
 #[test]
 fn new_replicas_leave_the_reserve_of_a_small_disk() {
     run_scenario(0..2, (1, 3), async |harness| {
-        create_load_collection(harness, 8).await;
-        harness.set_replica_count(2).await.unwrap();
-        for batch in 0..100 {
+        create_collection_on_small_disks(harness, 1..4).await;
+        let set_replica_count = async |count| {
+            let update = SettingsUpdate { replicas: Some(count), ..SettingsUpdate::default() };
+            call_node(harness, async |node| node.update_settings(COLLECTION, update).await).await.unwrap();
+        };
+        set_replica_count(2).await;
+        harness.sleep_millis(5000).await;
+        for batch in 0..64 {
             load_batch(harness, batch).await.unwrap();
         }
+        // The compactions after the load end first.
         harness.sleep_millis(10_000).await;
-        let member = harness.cluster.get_member(3);
-        let used_bytes = member.host.get_disk().count_used_bytes();
-        member.host.get_disk().set_capacity(used_bytes / 4 * 5);
-        harness.sleep_millis(3000).await;
         harness.wait_for_health(&[]).await;
-        harness.set_replica_count(3).await.unwrap();
+        set_replica_count(3).await;
         harness.sleep_millis(20_000).await;
-        assert_eq!(load_batch(harness, 100).await, Ok(()));
+        assert_eq!(put_document(harness, 0).await, Ok(()));
         delete_tenants(harness, 1..4).await;
         harness.wait_for_health(&[]).await;
     });
