@@ -13,6 +13,6 @@ The cluster then became green in 10 of 12 runs. In the others it accepted single
 
 **Not fixed.** Live documents that only the WAL holds must be copied before any of its segments is freed, so without a peer no order of steps
 works on a disk with less free space than that. With peers, the node could give up its replicas, which it does only for a purge, and did not
-in these runs. Enlarge the disk, or empty the directory.
+in these runs, which preceded a fix of that. Enlarge the disk, or empty the directory.
 
 **Test.** `tests/known_issues/test_disk_faults.py`, an expected failure.

@@ -93,10 +93,17 @@ impl Service {
         let attempts = async {
             let mut kept_entries = entries.clone();
             loop {
+                // A replica that is emptied during an attempt fails it.
+                let is_emptying = entries
+                    .iter()
+                    .any(|entry| !kept_entries.contains(entry) && !self.multiraft.is_replica_emptied(entry.0, entry.1));
                 tokio::select! {
                     biased;
                     () = self.empty_replicas_without_space(&mut kept_entries, deadline) => {}
-                    result = purge(&mut awaited) => break result,
+                    result = purge(&mut awaited) => match result {
+                        Err(_) if is_emptying => self.runtime.sleep(BUILD_POLL_INTERVAL).await,
+                        result => break result,
+                    },
                 }
             }
         };

@@ -20,9 +20,13 @@ fn has_quarantine(directory: &Path) -> bool {
 
 /// Changes one bit of the first document's text in the log.
 fn corrupt_log(directory: &Path, copy_count: usize) {
-    let segment = list_paths(&directory.join("data/wal")).min().unwrap();
-    let mut content = fs::read(&segment).unwrap();
-    let offset = content.windows(6).position(|window| window == b"ticket").unwrap();
+    let directory = directory.join("data/wal");
+    let segments = list_paths(&directory).filter(|path| path.extension().unwrap() == "wal");
+    let matches = segments.filter_map(|segment| {
+        let content = fs::read(&segment).unwrap();
+        Some((segment, content.windows(6).position(|window| window == b"ticket")?, content))
+    });
+    let (segment, offset, mut content) = matches.min().unwrap();
     (0..copy_count).for_each(|copy| content[offset + copy * 4096] ^= 1);
     fs::write(segment, content).unwrap();
 }

@@ -176,8 +176,11 @@ impl Driver {
         let mut min_index = request.advice.min_index.max(self.fetches.min_indexes.get(&id).copied().unwrap_or(0));
         let purge_index = self.context.shared.blocked_snapshots.find_purge_index(id, self.context.now);
         min_index = min_index.max(purge_index.unwrap_or(0));
-        if self.groups.get(&id).zip(purge_index).is_some_and(|(group, index)| group.get_checkpoint().index >= index) {
-            return None;
+        if let Some((group, index)) = self.groups.get(&id).zip(purge_index) {
+            if self.context.shared.blocked_snapshots.emptied_indexes.lock().get(&id) >= Some(&index) {
+                return None;
+            }
+            min_index = min_index.max(group.handle.get_last_term_and_index().1 + 1);
         }
         let mut own_snapshot = None;
         let local_files = match self.groups.get_mut(&id) {
