@@ -15,6 +15,9 @@ waited for its disk again. A node with slow appends now keeps a group that has n
 A trace of the system calls then showed that four of seven syncs saved the identity files. They are saved when the log is idle, and a slow append counted as
 idleness. That check now runs behind the append, and the disk's probe record waits 100 ms for real ones. In 12 runs, the shard then served after 9 to 12 s, instead of 15 to 24.
 
-**Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/test_slow_disks.py`.
+**Still open.** With 60 nodes on four cores, 4 of 20 runs took 15 to 18 s, because a save of the identity files had just begun. Moving the periodic save
+to other threads left 3 of 20, and was not kept. In two of those the appends still waited for a save, probably a greeting's, and the third needed a second term.
+
+**Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/known_issues/test_slow_voter.py`, which usually passes.
 
 **Cost.** An ignored pre-vote is repeated after 40 ms or more.

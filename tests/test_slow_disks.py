@@ -1,4 +1,4 @@
-"""Leadership beside a disk whose reads or syncs take seconds."""
+"""Leadership beside a disk whose reads take seconds."""
 
 import random
 
@@ -21,14 +21,3 @@ def test_idle_shard_serves_documents_while_the_reads_of_its_leader_hang():
 
         with inject_fault(cluster, [leader], "pread64", "delay_enter=15s"):
             assert poll_until(read_documents, 8)
-
-
-def test_election_with_a_slow_voter_ends_within_five_syncs():
-    with Cluster() as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1"}])
-        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
-        slow_node, healthy_node = (node for node in cluster.nodes if node != leader)
-        with inject_fault(cluster, [slow_node], "fdatasync", "delay_enter=3s"):
-            cluster.stop_node(leader)
-            assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", healthy_node), 15)
