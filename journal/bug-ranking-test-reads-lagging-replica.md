@@ -2,7 +2,8 @@
 
 **Found by** a model that ran the end-to-end tests on a loaded machine.
 
-**How it showed.** Once, `twelve_replicated_shards_agree_with_brute_force` got the score 0.26142933804472346 instead of 0.26169875103307977.
+**How it showed.** `twelve_replicated_shards_agree_with_brute_force` got the score 0.26142933804472346 instead of 0.26169875103307977.
+In another run, the same page lacked two documents that the preceding bulk request had written.
 
 **Cause.** The test was wrong. That was the second page, through another node, of the first search after a bulk request, and it had no
 tokens. Such a search [may miss a recent write](../docs/guarantees.md#limits). BM25 was recomputed from the test's writes for each combination of

@@ -11,7 +11,7 @@ changed their meaning too, and version 3 changes that of months. The changelog o
 `Filter::Versioned`, and compiled by that version's rules, which nodes have anyway. Rewriting the filters was rejected, because the
 new rules cannot express a bytewise comparison with a date.
 
-**No fix is possible** once the cluster has been at version 2, under the second release or by `RAFTSEARCH_HOLD_CLUSTER_VERSION=2`. That
+**No fix is possible** once the second release has raised the cluster to version 2. That
 format stores a key's random id, hash and grant, so a key of version 1 and one created at version 2 cannot be told apart, yet need
 different rules. The rules of version 1, or the intersection of both, would hide documents from the second key.
 `test_api_key_gains_no_document_through_two_upgrades` is expected to fail.

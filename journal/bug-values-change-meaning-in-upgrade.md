@@ -17,7 +17,7 @@
 **Cause.** Release 0.1.0 stored and hashed such an integer as a float.
 
 **Fix.** A deletion is a 400 that names the document if the exact and the rounded filter disagree on a stored float. From version 3 on, a
-shard also accepts the fingerprint of the rounded operations.
+shard also accepts the fingerprint of the rounded operations. Before that, a single write whose key is in use is sent rounded.
 
 **Tests.** The two in `tests/test_upgrade.py` whose names have `first_release_rounded`. **Cost.** One more search for a deletion with such an integer.
 
@@ -29,5 +29,5 @@ No fix was tried for these. None applies a line twice, and they end 15 minutes a
 
 - A line with a dot segment or a null text field is accepted by only one of the releases, so the shard's lines differ. The fix would be
   to keep the old parser and to commit a lookup of its result.
-- A rounded integer conflicts below version 3, where the result of applying an entry cannot change, and if the retry's entry lacks
+- A bulk request with a rounded integer conflicts below version 3, where the result of applying an entry cannot change, and if the retry's entry lacks
   some of the shard's lines, as a part or a lookup after an alias's move does.

@@ -8,7 +8,7 @@ from raftsearch import Client, RaftsearchError
 from support.cluster import Cluster
 from support.proxy import Proxy
 from support.requests import encode_lines
-from support.system import get_release_binary, run_command, wait_until
+from support.system import BINARY, get_release_binary, run_command, wait_until
 
 WIDE_INTEGER = 89014103211118510720
 
@@ -184,15 +184,23 @@ def test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_
         assert list(cluster.scroll_documents(collection)) == ["rounded"]
 
 
-def test_keyed_retry_of_an_integer_that_the_first_release_rounded_returns_the_first_result():
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_keyed_retry_of_an_integer_that_the_first_release_rounded_returns_the_first_result(version):
     with Cluster(1, binary=get_release_binary(1)) as cluster:
         collection, content = cluster.create_collection(), {"metadata": {"iccid": WIDE_INTEGER}}
         requests = [
             (1, "PUT", f"{collection}/documents/1", content),
             (1, "POST", f"{collection}/bulk", encode_lines([{"id": "2", **content}])),
-        ]
+        ][: 2 if version == 3 else 1]
         headers = {"Idempotency-Key": "key"}
         expected = [cluster.send_checked(*request, headers=headers) for request in requests]
-        cluster.replace_binary(1)
-        wait_until_upgraded(cluster)
+        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = str(version)
+        for binary in [get_release_binary(2), BINARY] if version == 2 else [BINARY]:
+            cluster.replace_binary(1, binary)
+            wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
         assert [cluster.send(*request, headers=headers).body for request in requests] == expected
+        new_request = (1, "PUT", f"{collection}/documents/3", content)
+        assert cluster.send(*new_request, headers=headers).status == (400 if version == 1 else 200)
+        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+        cluster.send_checked(*new_request, headers=headers)
+        assert cluster.read_json(f"{collection}/documents/3")["metadata"] == content["metadata"]

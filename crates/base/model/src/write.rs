@@ -134,6 +134,14 @@ pub struct Operation {
 }
 
 impl Operation {
+    /// Returns the operation as release 0.1.0 parses it, if that rounds an integer beyond 64 bits.
+    pub fn round_wide_integers(&self) -> Option<Self> {
+        let mut rounded = self.change.get_content()?.metadata.has_wide_integer().then(|| self.clone())?;
+        let (Change::Put(content) | Change::Patch(content)) = &mut rounded.change else { return None };
+        content.metadata = crate::Metadata::from_object(&content.metadata.to_object());
+        Some(rounded)
+    }
+
     /// Fails if a shard would not give the operation its documented meaning in a cluster of `version`. An earlier release
     /// or a later version may accept what this refuses.
     pub fn check_meaning(&self, version: FormatVersion) -> Result<()> {

@@ -20,8 +20,10 @@ impl Coordinator {
         idempotency_key: Option<&str>,
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
-        let write = async |routes| match (idempotency_key, &operation.change) {
-            (Some(key), Change::Patch(_)) => Box::pin(self.write_keyed_patch(routes, &operation, key, deadline)).await,
+        let write = async |routes| match idempotency_key {
+            Some(key) if matches!(operation.change, Change::Patch(_)) || operation.round_wide_integers().is_some() => {
+                Box::pin(self.write_keyed_patch(routes, &operation, key, deadline)).await
+            }
             _ => {
                 operation.check_meaning(self.get_cluster_version())?;
                 self.write_document(routes, &operation, idempotency_key, deadline).await
@@ -41,7 +43,7 @@ impl Coordinator {
 
     /// An earlier release may have applied a `patch` that [`Operation::check_meaning`] refuses, and its retry must get that
     /// result. A placeholder shows whether `key` is in use, and otherwise takes it, so that the refusal stays true. A patch
-    /// that is accepted later then uses a second key.
+    /// that is accepted later then uses a second key. `patch` may also be a put with an integer beyond 64 bits.
     async fn write_keyed_patch(
         &self,
         routes: &CollectionRoutes,
@@ -59,8 +61,9 @@ impl Coordinator {
             }
         }
         let probe = self.write_document(routes, &create_placeholder(&patch.key), Some(key), deadline).await;
-        if check.is_err() && is_conflict(&probe) {
-            return self.write_document(routes, patch, Some(key), deadline).await;
+        let rounded = patch.round_wide_integers();
+        if (check.is_err() || rounded.is_some()) && is_conflict(&probe) {
+            return self.write_document(routes, rounded.as_ref().unwrap_or(patch), Some(key), deadline).await;
         }
         probe.and(check)?;
         // No header has a NUL.

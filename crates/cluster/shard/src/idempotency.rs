@@ -3,13 +3,14 @@
 //! Records form a queue in log order, cut into chunks. A full chunk never changes, so a checkpoint writes it once, as a
 //! file, and the cost of a checkpoint does not grow with the number of remembered keys.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
-use raftsearch_model::{Change, DocumentKey, FormatVersion, LogIndex, Metadata, WriteOptions};
+use raftsearch_model::{DocumentKey, FormatVersion, LogIndex, WriteOptions};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -127,15 +128,8 @@ impl DecodedWrite {
     fn compute_version_1_fingerprint(&self) -> Option<u64> {
         let is_whole =
             matches!(self.idempotency.as_ref()?.0.scope, IdempotencyScope::Document | IdempotencyScope::Shard);
-        let mut operations = (is_whole && self.version >= FormatVersion::V3).then(|| self.operations.clone())?;
-        for operation in &mut operations {
-            if let Change::Put(content) | Change::Patch(content) = &mut operation.change
-                && content.metadata.has_wide_integer()
-            {
-                content.metadata = Metadata::from_object(&content.metadata.to_object());
-            }
-        }
-        Some(compute_fingerprint(&operations))
+        let rounded = self.operations.iter().map(|it| it.round_wide_integers().map_or(Cow::Borrowed(it), Cow::Owned));
+        (is_whole && self.version >= FormatVersion::V3).then(|| compute_fingerprint(&Vec::from_iter(rounded)))
     }
 
     /// Returns the keys under which to record the write's output, and its fingerprint.
