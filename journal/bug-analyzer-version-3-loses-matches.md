@@ -14,3 +14,5 @@ unless it is attached to the preceding text. No release had version 3 yet.
 
 **Test.** `the_attributes_of_xml_elements_are_text` in `features/deletion_text.rs` of the end-to-end tests, and two tests in
 `features/text_matching.rs`.
+
+**Cost.** An HTML fragment that has only such elements is indexed with its markup.

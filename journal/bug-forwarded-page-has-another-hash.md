@@ -10,3 +10,5 @@
 **Fix.** The key has the resolved field weights, and whether synonyms apply.
 
 **Test.** `a_local_page_reuses_the_grouping_of_a_forwarded_one` in the simulator's scenarios.
+
+**Cost.** The key hashes the field weights. That was not measured.

@@ -13,3 +13,5 @@ The other nodes report `yellow`.
 **Test.** `test_health_is_not_red_for_a_writable_shard_behind_a_cut_link` in `tests/test_link_faults.py`.
 
 **Limit.** Health is still red for the 1 to 2 s before the relay connects, and below cluster version 3.
+
+**Cost.** That of the relay.

@@ -21,6 +21,8 @@ whole chunk, and a load derived the front from age and capacity alone.
 (metadata) apply random logs of every command across all versions. They found no second case.
 The finders' scripts need a trim, so their set-up now fails. A variant that requires a 409 throughout the pressure and the restarts passed.
 
+**Cost.** Memory pressure no longer frees external versions.
+
 **Limit.** A checkpoint that the earlier release wrote after a trim does not show it. Such replicas may differ until the version rises.
 
 The finders' two scripts wait for a trim, which no longer happens. A model that did not write the fix removed that dependency, and then saw the bug
