@@ -31,5 +31,5 @@ a regression under many cluster shapes and timings, and say little about bugs of
 - Reading only the written document missed the switch to a lost shard, which is an empty one. The check now reads from every shard.
 - Reverting only the second write of a received file fails no seed: a later fix verifies that file from the disk.
 
-**Found on the way.** With no revert, one seed showed that a revocation never returned once a dead node and drained ones were the majority
+**Found on the way.** With no revert, one seed showed that [a revocation never returned](bug-revocation-waits-for-drained-nodes.md) once a dead node and drained ones were the majority
 of an earlier list of members.
