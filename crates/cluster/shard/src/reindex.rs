@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_index::Index;
-use raftsearch_model::{DocumentChange, LogIndex, ShardId};
+use raftsearch_model::{DocumentChange, FormatVersion, LogIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::attempts::{AttemptState, AttemptTable};
@@ -79,6 +79,7 @@ impl ReindexState {
         deleted_versions: &Mutex<DeletedVersions>,
         log_index: LogIndex,
         import: Import,
+        format_version: FormatVersion,
     ) -> anyhow::Result<usize> {
         if self.has_writes {
             return Ok(0);
@@ -90,6 +91,13 @@ impl ReindexState {
         for change in import.changes {
             // One version may span imports, and storing a change of the latest version twice has no effect.
             if change.get_version() < *imported_version {
+                continue;
+            }
+            // A copier repeats an import that is slow to apply. If each repetition were as slow, none would end in time.
+            if format_version >= FormatVersion::V3
+                && change.get_version() == *imported_version
+                && index.get_version(change.get_key())? == Some(*imported_version)
+            {
                 continue;
             }
             *imported_version = change.get_version();

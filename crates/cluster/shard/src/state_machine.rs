@@ -388,8 +388,13 @@ impl ShardStateMachine {
             return Ok(Output::Malformed.encode());
         };
         self.reader.recent_writes.lock().record_entry(log_index, entry.iter_key_hashes());
-        self.unpublished_work_bytes +=
-            self.reindex.apply_import(&mut self.index, &self.reader.deleted_versions, log_index, import)?;
+        self.unpublished_work_bytes += self.reindex.apply_import(
+            &mut self.index,
+            &self.reader.deleted_versions,
+            log_index,
+            import,
+            self.format_version,
+        )?;
         self.record_deletions(log_index, &[]);
         Ok(Output::Done.encode())
     }
