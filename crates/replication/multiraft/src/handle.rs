@@ -65,7 +65,7 @@ pub struct ReplicaHandle {
     /// The applied index from which the replica counts as caught up.
     pub(crate) ready_index: AtomicU64,
     pub(crate) durable_configuration_index: AtomicU64,
-    /// The last configuration that removed a voter which this node could not reach.
+    /// The last configuration that raised the voter count, or removed a voter which this node could not reach.
     pub(crate) repair_configuration_index: AtomicU64,
     pub(crate) reported_configuration_index: AtomicU64,
     /// [`Recovery::count_other_disks`] when the replica was last known to have every committed entry.
@@ -240,7 +240,7 @@ impl ReplicaHandle {
         self.durable_configuration_index.load(Relaxed) >= configuration.index
     }
 
-    /// Returns whether this replica leads, and its followers may still count a lost voter that it has removed.
+    /// Returns whether this replica leads, and its followers may still count fewer voters, or a lost one that it has removed.
     pub fn is_repair_unconfirmed(&self) -> bool {
         self.is_leader()
             && self.durable_configuration_index.load(Relaxed) < self.repair_configuration_index.load(Relaxed)

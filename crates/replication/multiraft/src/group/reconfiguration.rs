@@ -136,10 +136,10 @@ impl Group {
             leadership.update_followers(&next, self.raft.id, context.tick);
             leadership.configuration_barrier = None;
         }
-        if self
-            .configuration
-            .iter_voters()
-            .any(|voter| !next.is_voter(voter.replica) && !context.peers.is_reachable(voter))
+        let previous = &self.configuration;
+        let previous_voters = if previous.is_joint() { &previous.outgoing_voters } else { &previous.voters };
+        if previous_voters.len() < next.voters.len()
+            || previous.iter_voters().any(|voter| !next.is_voter(voter.replica) && !context.peers.is_reachable(voter))
         {
             self.handle.repair_configuration_index.store(next.index, Relaxed);
         }

@@ -166,5 +166,6 @@ fn grown_cluster_is_green_only_once_its_metadata_has_three_voters() {
         }
         let metadata = harness.cluster.get_multiraft(1).unwrap().get_replica(GroupId::METADATA).unwrap();
         assert!(metadata.get_configuration().has_quorum(|voter| voter.node != 1));
+        assert!(metadata.is_configuration_durable(&metadata.get_configuration()));
     });
 }
