@@ -31,3 +31,11 @@ def test_current_copy_starts_at_another_address(configured_seed):
         cluster.join_node(MOVED_NODE, configured_seed)
 
         assert poll_until(lambda: cluster.send(MOVED_NODE, "GET", "/ready").status == 200, 20)
+
+
+def test_only_node_starts_with_its_new_address_as_the_seed():
+    with Cluster(1) as cluster:
+        cluster.stop_node(1, signal.SIGTERM)
+        cluster.get_peer_port = lambda node: cluster.get_port(node) + 3
+        cluster.join_node(1, seed=1)
+        assert poll_until(lambda: cluster.send(1, "GET", "/ready").status == 200, 20)

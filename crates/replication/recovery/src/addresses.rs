@@ -51,7 +51,10 @@ impl Identity {
         }
         let mut known = BTreeSet::from_iter(self.iter_member_addresses());
         known.extend(configured_addresses.iter().chain(departed_addresses));
-        let has_unknown_peer = config.list_peer_addresses().any(|address| !known.contains(address));
+        // The only node of a cluster may name itself as a seed, and has no member that could confirm that.
+        let is_sole_member = |address: &str| self.addresses.is_empty() && address == config.get_advertise_address();
+        let has_unknown_peer =
+            config.list_peer_addresses().any(|address| !known.contains(address) && !is_sole_member(address));
         let previous_address = own_address.as_ref().or(genesis.founders.get(&config.node_id).map(|own| &own.address));
         let has_new_address = previous_address.is_some_and(|address| address != config.get_advertise_address());
         let is_relocated = match config.list_peer_addresses().next() {
