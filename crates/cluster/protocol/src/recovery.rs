@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{CollectionId, LogIndex};
+use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, LogIndex};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,12 @@ pub struct Progress {
     pub import_indexes: BTreeMap<GroupId, LogIndex>,
     /// The sources of the reindexes in the node's metadata.
     pub reindex_sources: Vec<CollectionId>,
+    /// The cluster version in the node's metadata.
+    pub version: FormatVersion,
+    /// The first groups that were created at the versions 2 and 3.
+    pub first_groups: (u64, u64),
+    /// See [`raftsearch_metadata::StateExtension::founding_settings`].
+    pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
 }
 
 /// A request to one node.

@@ -69,5 +69,15 @@ pub(super) async fn create_progress(member: &Member) -> Progress {
         descriptor: handle.get_descriptor().clone(),
     });
     let reindex_sources = state.extension.reindexes.values().map(|reindex| reindex.source).collect();
-    Progress { replicas, import_indexes, reindex_sources }
+    let first_groups = (state.extension.first_version_2_group, state.extension_3.first_version_3_group);
+    let founding_settings = state.extension.founding_settings.clone();
+    Progress { replicas, import_indexes, reindex_sources, version: state.version, first_groups, founding_settings }
+}
+
+/// Restores the fields that determine a shard's descriptor and first index, which the encoding of `inventory` lacks.
+pub(super) fn complete_inventory(inventory: &mut Inventory, progress: &Progress) {
+    let state = Arc::make_mut(&mut inventory.state);
+    state.version = progress.version;
+    (state.extension.first_version_2_group, state.extension_3.first_version_3_group) = progress.first_groups;
+    state.extension.founding_settings.clone_from(&progress.founding_settings);
 }

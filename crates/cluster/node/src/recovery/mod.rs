@@ -20,12 +20,12 @@ use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 
-use self::inventory::{create_inventory, create_progress};
+use self::inventory::{complete_inventory, create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
 pub(crate) use self::superseded::{check_epochs_at_start, follow_epochs};
 use crate::member::Member;
 
-const INVENTORY_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
@@ -92,6 +92,9 @@ async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Insta
                 }
             }
         }
+        for (node, inventory) in &mut inventories {
+            progresses.get(node).inspect(|progress| complete_inventory(inventory, progress));
+        }
         // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
         let is_decided = |node: &NodeId| match inventories.contains_key(node) {
             true => progresses.contains_key(node) || !member.supports_version_3(*node),
@@ -100,7 +103,7 @@ async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Insta
         if member.runtime.now() < deadline && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided) {
             return plan_recovery(request, member.catalog.get_state().version, &inventories, &progresses);
         }
-        member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + INVENTORY_RETRY_INTERVAL)).await;
+        member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + RETRY_INTERVAL)).await;
     }
     let message = "a running node has not reported its replicas before the timeout; repeat the request, and stop the node \
                    first if it is in `lost_nodes`";
@@ -123,37 +126,59 @@ pub(crate) async fn recover_groups(
             deleted_collections: plan.deleted_collections,
         });
     }
-    execute_plan(member, request, plan, deadline).await.map_err(|error| {
-        let message = format!("the recovery is incomplete: {}; repeat the request", error.message);
+    let mut groups = Vec::new();
+    execute_plan(member, request, plan, &mut groups, deadline).await.map_err(|error| {
+        let mut message = format!("the recovery is incomplete: {}; repeat the request", error.message);
+        // The report of the repeated request omits these groups.
+        for group in &groups {
+            let (name, index) = (plan::format_group(group), group.last_kept_index);
+            message += &format!("; {name} is recovered, and may have lost the versions above {index}");
+        }
         Error::new(ErrorCode::OutcomeUnknown, message)
     })
 }
 
+/// Appends each recovered group to `groups`, also if it fails.
 async fn execute_plan(
     member: &Member,
     request: &RecoveryRequest,
     mut plan: Plan,
+    groups: &mut Vec<GroupRecovery>,
     deadline: Instant,
 ) -> Result<RecoveryReport> {
-    let mut groups = Vec::new();
     // A recovery applies the uncommitted end of a log, which can add collections and nodes, or retire a shard.
     while plan.metadata_step.is_some() || !plan.commands.is_empty() || !plan.shard_steps.is_empty() {
         if plan.metadata_step.is_none() {
             for command in plan.commands {
-                member.propose_command(command, deadline).await?;
+                propose_with_retries(member, command, deadline).await?;
             }
             join_all(plan.discards.into_iter().map(|(node, call)| call_node(member, node, call, deadline))).await;
         }
         let steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
-        for result in join_all(steps.into_iter().map(|step| execute_step(member, step, deadline))).await {
-            groups.extend(result?);
-        }
+        let results = join_all(steps.into_iter().map(|step| execute_step(member, step, deadline))).await;
+        groups.extend(results.iter().flatten().flatten().cloned());
+        results.into_iter().try_for_each(|result| result.map(drop))?;
         plan = create_plan(member, request, deadline).await?;
     }
     if !groups.is_empty() || plan.is_unfinished {
-        member.propose_command(Command::FinishRecovery, deadline).await?;
+        propose_with_retries(member, Command::FinishRecovery, deadline).await?;
     }
-    Ok(RecoveryReport { executed: true, groups, skipped: plan.skipped, deleted_collections: plan.deleted_collections })
+    let Plan { skipped, deleted_collections, .. } = plan;
+    Ok(RecoveryReport { executed: true, groups: groups.clone(), skipped, deleted_collections })
+}
+
+/// Proposes the idempotent `command` until `deadline`, because this node may not know the recovered leader yet.
+async fn propose_with_retries(member: &Member, command: Command, deadline: Instant) -> Result<()> {
+    loop {
+        match member.propose_command(command.clone(), deadline).await {
+            Err(Error { code: ErrorCode::NoQuorum | ErrorCode::OutcomeUnknown, .. })
+                if member.runtime.now() + RETRY_INTERVAL < deadline =>
+            {
+                member.runtime.sleep(RETRY_INTERVAL).await
+            }
+            result => return result.map(drop),
+        }
+    }
 }
 
 /// Returns `None` if the replica has turned out to be damaged, or has been created since the plan.

@@ -16,7 +16,7 @@ use raftsearch_multiraft::GroupId;
 use super::{Call, Reply, call_node};
 use crate::member::Member;
 
-/// How long a peer may take to replay its metadata. It then counts as unreachable.
+/// How long a node may take to replay its metadata. A peer then counts as unreachable.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,8 +31,16 @@ pub(crate) async fn check_epochs_at_start(member: &Member) {
         let is_no_voter = |&node: &NodeId| configuration.iter_voters().all(|voter| voter.node != node);
         nodes.extend(peers.iter().map(|&(node, _)| node).filter(is_no_voter));
     }
-    if !nodes.is_empty() {
-        check_epochs(member, nodes.into_iter().chain([member.config.id])).await;
+    if nodes.is_empty() {
+        return;
+    }
+    let state = check_epochs(member, nodes.into_iter().chain([member.config.id])).await;
+    // A dropped shard has no epoch to compare, so the local metadata must first stop routing requests to it.
+    let has_dropped_group = multiraft.list_groups().into_iter().any(|group| state.is_group_dropped(group));
+    let is_behind = || multiraft.get_replica(GroupId::METADATA).is_none_or(|it| it.get_applied_index() < state.index);
+    let deadline = member.runtime.now() + REPLAY_TIMEOUT;
+    while has_dropped_group && is_behind() && member.runtime.now() < deadline {
+        member.runtime.sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -50,8 +58,8 @@ pub(crate) async fn follow_epochs(member: &Member) -> Infallible {
     }
 }
 
-/// Removes each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`.
-async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) {
+/// Removes each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`, and returns that.
+async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) -> Arc<ClusterState> {
     let states = join_all(nodes.into_iter().map(|node| fetch_state(member, node))).await;
     let select_newer = |left, right| std::cmp::max_by_key(left, right, |state: &Arc<ClusterState>| state.index);
     let state = states.into_iter().flatten().fold(member.catalog.get_state(), select_newer);
@@ -67,6 +75,7 @@ async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) 
             }
         }
     }
+    state
 }
 
 async fn fetch_state(member: &Member, node: NodeId) -> Option<Arc<ClusterState>> {

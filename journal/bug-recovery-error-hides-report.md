@@ -1,0 +1,13 @@
+# A forced recovery failed at its last step, and hid what it had forced
+
+**Found by** a model that recorded histories under faults, and wrote none of the code.
+
+**Symptom.** 4 of 126 recoveries ended as 504 within 0.2 s, although every group was recovered. The repeat reported no groups.
+
+**Cause.** The last command was proposed once, possibly before the node knew the recovered leader, and an error discarded the report.
+
+**Fix.** It is repeated until the deadline, and an error names each recovered group with its last kept version.
+
+**Test.** Only the finder's script, since the race is rare.
+
+**Cost.** A recovery whose metadata group stays without a leader fails only at its deadline.

@@ -1,0 +1,53 @@
+"""Plans that use another node's metadata, and the return of a lost node."""
+
+import signal
+
+from support.cluster import Cluster
+from support.system import wait_until
+
+
+def test_recreated_shards_begin_at_the_cluster_version():
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=6, replicas=1)
+        cluster.write_bulk(collection, [{"id": str(index)} for index in range(30)])
+        cluster.stop_node(3)
+        # Among equally new inventories, the plan uses that of the highest node id.
+        cluster.force_recovery(1, [3])
+        nodes = wait_until(lambda: cluster.read_json("/v1/cluster/upgrade"))["nodes"]
+        assert [node["versions"]["outdated_replicas"] for node in nodes[:2]] == [0, 0]
+
+
+def test_plan_omits_the_shards_that_a_reindex_is_creating():
+    with Cluster(4) as cluster:
+        collection = cluster.create_collection()
+
+        def check_plan_until_switch():
+            response = cluster.send(1, "POST", "/v1/cluster/recovery", {})
+            # Only the new generation would continue in this epoch.
+            assert [group for group in response.body.get("groups", []) if group["epoch"] == reindex_count + 1] == []
+            return not cluster.read_json(collection).get("reindex")
+
+        for reindex_count in range(1, 21):
+            request = (2, "POST", f"{collection}/reindex", {"shards": 24 + reindex_count % 2})
+            wait_until(lambda request=request: cluster.send(*request).status == 200)
+            wait_until(check_plan_until_switch)
+
+
+def test_returning_lost_node_does_not_write_to_a_dropped_collection():
+    with Cluster() as cluster:
+        for round_index in range(5):
+            name = f"tickets-{round_index}"
+            collection = cluster.create_collection(name, replicas=1)
+            cluster.write_bulk(collection, [{"id": "old"}])
+            cluster.wait_until_green()
+            lost_node = cluster.list_shards(collection)[0]["leader"]
+            survivor = lost_node % 3 + 1
+            cluster.stop_node(lost_node, signal.SIGTERM)
+            cluster.force_recovery(survivor, [lost_node])
+            cluster.send_checked(survivor, "DELETE", collection)
+            cluster.create_collection(name, survivor, replicas=1)
+            cluster.start_node(lost_node)
+            # Without a pause, because the local metadata is outdated for only a few milliseconds.
+            responses = (cluster.send(lost_node, "PUT", f"{collection}/documents/new", {}) for _ in range(100_000))
+            assert any(response.status == 200 for response in responses)
+            assert list(cluster.scroll_documents(collection, survivor)) == ["new"]
