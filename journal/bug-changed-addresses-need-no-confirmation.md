@@ -25,3 +25,8 @@ has the same files and settings as its clone, so it now needs `--join`.
 | A restart while all peers are down | The directory of an earlier cluster with the same addresses, while all peers are down |
 
 A longer wait only moves the boundary. Below version 3 the previous settings are unknown, so only a file copy is compared with its addresses.
+
+**Independent test.** A model that did not write the fix started file copies of four nodes beside their originals, of which one was stopped,
+changed addresses to DNS names, and moved nodes to random addresses. The originals were unharmed. It found two regressions: [an only node
+waited](bug-only-node-waits-for-member.md), and [nodes that move together](bug-moved-founders-split-cluster.md) split the cluster. It made
+no block-level clone.

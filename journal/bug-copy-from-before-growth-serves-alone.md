@@ -14,3 +14,5 @@ then lost, and returned a deleted document.
 
 **Cost and limit.** Every restart of a one-node cluster takes 1.5 s longer. While all other nodes are down, such a directory cannot be told
 from that of a cluster which never grew.
+
+**Independent test.** A model that did not write the fix only reran the finder's script, which passed.

@@ -11,3 +11,5 @@
 **Test.** `shard_whose_only_replica_is_damaged_is_red`.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix only reran the finder's script, which passed.

@@ -11,3 +11,5 @@
 **Test.** `dead_metadata_learner_does_not_block_the_drain_of_a_voter`.
 
 **Cost.** After such a drain the metadata group has fewer voters until the node returns.
+
+**Independent test.** A model that did not write the fix only reran the finder's script, which passed.

@@ -21,3 +21,5 @@ report, `diverged_replica_of_the_metadata_is_rebuilt`, `replicas_whose_segments_
 
 **Independent test.** A model that did not write the fix ran upgrades and reindexes of two replicas under load and faults, and saw no false
 dispute. It provoked no real one.
+Another model wrote 1.5 million varied changes to two replicas, during upgrades from both releases, purges, changes to one replica and restarts
+with memory limits from 256 MiB. It saw no dispute of segments or metadata either.

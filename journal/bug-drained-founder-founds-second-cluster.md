@@ -11,3 +11,6 @@
 **Test.** `removed_founders_on_empty_directories_join_instead_of_founding`.
 
 **Cost.** Up to five connection attempts per second and member. A new cluster on that address needs another id, port or credentials.
+
+**Independent test.** A model that did not write the fix drained all three founders, restarted the members or gave them DNS names, and
+started the founders on empty directories. They joined.

@@ -11,3 +11,6 @@
 **Test.** `grown_cluster_is_green_only_once_its_metadata_has_three_voters`.
 
 **Cost.** Health is yellow for a moment longer when a group grows.
+
+**Independent test.** A model that did not write the fix killed the founder at the instant of green health, and found [a remaining
+gap](bug-green-before-followers-know-voters.md).

@@ -17,3 +17,6 @@ passed too, and was removed, because relays now keep a node behind one cut link 
 
 **Cost.** A longer descriptor, a new metadata command, and one more plan per recovery. Tokens and idempotency keys from before that reindex are lost.
 A generation that began at version 2 has no name, and is reported and deleted.
+
+**Independent test.** A model that did not write the fix recovered a node that had missed a reindex at cluster version 2, and reran the
+finder's script with `--source-node`. Both plans named what they deleted. It did not reach the replacement of retired shards at version 3.

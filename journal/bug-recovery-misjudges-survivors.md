@@ -12,3 +12,6 @@
 A removed replica whose log is newer than an intact member's is still preferred to that, because it loses less.
 
 **Cost.** `recover` waits about 4 s for a node that has just become silent. Two of these cases take a second command.
+
+**Independent test.** A model that did not write the fix reran the scripts of the first two rows, which passed, and recovered a healthy
+cluster during reindexes, which [forced new shards](bug-recovery-plans-from-version-1-metadata.md). It made no attempt at the last row.

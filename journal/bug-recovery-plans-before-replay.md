@@ -14,3 +14,5 @@ request finishes an interrupted one even if no group is left.
 **Tests.** `starting_founder_waits_for_the_nodes_that_joined_it`, `starting_node_recovers_every_group`.
 
 **Cost.** A few more round trips per recovery.
+
+**Independent test.** A model that did not write the fix asked a starting node for 193 plans, of which none named a healthy group.

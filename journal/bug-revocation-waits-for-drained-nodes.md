@@ -12,3 +12,7 @@ majority of the other members is half of the one list that its removal adds.
 **Test.** `revocation_needs_no_drained_node_while_a_member_is_down`.
 
 **Cost.** Drained nodes leave one at a time, each after the next clearing of the lists, which is tried every 0.2 s.
+
+**Independent test.** A model that did not write the fix revoked a key during each of 10 joins and drains, with a member paused. Each
+returned and held. After a forced recovery of one node of three and three joins, a revocation ended as 504 until the lost nodes were
+drained. The manual now says so.
