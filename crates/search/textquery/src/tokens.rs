@@ -13,7 +13,7 @@ pub(crate) struct QueryToken {
     pub position: u32,
     pub kind: TokenKind,
     pub is_identifier: bool,
-    /// Whether its word overlaps the previous one, as pairs of Chinese characters do, or follows it after a hyphen.
+    /// Whether its word overlaps or adjoins the previous one, as in `王小明` and `3号楼`, or follows it after a hyphen.
     continues_word: bool,
 }
 
@@ -41,7 +41,7 @@ impl TokenList {
         let (mut list, mut word_end) = (Self::default(), None);
         analyzer.tokenize(text, scratch, |token| {
             let start = token.range.start;
-            let continues_word = word_end.is_some_and(|end| start < end || text.get(end..start) == Some("-"));
+            let continues_word = word_end.is_some_and(|end| start <= end || text.get(end..start) == Some("-"));
             if matches!(token.kind, TokenKind::Word | TokenKind::StopWord) {
                 word_end = Some(token.range.end);
             }

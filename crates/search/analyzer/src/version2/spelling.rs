@@ -55,7 +55,10 @@ pub enum CharacterClass {
 impl CharacterClass {
     /// Classifies `character`.
     pub fn new(character: char) -> Self {
-        if classify_character(character) != RunKind::Spaced {
+        // The blocks of Thai, Lao, Myanmar and Khmer, whose tone marks are no letters.
+        let is_unspaced_block =
+            matches!(character, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}');
+        if classify_character(character) != RunKind::Spaced || (is_unspaced_block && is_mark(character)) {
             Self::Unspaced
         } else if is_letter_or_number(character) || is_mark(character) {
             Self::Alphanumeric

@@ -135,7 +135,8 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
 fn add_symbols(text: &str, word: Range<usize>) -> Range<usize> {
     let before = text[..word.start].strip_suffix(['.', '#', '@', '$', '€', '£']);
     // In `shop.net`, `so...net` and `(sent).Net`, the symbol belongs to the preceding text.
-    let is_attached = |last: char| ".)]".contains(last) || CharacterClass::new(last) == CharacterClass::Alphanumeric;
+    let is_attached =
+        |last: char| ".)]".contains(last) || is_mark(last) || CharacterClass::new(last) == CharacterClass::Alphanumeric;
     let before = before.filter(|before| !before.ends_with(is_attached));
     let is_number = text[word.clone()].ends_with(|last: char| last.is_ascii_digit());
     let after = text[word.end..].trim_start_matches(|next| "+#".contains(next) || (is_number && "%$€£".contains(next)));

@@ -26,7 +26,8 @@ pub(super) struct Literal {
 
 impl Literal {
     pub fn new(text: &str, is_prefix: bool) -> Self {
-        let digits = is_grouped_number(text).then(|| collect_digits(text));
+        let is_number = is_grouped_number(text) && (!is_prefix || text.ends_with(is_digit));
+        let digits = is_number.then(|| collect_digits(text));
         Self { text: text.into(), digits: digits.filter(|digits| PHONE_DIGITS.contains(&digits.len())), is_prefix }
     }
 
@@ -68,6 +69,7 @@ pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> 
     let is_in_number = |offset| find_enclosing_number(&numbers, offset).is_some();
     let (mut ranges, prefix_end) = (Vec::new(), text.trim_end_matches('*').len());
     let is_space = |offset, next| CharacterClass::new(next) == CharacterClass::Separator && !is_in_number(offset);
+    let is_in_prefix = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '"';
     for chunk in split_range(text, 0..text.len(), is_space) {
         let (is_url, is_address) =
             (text[chunk.clone()].contains("://"), text[chunk.clone()].contains(['@', '/', '\\']));
@@ -80,8 +82,8 @@ pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> 
         };
         for range in split_range(text, chunk, is_delimiter).take_while(|_| !should_stop(1000)) {
             let word = trim_punctuation(text, range.clone());
-            // The punctuation of `ORD-*` ends no sentence.
-            if is_prefix && range.end == text.len() && !word.is_empty() && word.end < prefix_end {
+            // The punctuation of `ORD-*` and `[SPAM]*` ends no sentence.
+            if is_prefix && !word.is_empty() && word.end < prefix_end && text[range.end..].chars().all(is_in_prefix) {
                 ranges.push(word.start..prefix_end);
             } else if is_literal(analyzer, &text[word.clone()], &mut scratch) {
                 ranges.push(word);

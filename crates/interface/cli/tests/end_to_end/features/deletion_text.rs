@@ -219,11 +219,35 @@ fn the_terms_of_one_written_word_match_only_together() {
 }
 
 #[test]
+fn a_word_in_several_scripts_matches_only_whole() {
+    let cases: &[Case] = &[
+        ("3号楼", &["住在3号楼里"], &["5号楼3层"]),
+        ("3月5日", &["在3月5日到"], &["5月3日"]),
+        ("T恤", &["买的T恤衫"], &["抚恤 t"]),
+    ];
+    for operator in ["and", "or"] {
+        check_cases(&["standard"], &json!({"operator": operator}), cases);
+    }
+}
+
+#[test]
+fn a_tone_mark_does_not_continue_an_identifier() {
+    let cases: &[Case] = &[
+        ("0812345678", &["เบอร์0812345678"], &["เบอร์08123456789"]),
+        ("เลขที่48213", &["ใบสั่งเลขที่48213"], &["เลขที่48214"]),
+        ("spam -48213", &["spam"], &["spam เลขที่48213"]),
+    ];
+    check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
+}
+
+#[test]
 fn a_prefix_keeps_its_last_punctuation() {
     let cases: &[Case] = &[
         ("ORD-*", &["ord-1", "see ORD-X7"], &["my order", "ORD", "EU-ORD-1"]),
         ("test.*", &["test.user"], &["I tested it"]),
         ("refu*", &["refund"], &["ref"]),
+        ("[SPAM]*", &["[SPAM] offer", "[spam]offer"], &["block this spammer"]),
+        ("2024-001-*", &["2024-001-7"], &["2024-0012-7"]),
     ];
     check_cases(&["english"], &json!({"syntax": "simple"}), cases);
     check_cases(&["standard"], &json!({"prefix": true}), &[("IT-", &["IT-7"], &["It is broken", "One item"])]);
