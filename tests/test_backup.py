@@ -183,12 +183,26 @@ def test_unfinished_restore_of_one_collection_selects_no_backup_for_others(clust
     assert cluster.scroll_documents(other)["0"]["text"] == "new"
 
 
+def test_abandoned_merge_selects_no_backup_for_a_narrower_restore(cluster, tmp_path):
+    collection = cluster.create_collection(multi_tenant=True)
+    write_tickets(cluster, collection, tenant="acme")
+    back_up(cluster, tmp_path)
+    run_refused_restore(cluster, tmp_path, "--merge")
+    write_tickets(cluster, collection, "new", tenant="acme")
+    assert "unfinished restore" in run_command("backup", tmp_path, "--url", cluster.get_url()).stdout
+    command = ("restore", tmp_path, "--url", cluster.get_url(), "--collection=tickets", "--tenant=acme", "--merge")
+    assert "--backup" in run_command(*command).stderr
+    assert cluster.scroll_documents(collection, tenant="acme")["0"]["text"] == "new"
+    run_checked_command(*command, "--backup=2")
+
+
 def test_retention_spares_the_backup_of_an_unfinished_restore(cluster, tmp_path):
     collection, options = create_tickets(cluster), ("--collection=tickets", "--as=old")
     back_up(cluster, tmp_path)
     write_tickets(cluster, collection, "overwritten")
     run_refused_restore(cluster, tmp_path, *options)
     assert run_command("backup", tmp_path, "--url", cluster.get_url(), "--keep=1").returncode == 1
+    back_up(cluster, tmp_path, "--keep=1", "--collection=tickets")
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), *options, "--merge")
     assert cluster.scroll_documents("/v1/collections/old")["0"]["text"] == "refund"
     back_up(cluster, tmp_path, "--keep=1")

@@ -102,6 +102,13 @@ pub async fn create_backup(
         }
         collections.insert(name, backup);
     }
+    // A restore under another name can need a backup of these collections.
+    for restore in repository.read_restores().await?.0 {
+        if !collections.contains_key(&restore.name) && !omitted_collections.contains(&restore.name) {
+            let error_code = client.get_collection(&restore.name).await.err().and_then(|error| error.get_code());
+            unfinished_restores.extend((error_code != Some(ErrorCode::CollectionNotFound)).then_some(restore));
+        }
+    }
     if collections.is_empty() && !omitted_collections.is_empty() {
         return Ok(BackupResult { manifest: None, omitted_collections, unfinished_restores });
     }

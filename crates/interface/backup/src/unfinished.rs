@@ -27,7 +27,7 @@ pub struct UnfinishedRestore {
     /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
     pub(crate) token: Option<Token>,
     /// Whether the collection had documents, so that its backups continue.
-    pub(crate) had_documents: bool,
+    pub had_documents: bool,
 }
 
 impl UnfinishedRestore {

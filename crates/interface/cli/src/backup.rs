@@ -1,5 +1,6 @@
 //! `raftsearch backup`, `list-backups`, `check-backup`, `restore` and `exclude-tenant`.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
@@ -111,6 +112,11 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
             create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
         drop(progress_bar);
         print_line(format_backups(&manifest))?;
+        for (name, id) in
+            BTreeSet::from_iter(unfinished_restores.iter().map(|restore| (&restore.name, &restore.backup)))
+        {
+            print_line(format_args!("Backup {id} is retained for an unfinished restore to \"{name}\"."))?;
+        }
         if let Some((manifest, kept_count)) = manifest.zip(keep) {
             let deleted_count =
                 repository.delete_old_backups(&manifest, kept_count.get(), &unfinished_restores).await?;
@@ -171,6 +177,14 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             if (target_name.is_some() || !restore.is_single_collection)
                 && (restore.tenant.is_none() || restore.tenant == tenant)
             {
+                // A merge into a collection in use may have been abandoned long ago.
+                let has_same_scope = restore.tenant == tenant && restore.is_single_collection == collection.is_some();
+                ensure!(
+                    has_same_scope || !restore.had_documents,
+                    "a wider restore of backup {} to \"{}\" has not finished; select that or another backup with --backup",
+                    restore.backup,
+                    restore.name
+                );
                 selection = selection.max(Some(restore.backup));
             }
         }

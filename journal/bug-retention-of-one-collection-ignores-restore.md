@@ -1,0 +1,13 @@
+# `backup --collection --keep` deleted the backup of an unfinished restore
+
+**Found by** a model that tested the fixes of deletions, clients and commands, and wrote none of them.
+
+**Symptom.** After an interrupted `restore --as old`, `--merge` could not continue.
+
+**Cause.** Only the records of the collections that were backed up counted.
+
+**Fix.** Any other record counts too, unless the cluster denies that its collection exists.
+
+**Test.** `test_retention_spares_the_backup_of_an_unfinished_restore`. The finder wrote the fix, so it has had no independent test.
+
+**Cost.** If the API key may not see that collection, an abandoned restore keeps its backup until its record is deleted.
