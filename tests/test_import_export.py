@@ -89,6 +89,18 @@ def test_resumed_append_applies_once(importer, is_expired):
     assert importer.read_texts() == ["a\ninterrupt"]
 
 
+def test_resumed_append_is_not_retried_after_its_key_expires(importer):
+    importer.write_rows({"id": 1, "text": "a"}, {"op": "patch", "id": 1, "append": "interrupt"})
+    options = ("--checkpoint=checkpoint", "--url", importer.proxy.url)
+    command = ("import", importer.name, "rows", "--tenant=t", *options)
+    importer.proxy.handle = lambda request, forward: ProxyResponse(502) if request.body else forward(request)
+    run_command(*command, "--retry-timeout=0", cwd=importer.directory)
+    checkpoint = json.loads((importer.directory / "checkpoint").read_text())
+    checkpoint["append_times"]["0"]["secs_since_epoch"] = int(time.time()) - 590
+    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    assert "has expired" in run_command(*command, "--retry-timeout=40", cwd=importer.directory).stderr
+
+
 def test_last_duplicate_wins_without_overwriting(importer):
     importer.write_rows(*({"id": index % 2, "text": str(index)} for index in range(5)))
     assert importer.run_import("--no-overwrite", "--batch-size", 1).stdout.startswith("2 rows imported, 3 skipped")

@@ -23,3 +23,15 @@ def test_directory_is_synced_after_the_last_rename(command, tmp_path):
     *_, rename, sync = re.findall(r"\w+\(.*", trace_path.read_text())
     assert sync.startswith("fsync")
     assert re.findall(r'"([^"]*)/[^/"]*"', rename)[-1] == re.findall("<(.*?)>", sync)[0]
+
+
+def test_import_syncs_each_checkpoint(tmp_path):
+    require_programs("strace")
+    (tmp_path / "rows.jsonl").write_text('{"id": "1", "text": "refund"}')
+    with Cluster(1) as cluster:
+        cluster.create_collection()
+        prefix = ["strace", "-f", "-o", "trace", "-e", "trace=/^rename,fsync"]
+        options = ["--checkpoint=checkpoint", "--url", cluster.get_url()]
+        run_checked_command("import", "tickets", "rows.jsonl", *options, prefix=prefix, cwd=tmp_path)
+    calls = re.findall(r"(rename|fsync)\w*\(", (tmp_path / "trace").read_text())
+    assert calls == ["fsync", "rename", "fsync"] * 2

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3;
 /// It changes whenever the same command would form other requests.
 const CHECKPOINT_VERSION: u64 = 2;
 /// How long a cluster remembers an idempotency key at least.
-const KEY_RETENTION: Duration = Duration::from_secs(10 * 60);
+pub const KEY_RETENTION: Duration = Duration::from_secs(10 * 60);
 
 /// The outcomes of a prefix of the file's rows.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -93,10 +93,14 @@ impl Checkpoint {
         Ok(stored)
     }
 
+    /// Replaces the file at `path` durably, since an import that resumes from an earlier state repeats appends.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let temporary_path = path.with_added_extension("tmp");
-        fs::write(&temporary_path, serde_json::to_vec(self)?)?;
-        fs::rename(temporary_path, path)
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)?;
+        File::open(path.with_file_name("."))?.sync_all()
     }
 
     /// Returns how many rows from the start of the file have an outcome.

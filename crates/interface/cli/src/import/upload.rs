@@ -16,7 +16,7 @@ use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::batch::Batch;
-use super::checkpoint::PartState;
+use super::checkpoint::{KEY_RETENTION, PartState};
 use super::report::Report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -77,6 +77,7 @@ async fn write_lines(
 ) -> Result<(Outcomes, Duration)> {
     let (mut outcomes, start) = (Vec::new(), Instant::now());
     let import_id = report.lock().checkpoint.import_id;
+    let first_send_time = report.lock().checkpoint.append_times.get(&first_row_index).copied();
     let mut parts = vec![lines];
     while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
         let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
@@ -86,7 +87,11 @@ async fn write_lines(
         if earlier_state.map_or(may_fit, |state| state == PartState::Sent) {
             report.lock().record_part(first_row_index, &key, PartState::Sent)?;
             let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key.clone()) };
-            match collection.write_bulk_lines(part.clone(), &options).await {
+            // The client counts a key's age only from its own first attempt.
+            let key_age = earlier_state.and(first_send_time).and_then(|time| time.elapsed().ok());
+            let timeout = key_age.map_or(Duration::MAX, |age| KEY_RETENTION.saturating_sub(age));
+            let write = tokio::time::timeout(timeout, collection.write_bulk_lines(part.clone(), &options));
+            match write.await.ok().context("the idempotency key of the interrupted request has expired")? {
                 Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
                     max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);
                     if earlier_state.is_some() || middle.is_none() {
