@@ -176,6 +176,10 @@ impl Collection {
                 // The values stay unparsed, because a `Value` would round integers beyond 64 bits.
                 let mut body: BTreeMap<String, Box<RawValue>> =
                     json::decode(&encoded).map_err(crate::ClientError::Api)?;
+                // A deletion is always linearizable, and refuses the field.
+                if route == "delete_by_query" {
+                    body.remove("consistency");
+                }
                 body.extend(
                     fields
                         .iter()

@@ -173,6 +173,7 @@ async fn a_session_survives_a_reindex_and_the_move_of_an_alias_but_not_a_drop() 
 
     client.set_alias(&alias, &new).await.unwrap();
     assert_eq!((put_and_count("3").await, session.get_tokens().len()), (1, 1));
+    assert_eq!(session.preview_deletion(search.clone()).await.unwrap().matched_count, 1);
     let update = SettingsUpdate { replicas: Some(2), ..SettingsUpdate::default() };
     assert_eq!(client.update_settings(&alias, &update).await.unwrap().replicas, 2);
     assert_eq!(client.cancel_reindex(&new).await.unwrap_err().get_code(), Some(ErrorCode::NotFound));
