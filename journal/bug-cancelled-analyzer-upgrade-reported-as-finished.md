@@ -9,3 +9,5 @@
 **Test.** `test_cancelled_reindex_to_the_new_analyzer_version_is_reported` in `tests/test_upgrade.py`.
 
 **Cost.** One more field in the response.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which passes.

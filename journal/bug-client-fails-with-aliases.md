@@ -14,3 +14,6 @@ The store asks for the one name.
 `test_vector_store_opens_an_alias_with_a_key_that_is_limited_to_it`.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix ran sessions of both clients under faults and reindexes, and found that [a later
+change broke deletions in Rust](bug-rust-session-cannot-delete-after-alias-move.md). It did not try LangChain.

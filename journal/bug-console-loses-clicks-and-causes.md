@@ -15,3 +15,6 @@ another; a focused field is now left alone.
 **Test.** The last five tests of `python/tests/test_console.py`, and `test_key_is_sent_only_over_https`, in Chromium.
 
 **Cost.** None was measured; a refresh visits the same elements as before.
+
+**Independent test.** A model that did not write the fix held clicks on shards and a node across refreshes in Chromium, and lost none. It
+did not try the error messages.

@@ -13,3 +13,6 @@ the windows that the page needed.
 **Test.** `test_outdated_hits_are_cleared` and `test_fused_pages_continue_past_the_rank_window` in `python/tests/test_console.py`.
 
 **Cost.** One request every 2 s. The last fused page can be empty.
+
+**Independent test.** A model that did not write the fix paged through 120 fused hits in Chromium with restricted keys, revoked those, and
+found nothing.

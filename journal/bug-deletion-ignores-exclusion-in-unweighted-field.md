@@ -11,3 +11,6 @@
 **Test.** `an_exclusion_applies_in_a_field_of_weight_0` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** Such a deletion can select fewer documents than a search finds.
+
+**Independent test.** A model that did not write the fix excluded words, addresses and `field:` forms, with and without the request's own
+weights, and found nothing.

@@ -15,3 +15,6 @@ The tester also saw `Manning` delete `man` under `english`. That is the document
 **Test.** `an_identifier_is_whole_in_a_list_and_after_a_postcode` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** None is known.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which passes. `202 555 0143/202 555 0199` is still
+spared, and `48213` selects `48213/2024-001`.

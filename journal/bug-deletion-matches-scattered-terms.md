@@ -12,3 +12,7 @@
 **Test.** `the_terms_of_one_written_word_match_only_together` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** Several words of a script without spaces must be separated by spaces to match apart from each other.
+
+**Independent test.** A model that did not write the fix reran the finder's script, and tried other hyphens and scripts under all three
+analyzer versions. It found [words of several scripts](bug-deletion-splits-word-between-scripts.md). Under `or`, `O'Brien` still selects
+`Brien`.

@@ -11,3 +11,6 @@
 **Test.** `an_adjacent_label_is_no_part_of_an_identifier` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** `48213` also deletes an id such as `東-48213`, as in the previous release.
+
+**Independent test.** A model that did not write the fix deleted 700 generated texts of mixed scripts, and found [a fault after tone
+marks](bug-deletion-leaves-identifier-after-tone-mark.md).

@@ -13,3 +13,6 @@ could find `M&uuml;ller`.
 
 **Cost.** Such a deletion reads the whole tenant, and a large one needs a higher `timeout_ms`, which may be up to an hour. A scan of
 100,000 documents of 60 words took 3.1 s on two cores of a busy machine, against 4 ms with the index.
+
+**Independent test.** A model that did not write the fix ran about 80 deletions on collections of both earlier releases, which selected the
+same documents as in a new one.

@@ -9,3 +9,6 @@
 **Test.** `a_prefix_keeps_its_last_punctuation` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** Such a deletion can read the whole tenant, since no term is certain to occur.
+
+**Independent test.** A model that did not write the fix tried 20 prefixes under all three analyzer versions, and found [two that selected
+too much](bug-deletion-splits-word-between-scripts.md). The exclusion `-ORD-*` also spares "order".

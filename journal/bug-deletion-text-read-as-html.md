@@ -13,3 +13,6 @@ deletions by a pasted HTML message; only `"operator": "or"` refuses markup, as i
 **Test.** `a_document_must_have_the_markup_of_the_text` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** `<p>spam</p>` no longer deletes a plain `spam`.
+
+**Independent test.** A model that did not write the fix tried scripts, comments and links under all three analyzer versions. None deleted
+too much. In the `simple` syntax, a tag with a space selects nothing.

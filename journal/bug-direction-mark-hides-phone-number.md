@@ -9,3 +9,6 @@
 **Test.** `a_direction_mark_does_not_hide_a_phone_number` in the analyzer's `version2.rs`.
 
 **Cost.** Collections of version 2 need a reindex.
+
+**Independent test.** A model that did not write the fix reran the finder's script, deleted such a number under all three analyzer versions,
+and found nothing.

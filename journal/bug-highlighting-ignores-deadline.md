@@ -11,3 +11,6 @@
 **Test.** `test_highlighting_stops_at_the_deadline` in `tests/test_resource_bounds.py`.
 
 **Cost.** A fragment may end within a grapheme of more than 64 bytes.
+
+**Independent test.** A model that did not write the fix highlighted six texts of marks, flags and jamo with a timeout of 300 ms. The node
+was idle after each.

@@ -11,3 +11,5 @@
 **Test.** `appended_cell_keeps_its_spelling`.
 
 **Cost.** In the puts of such a table, the metadata key `append` is a string too.
+
+**Independent test.** A model that did not write the fix read a date, a number and `N/A` unchanged in a dry run.

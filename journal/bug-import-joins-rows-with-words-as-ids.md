@@ -14,3 +14,6 @@ leaves no stray quotes.
 **Test.** `stray_quotes_are_found_between_rows_with_words_as_ids` in `import_values.rs`.
 
 **Cost.** A valid file whose only quoted cells are such records needs `--trust-quotes`.
+
+**Independent test.** A model that did not write the fix confirmed the refusal. Rows are still joined if another cell of the file needs its
+quotes, and a valid file whose only quoted cell is `"Hello\nThanks,Jo"` needs `--trust-quotes`.

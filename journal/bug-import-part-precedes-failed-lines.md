@@ -12,3 +12,6 @@ those lines applied last.
 **Test.** `test_later_part_of_a_batch_does_not_precede_a_failed_line` in `tests/test_import_export.py`.
 
 **Cost.** None; the import stopped at that line anyway.
+
+**Independent test.** A model that did not write the fix reran the finder's script, and compared 74 imports with a model under kills, lost
+responses and a size limit. It found nothing.

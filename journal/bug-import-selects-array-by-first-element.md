@@ -13,3 +13,5 @@ the tickets, with exit status 0.
 **Test.** `first_element_does_not_decide_the_array_of_rows`.
 
 **Cost.** The keys of all elements of the other arrays are parsed; not measured.
+
+**Independent test.** A model that did not write the fix repeated the case, which is refused.

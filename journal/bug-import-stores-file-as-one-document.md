@@ -11,3 +11,6 @@ objects have. A repeated header is skipped, and a declared date may be short.
 **Test.** The last three tests of `import_values.rs`.
 
 **Cost.** Such an object must be enclosed in an array to be one row.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which passes. A data frame with words as its index is
+still one document, and a second header in another case or order is still a row. A file of one real row that resembles a wrapper is refused.

@@ -14,3 +14,5 @@ unnamed columns can still pass for a title.
 **Test.** `unnamed_index_column_does_not_make_a_row_the_header`.
 
 **Cost.** A title of that shape directly above a header of its width is refused.
+
+**Independent test.** A model that did not write the fix repeated the case, which is refused.

@@ -13,3 +13,6 @@ the restore of one tenant must not stop those of all others.
 **Test.** `test_interrupted_merge_keeps_and_continues_its_backup` in `tests/test_backup.py`.
 
 **Cost.** Two more writes for a merge, and a tenant's restore reads the chunks up to its first document twice.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which passes, and found that [an abandoned merge misled
+a later restore](bug-abandoned-merge-selects-old-backup.md).

@@ -13,3 +13,7 @@ and not for a label that starts with a lowercase ASCII letter, which is taken fo
 **Test.** `a_label_in_a_script_without_spaces_matches_as_text` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** Up to 16 more clauses for such a word.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which passes. `name:王小明`, with a label in lower case,
+matches only a field. `Name:王小明` also selects a document with its pairs of characters scattered in that field, if another field has it
+whole.

@@ -23,3 +23,5 @@ It uses each document's analyzer.
 ## Cost
 
 None.
+
+**Independent test.** A model that did not write the fix searched English, German and French stems, and found nothing.

@@ -12,3 +12,6 @@ by a prefix. A first attempt looked for the apostrophe in the term, which has no
 **Test.** `a_name_with_an_apostrophe_matches_its_possessive` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** One more term for such a word.
+
+**Independent test.** A model that did not write the fix reran the finder's script, tried hyphenated names under all three analyzer
+versions, and found nothing.

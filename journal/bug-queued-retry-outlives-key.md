@@ -11,3 +11,5 @@
 **Test.** `test_retry_is_not_sent_if_its_key_expires_in_the_queue` in `python/tests/test_retries.py`.
 
 **Cost.** One reading of the clock for each attempt.
+
+**Independent test.** A model that did not write the fix reran the finder's script: the append applied once.

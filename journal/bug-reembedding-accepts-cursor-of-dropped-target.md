@@ -11,3 +11,6 @@
 **Test.** `test_copy_refuses_the_cursor_of_a_dropped_target` in `python/tests/test_changes.py`.
 
 **Cost.** One request for each resumed call.
+
+**Independent test.** A model that did not write the fix reran the finder's script, resumed after a reindex and with keys that may only
+write, and found nothing.

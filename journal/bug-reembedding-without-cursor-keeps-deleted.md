@@ -12,3 +12,6 @@ rejected: nothing tells an old copy from a document of another writer, so a mist
 **Test.** `test_copy_without_a_cursor_refuses_a_target_with_deleted_documents` in `python/tests/test_changes.py`.
 
 **Cost.** One pass over a target that is not empty. A key that may not read the target gets no check.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which now gets the error, and ran two copies under
+faults, whose target equalled the source. A copy that starts while another one lags gets the error too.

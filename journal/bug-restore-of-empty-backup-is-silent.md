@@ -11,3 +11,5 @@
 **Test.** `test_restore_of_a_backup_without_collections_fails` in `tests/test_backup.py`.
 
 **Cost.** A script that restores an empty cluster's backup gets status 1.
+
+**Independent test.** A model that did not write the fix reran the finder's script, which passes.

@@ -19,3 +19,5 @@ collection with status 0.
 `test_backup_to_another_location_reports_an_unfinished_restore` in `tests/test_backup.py`.
 
 **Cost.** Two metadata commands, a field of the manifest, the route `finish_restore`, and two more requests for each restore.
+
+**Independent test.** A model that did not write the fix also reindexed the restored collection. The dropped one's backups stayed.

@@ -15,3 +15,6 @@ rows are now rejected as possibly applied.
 `test_resumed_import_does_not_halve_a_request_that_may_have_applied` in `tests/test_import_export.py`.
 
 **Cost.** One more write of the checkpoint for each request with appends.
+
+**Independent test.** A model that did not write the fix raised and lowered the limit, and no append applied twice. An import that is killed
+before it reads a 413 rejects that request's rows on resuming. It found [two other causes](bug-resumed-import-repeats-appends.md).

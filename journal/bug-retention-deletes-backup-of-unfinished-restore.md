@@ -14,3 +14,6 @@ a backup whose cluster or `--collection` lacks the restored collection still del
 **Test.** `test_retention_spares_the_backup_of_an_unfinished_restore`.
 
 **Cost.** One more backup is kept while `backup` reports the restore.
+
+**Independent test.** A model that did not write the fix confirmed it, and found [the same loss with
+`--collection`](bug-retention-of-one-collection-ignores-restore.md).

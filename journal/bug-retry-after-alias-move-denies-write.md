@@ -18,3 +18,5 @@ collection discards its keys. Versions 1 and 2 have neither the record nor the e
 **Test.** `tests/test_retries.py`, and `idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends`.
 
 **Cost.** During that time a keyed write takes one more commit for each earlier collection, and fails while that shard has no majority.
+
+**Independent test.** A model that did not write the fix repeated the case, and got the first result.

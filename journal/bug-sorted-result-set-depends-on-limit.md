@@ -24,3 +24,5 @@ raised window, and now asserts 50.
 ## Cost
 
 To sort more than 50 neighbors, a search must set `rank_window`.
+
+**Independent test.** A model that did not write the fix got the same total and first hit with limits from 1 to 200.

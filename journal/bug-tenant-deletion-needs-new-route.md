@@ -13,3 +13,6 @@ version 1 have no mass deletion at all.
 **Test.** `test_tenant_with_a_space_is_deleted_through_an_earlier_release` in `tests/test_client_faults.py`, for the Python client.
 
 **Cost.** Up to three more requests through such a node.
+
+**Independent test.** A model that did not write the fix deleted four such tenants and their synonyms with the Python client through nodes
+of versions 2 and 3, and found nothing.
