@@ -1,9 +1,10 @@
-# A resumed import repeated appends after a power loss or a long outage
+# A resumed import repeated appends after a power loss
 
 **Found by** a model that tested the fixes of deletions, clients and commands, and wrote none of them.
 
-**Symptom.** After a power loss of the import's machine, 1,100 of 2,000 appends applied twice. With a high `--retry-timeout`, a resumed
-import also retried a request after its idempotency key had expired.
+**Symptom.** After a power loss of the import's machine, 1,100 of 2,000 appends applied twice. With an aged time in its checkpoint, a resumed
+import also retried a request after its key's 10 minutes. A real outage of 15.5 minutes gave no second append, probably because it also
+delayed the check at the start.
 
 **Cause.** The checkpoint was never synced, and the key's age was checked only at the start.
 
