@@ -1,6 +1,7 @@
 """Plans that use another node's metadata, and the return of a lost node."""
 
 import signal
+from functools import partial
 
 from support.cluster import Cluster
 from support.system import wait_until
@@ -33,6 +34,11 @@ def test_plan_omits_the_shards_that_a_reindex_is_creating():
             wait_until(check_plan_until_switch)
 
 
+def is_dropped(cluster, node, collection):
+    """Request the drop, which ends as 504 until `node` knows the recovered shard's leader."""
+    return cluster.send(node, "DELETE", collection).status in (200, 404)
+
+
 def test_returning_lost_node_does_not_write_to_a_dropped_collection():
     with Cluster() as cluster:
         for round_index in range(5):
@@ -44,8 +50,9 @@ def test_returning_lost_node_does_not_write_to_a_dropped_collection():
             survivor = lost_node % 3 + 1
             cluster.stop_node(lost_node, signal.SIGTERM)
             cluster.force_recovery(survivor, [lost_node])
-            cluster.send_checked(survivor, "DELETE", collection)
+            wait_until(partial(is_dropped, cluster, survivor, collection))
             cluster.create_collection(name, survivor, replicas=1)
+            cluster.write_bulk(collection, [{"op": "delete", "id": "new"}], survivor)
             cluster.start_node(lost_node)
             # Without a pause, because the local metadata is outdated for only a few milliseconds.
             responses = (cluster.send(lost_node, "PUT", f"{collection}/documents/new", {}) for _ in range(100_000))
