@@ -17,4 +17,5 @@ The tester also saw `Manning` delete `man` under `english`. That is the document
 **Cost.** None is known.
 
 **Independent test.** A model that did not write the fix reran the finder's script, which passes. `202 555 0143/202 555 0199` is still
-spared, and `48213` selects `48213/2024-001`.
+spared, and `48213` selects `48213/2024-001`. Both are fixed since: a slash separates only two long numbers
+(`an_alternative_matches_whole_and_a_slash_separates_only_long_numbers`).

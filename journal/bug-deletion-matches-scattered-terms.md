@@ -14,5 +14,5 @@
 **Cost.** Several words of a script without spaces must be separated by spaces to match apart from each other.
 
 **Independent test.** A model that did not write the fix reran the finder's script, and tried other hyphens and scripts under all three
-analyzer versions. It found [words of several scripts](bug-deletion-splits-word-between-scripts.md). Under `or`, `O'Brien` still selects
-`Brien`.
+analyzer versions. It found [words of several scripts](bug-deletion-splits-word-between-scripts.md). Under `or`, `O'Brien` also selected
+`Brien`. Each alternative now matches as it does without `or` (`an_alternative_matches_whole_and_a_slash_separates_only_long_numbers`).

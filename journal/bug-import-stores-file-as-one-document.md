@@ -8,9 +8,10 @@ Nothing compared a CSV row with the header. `15.03.24` counted as a version even
 **Fix.** A file's only object is refused if it has row numbers below a text column, or lacks the id or the text that its array's
 objects have. A repeated header is skipped, and a declared date may be short.
 
-**Test.** The last three tests of `import_values.rs`.
+**Test.** The last four tests of `import_values.rs`.
 
 **Cost.** Such an object must be enclosed in an array to be one row.
 
 **Independent test.** A model that did not write the fix reran the finder's script, which passes. A data frame with words as its index is
-still one document, and a second header in another case or order is still a row. A file of one real row that resembles a wrapper is refused.
+still one document, because it equals a row with named text fields; that is a known issue. A second header in another case or order was a row, and is
+now skipped or refused (`a_second_header_may_differ_in_case_but_not_in_order`). A file of one real row that resembles a wrapper is refused.

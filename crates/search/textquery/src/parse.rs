@@ -146,7 +146,11 @@ impl<'a> Parser<'a> {
         }
         for tokens in split_connected(tokens, self.is_deletion).take_while(|_| !should_stop(1000)) {
             match self.options.operator {
-                Operator::Or if self.is_deletion && split_positions(tokens).nth(1).is_some() => {
+                Operator::Or
+                    if self.is_deletion
+                        && (split_positions(tokens).nth(1).is_some()
+                            || tokens.iter().any(|token| self.is_searched(token))) =>
+                {
                     self.add_phrase(&item, tokens, None)
                 }
                 Operator::Or => self.add_optional_terms(&item, tokens),
@@ -219,7 +223,7 @@ impl<'a> Parser<'a> {
 
     /// Adds a clause for the words of `tokens` in order, for a term that covers all of them, or for `literal`.
     fn add_phrase(&mut self, item: &AnalyzedItem<'_>, tokens: &[QueryToken], literal: Option<usize>) -> Result<()> {
-        let needs_whole = self.options.operator == Operator::Whole && item.role != Role::Excluded;
+        let needs_whole = (self.is_deletion || self.options.operator == Operator::Whole) && item.role != Role::Excluded;
         let mut alternatives = Vec::from_iter(literal);
         // The words of one e-mail address also occur in order in longer ones.
         if let Some(identifier) = iterate_covering(tokens).find(|token| token.is_identifier)

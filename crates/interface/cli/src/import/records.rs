@@ -60,13 +60,24 @@ impl<'a> Records<'a> {
         Ok(Self { reader, dialect, cells: ByteRecord::new(), header: None })
     }
 
-    fn repeats_header(&self) -> bool {
+    /// Fails if the record on line `line_number` has the header's names in another order.
+    fn repeats_header(&self, line_number: u64) -> Result<bool> {
         let is_name = |(name, cell): (&[u8], &[u8])| {
-            let cell = str::from_utf8(cell).map(|cell| cell.trim().trim_matches(['\u{feff}', '"']));
-            cell.is_ok_and(|cell| cell.as_bytes() == name.trim_ascii())
+            let cell = cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell).trim_ascii();
+            let unquoted = cell.strip_prefix(b"\"").and_then(|cell| cell.strip_suffix(b"\""));
+            unquoted.unwrap_or(cell).eq_ignore_ascii_case(name.trim_ascii())
         };
-        let header = self.header.as_ref().filter(|header| header.len() > 1 && header.len() == self.cells.len());
-        header.is_some_and(|header| header.iter().zip(&self.cells).all(is_name))
+        let has_names = |header: &&ByteRecord| {
+            header.len() > 1
+                && header.len() == self.cells.len()
+                && header.iter().all(|name| self.cells.iter().any(|cell| is_name((name, cell))))
+        };
+        let Some(header) = self.header.as_ref().filter(has_names) else { return Ok(false) };
+        ensure!(
+            header.iter().zip(&self.cells).all(is_name),
+            "line {line_number} is a header with the columns in another order; import each file by itself"
+        );
+        Ok(true)
     }
 
     pub fn read_record(&mut self) -> Result<Option<Record<'_>>> {
@@ -76,7 +87,7 @@ impl<'a> Records<'a> {
             match self.reader.read_byte_record(&mut self.cells) {
                 Ok(false) => return Ok(None),
                 Ok(true) if matches!(self.cells.as_slice().trim_ascii(), b"" | b"\x1a") => {}
-                Ok(true) if self.repeats_header() => {}
+                Ok(true) if self.repeats_header(line_number)? => {}
                 Ok(true) => break line_number,
                 Err(error) => bail!("cannot read the row on line {line_number}: {error}"),
             }

@@ -208,3 +208,9 @@ fn a_short_date_is_read_in_the_given_order() {
     let dates = select_values("id,text,day\n1,a,15.03.24\n2,b,15.03.2024\n", &["--type=day=date:dmy"], "/metadata/day");
     assert_eq!(dates[0], dates[1]);
 }
+
+#[test]
+fn a_second_header_may_differ_in_case_but_not_in_order() {
+    assert_eq!(select_values("id,text\na,x\nID,Text\nb,y\n", &[], "/id"), json!(["a", "b"]));
+    expect_refusal("id,text\na,x\ntext,id\ny,b\n", "", "line 3 is a header");
+}

@@ -58,11 +58,8 @@ impl Side {
             }
             "-" | "." | "+" | "%" | "::" => true,
             "'" => self.word.contains(is_digit),
-            // `48213/2` is one number, but `48213/48214` and `555-0143/555-0199` are lists.
-            "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => {
-                let next_groups = self.rest.split(|next| !is_digit(next) && !"-.()".contains(next)).next();
-                self.word.len() + next_groups.map_or(0, count_digits) < *PHONE_DIGITS.start()
-            }
+            // `48213/2` is one number, and `48213/48214` a list.
+            "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => true,
             gap => gap.contains(['_', '@']) && gap.chars().all(|next| "-.+_@".contains(next)),
         }
     }
@@ -87,11 +84,18 @@ impl FieldText {
             |offset| find_enclosing_number(&self.numbers, offset).is_some_and(|number| is_long || number.has_prefix);
         // Underscores on both sides are emphasis.
         let underscores = [&before, &after].map(|side| side.gap.starts_with('_'));
+        // `555-0143/555-0199` is a list of long numbers.
+        let is_number = is_long && is_grouped_number(&text[range.clone()]);
+        let is_listed = |side: &Side, offset| {
+            is_number && side.gap == "/" && find_enclosing_number(&self.numbers, offset).is_some()
+        };
         let starts_inside = underscores == [true, false]
             || divides_number(range.start)
-            || self.continues_before(range.clone(), &before, &after);
-        let ends_inside =
-            underscores == [false, true] || divides_number(range.end) || self.continues_after(range, &after);
+            || (!is_listed(&before, range.start.saturating_sub(2))
+                && self.continues_before(range.clone(), &before, &after));
+        let ends_inside = underscores == [false, true]
+            || divides_number(range.end)
+            || (!is_listed(&after, range.end + 2) && self.continues_after(range, &after));
         !starts_inside && (is_prefix || !ends_inside)
     }
 

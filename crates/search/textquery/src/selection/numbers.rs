@@ -104,6 +104,7 @@ fn find_chunk(text: &str, offset: usize) -> Option<Number> {
         match text.as_bytes()[end..] {
             [b'0'..=b'9', ..] => digit_count += 1,
             [b'-' | b'.' | b')', b'0'..=b'9', ..] => {}
+            [b'/', ..] if text.get(end.saturating_sub(12)..end).is_some_and(is_american_number) => break,
             [b'/' | b'(', b'0'..=b'9', ..] if digit_count < MIN_DIGITS => {}
             _ => break,
         }
@@ -168,5 +169,6 @@ fn continues_number(text: &str, number: &Number, chunk: &Number) -> bool {
 }
 
 fn is_american_number(text: &str) -> bool {
-    text.split(['-', '.']).map(str::len).eq([3, 3, 4])
+    text.chars().all(|next| is_digit(next) || is_group_separator(next))
+        && text.split(['-', '.', ' ']).map(str::len).eq([3, 3, 4])
 }

@@ -301,3 +301,13 @@ fn an_exclusion_applies_in_a_field_of_weight_0() {
         assert_eq!(collection.post("/delete_by_query", body).expect_success()["sample_ids"], expected);
     }
 }
+
+#[test]
+fn an_alternative_matches_whole_and_a_slash_separates_only_long_numbers() {
+    check_cases(&["standard"], &json!({"operator": "or"}), &[("O'Brien spam", &["O'Brien", "spam"], &["Brien"])]);
+    let cases: &[Case] = &[
+        ("48213", &["48213/48214"], &["48213/2024-001"]),
+        ("202 555 0143", &["202 555 0143/202 555 0199", "202 555 0199/202 555 0143"], &[]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}

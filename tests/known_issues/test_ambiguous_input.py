@@ -1,0 +1,29 @@
+"""Files and texts that have two readings, of which the less likely one is taken."""
+
+import pytest
+
+from support.cluster import Cluster
+from support.system import run_command
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the file is also valid with fewer rows")
+@pytest.mark.parametrize(
+    "content",
+    [
+        'id,text\nalpha,"broken screen\nbe,monitor 27"\npi,"late, again"\n',
+        '{"text": {"alpha": "broken screen", "be": "refund", "pi": "parcel"}}',
+    ],
+)
+def test_import_reads_three_rows_or_refuses_the_file(tmp_path, content):
+    (tmp_path / "rows").write_text(content)
+    result = run_command("import", "tickets", tmp_path / "rows", "--dry-run")
+    assert len(result.stdout.splitlines()) == (3 if result.returncode == 0 else 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a clause cannot hold two phrases")
+def test_labelled_name_needs_its_characters_in_order_in_that_field():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": {"Name": "王小红和李小明", "body": "王小明"}}])
+        request = {"text": "Name:王小明", "syntax": "simple"}
+        assert cluster.send_checked(1, "POST", f"{collection}/delete_by_query", request)["deleted"] == 0
