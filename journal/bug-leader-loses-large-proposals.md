@@ -9,7 +9,7 @@ If only the leader's outgoing packets are dropped, it is replaced in 2 s.
 **Cause,** from reading the code. A leader measures a stall only while it has uncommitted entries (`multiraft/src/group/stalls.rs`), and the proposal never arrives.
 It blocks the later calls on its connection. Heartbeats arrive, so the coordinator does not ask a follower to relay (`coordinator/src/leader.rs`).
 
-**Fix.** A node closes its connections to a peer when [a lane's backlog](bug-leaders-resign-on-slow-links.md) has not moved for nine samples. Handshakes are padded
+**Fix.** A node closes its connections to a peer when [a lane's backlog](bug-leaders-resign-on-slow-links.md) has not moved for nine samples. The control lane's handshake is padded
 to 9 KiB, which every release ignores, so the two cannot reconnect over that link. The fault is then an ordinary partition: a third node
 [relays](bug-relay-misses-metadata-and-large-packets.md), or the others elect a leader. The relay's own check of the peer is padded too, so it finds its own faulty link at once.
 

@@ -43,7 +43,9 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
 }
 
 async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>) -> io::Result<()> {
-    let answer = match receive_handshake(&mut *connection).await {
+    let hello = receive_handshake(&mut *connection).await;
+    let is_padded = hello.as_ref().is_ok_and(Hello::is_padded);
+    let answer = match hello {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Answer::Refused(error.to_string()),
         Err(error) => return Err(error),
         Ok(Hello::AddressCall(payload)) => match shared.address_handler.load_full() {
@@ -70,7 +72,8 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
             let peer = shared.peers.load().get(&sender).cloned();
             match peer {
                 Some(peer) if peer.should_install(&channel) => {
-                    send_handshake(&mut *connection, &Answer::LaneAccepted { process: shared.process }).await?;
+                    send_handshake(&mut *connection, &Answer::LaneAccepted { process: shared.process }, is_padded)
+                        .await?;
                     peer.install_channel(shared, channel, connection);
                     return Ok(());
                 }
@@ -79,7 +82,7 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
             }
         }
     };
-    send_handshake(&mut *connection, &answer).await?;
+    send_handshake(&mut *connection, &answer, is_padded).await?;
     // The dialer closes first, so that the close cannot overtake the answer.
     while connection.receive().await.is_ok() {}
     Ok(())

@@ -38,7 +38,7 @@ impl Route {
 }
 
 async fn exchange_handshakes(connection: &mut dyn Connection, hello: &Hello) -> io::Result<Answer> {
-    send_handshake(connection, hello).await?;
+    send_handshake(connection, hello, hello.is_padded()).await?;
     match receive_handshake(connection).await? {
         Answer::Refused(reason) => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
         answer => Ok(answer),

@@ -1,5 +1,5 @@
-//! The first frame in each direction of a connection: a magic, the protocol version, a `postcard` value, and padding
-//! that every release ignores.
+//! The first frame in each direction of a connection: a magic, the protocol version, a `postcard` value, and optional
+//! padding that every release ignores.
 
 use std::io;
 
@@ -12,7 +12,7 @@ use crate::{Lane, NodeId};
 
 const MAGIC: &[u8; 4] = b"RSPR";
 const PROTOCOL_VERSION: u8 = 1;
-/// It exceeds a jumbo packet, so that a link which drops large packets completes no handshake.
+/// It exceeds a jumbo packet, so that a link which drops large packets completes no padded handshake.
 pub(crate) const MIN_HANDSHAKE_BYTES: usize = 9 << 10;
 
 /// What the dialing side asks for.
@@ -26,6 +26,18 @@ pub(crate) enum Hello {
     Relay { cluster_id: u64, recipient: NodeId },
 }
 
+impl Hello {
+    /// Returns whether this hello and its answer are padded: those of a probe, which is an empty call, and of the
+    /// control lane, which is dialed first. Padding every repeated greeting would saturate a slow link.
+    pub fn is_padded(&self) -> bool {
+        match self {
+            Self::Lane { lane, .. } => *lane == Lane::Control,
+            Self::AddressCall(payload) => payload.is_empty(),
+            Self::Relay { .. } => false,
+        }
+    }
+}
+
 /// The accepting side's answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
@@ -35,9 +47,15 @@ pub(crate) enum Answer {
 }
 
 /// Sends `value` as a handshake frame.
-pub(crate) async fn send_handshake(connection: &mut dyn Connection, value: &impl Serialize) -> io::Result<()> {
+pub(crate) async fn send_handshake(
+    connection: &mut dyn Connection,
+    value: &impl Serialize,
+    is_padded: bool,
+) -> io::Result<()> {
     let mut frame = encode_handshake(value);
-    frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES), 0);
+    if is_padded {
+        frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES), 0);
+    }
     connection.send(&[frame.into()]).await
 }
 

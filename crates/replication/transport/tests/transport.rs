@@ -429,3 +429,18 @@ fn handshakes_that_outlast_the_usual_timeout_complete_while_connections_open_slo
         assert_eq!(nodes[0].call(1, ECHO, b"abc").await.unwrap(), "abc");
     });
 }
+
+#[test]
+fn greetings_and_lanes_connect_promptly_at_256_kbit() {
+    let cluster = Cluster::new(1, 2);
+    let conditions = LinkConditions { bytes_per_second: Some(32_000), ..Default::default() };
+    cluster.simulation.get_network().set_conditions(conditions);
+    cluster.simulation.block_on(async {
+        let nodes = [cluster.start_node(0, CLUSTER_ID).await, cluster.start_node(1, CLUSTER_ID).await];
+        cluster.wait_until_connected(&nodes, 3 * SECOND).await;
+        cluster.simulation.sleep(5 * SECOND).await;
+        nodes[0].transport.register_address_handler(|request| Box::pin(async { Ok(request) }));
+        let response = nodes[1].transport.call_address("host0:1", "a".into(), nodes[1].runtime.now() + SECOND / 10);
+        assert_eq!(response.await.unwrap(), "a");
+    });
+}
