@@ -40,6 +40,8 @@ impl Topology {
         let mut groups = Vec::from_iter((0..PLACEMENT_GROUP_COUNT).map(list_members));
         groups.retain(|members| members.len() >= MIN_PLACEMENT_GROUP_SIZE);
         let uses_groups = groups.len() == usize::from(PLACEMENT_GROUP_COUNT);
+        // A group with less than a third of all nodes would hold more than its share of the replicas.
+        groups.retain(|members| members.len() * usize::from(PLACEMENT_GROUP_COUNT) >= nodes.len());
         let search_groups = if uses_groups || groups.len() < MIN_SEARCH_GROUP_COUNT { Vec::new() } else { groups };
         Self { search_groups, ..Self::assign_domains(nodes, uses_groups) }
     }

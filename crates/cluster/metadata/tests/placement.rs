@@ -224,7 +224,17 @@ fn two_placement_groups_keep_full_copies_on_five_even_nodes() {
         settle(&mut state, &Liveness::default());
         state.nodes.remove(&6);
         assert!(compute_spread(&state, |shard, node| shard.target.voters.contains(&node)) <= 2);
+        assert!(compute_spread(&state, |shard, node| shard.target.preferred_leader == Some(node)) <= 3);
         let topology = Topology::create_for_searches(&state, &state.collections["tickets"]);
         assert_eq!(topology.get_domain(1), topology.get_domain(4));
     }
+}
+
+#[test]
+fn small_placement_groups_give_up_their_full_copies_in_a_larger_cluster() {
+    let mut state = create_cluster(5, 0);
+    create_collection(&mut state, Some(24), None).unwrap();
+    (6..=11).for_each(|node| _ = register_node(&mut state, node, get_zone(node, 3)));
+    settle(&mut state, &Liveness::default());
+    assert_even(&state);
 }
