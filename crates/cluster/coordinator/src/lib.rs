@@ -88,6 +88,9 @@ pub trait Cluster: Send + Sync {
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;
 
+    /// Returns whether the connections to `node` are open. They outlast its silence by about 3 s, but not its process.
+    fn is_node_connected(&self, node: NodeId) -> bool;
+
     /// Has the failure detector check `node` soon, because a call to it is late.
     fn probe_node(&self, node: NodeId);
 

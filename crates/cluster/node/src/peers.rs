@@ -100,6 +100,10 @@ impl Cluster for Peers {
         self.0.multiraft.is_node_alive(node)
     }
 
+    fn is_node_connected(&self, node: NodeId) -> bool {
+        self.0.multiraft.get_transport().is_connected(node)
+    }
+
     fn probe_node(&self, node: NodeId) {
         self.0.multiraft.probe_node(node);
     }

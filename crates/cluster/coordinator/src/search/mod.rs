@@ -24,6 +24,7 @@ mod tenants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use metrics::{Counter, counter};
 use raftsearch_index::{Candidates, Query};
@@ -48,6 +49,7 @@ use crate::slots::{Batch, Slot};
 use crate::{CollectionRoutes, Coordinator};
 
 const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
+const SILENT_NODE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Counts the steps beyond a search's usual two round trips.
 pub(crate) struct SearchMetrics {
@@ -295,7 +297,31 @@ impl Search<'_> {
     }
 
     /// Raises the minimum index of `shards` to their read index. Returns those that have no leader with a majority.
+    /// A search that would fail without them waits for nodes that are silent but still connected, as after a short pause.
     async fn require_read_indexes(&mut self, shards: &[ShardId]) -> Result<Vec<ShardId>> {
+        let Coordinator { cluster, runtime, .. } = self.coordinator;
+        let is_silent = |&node: &NodeId| cluster.is_node_connected(node) && !cluster.is_node_alive(node);
+        let mut leaderless_shards = self.try_require_read_indexes(shards).await?;
+        // A node may resume between an attempt and the check, so one more attempt follows the last check.
+        let mut has_silent_node = true;
+        while has_silent_node && runtime.now() < self.deadline {
+            let required_shards = Vec::from_iter(leaderless_shards.iter().filter(|&&shard| !self.is_optional(shard)));
+            if required_shards.is_empty() {
+                break;
+            }
+            has_silent_node = required_shards
+                .into_iter()
+                .any(|&shard| self.routes.get_group(shard).get_placement().nodes.iter().any(is_silent));
+            if has_silent_node {
+                runtime.clock.sleep_until(self.deadline.min(runtime.now() + SILENT_NODE_RETRY_INTERVAL)).await;
+            }
+            leaderless_shards = self.try_require_read_indexes(&leaderless_shards).await?;
+        }
+        Ok(leaderless_shards)
+    }
+
+    /// Makes one attempt of [`Self::require_read_indexes`].
+    async fn try_require_read_indexes(&mut self, shards: &[ShardId]) -> Result<Vec<ShardId>> {
         let indexes = self.coordinator.get_read_indexes(self.routes, shards, self.compute_step_deadline()).await?;
         let mut leaderless_shards = Vec::new();
         for (&shard, index) in shards.iter().zip(indexes) {

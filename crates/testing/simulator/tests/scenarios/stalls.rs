@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use raftsearch_model::{
-    Change, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, Text, WriteOptions,
+    Change, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, SearchRequest, Text, WriteOptions,
 };
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
@@ -75,5 +75,20 @@ fn write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown() {
         let (_, codes) = futures::join!(write_after(0), join_all((2000..4000).step_by(7).map(write_after)));
         assert!(codes.iter().all(|&code| code == ErrorCode::NoQuorum), "{codes:?}");
         set_log_latency(Duration::from_millis(1));
+    });
+}
+
+#[test]
+fn linearizable_search_outlasts_a_short_pause_of_an_only_replica() {
+    run_scenario(0..3, (1, 1), async |harness| {
+        let [leader, coordinator, _] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open")]).await;
+        leader.host.pause();
+        let request = SearchRequest { timeout: TIMEOUT, ..create_search(Consistency::Linearizable) };
+        let resume = async {
+            harness.sleep_millis(1_500).await;
+            leader.host.resume();
+        };
+        assert_eq!(join(harness.find_hits(&coordinator, request), resume).await.0.len(), 1);
     });
 }
