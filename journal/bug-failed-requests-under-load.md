@@ -40,3 +40,5 @@ These runs recorded each failure's code. None had a wrong answer.
 
 So there was nothing to trace. The stall on 90 machines came with 50 times the usual TCP retransmissions, which loopback does not have. The hour without faults was not repeated.
 **Those two, and the 46 failed searches of `snapshot`, stay unexplained.**
+
+**Independent test.** A model that did not write the fix drained clusters of six, seven and ten idle nodes, one with a node down. Every drain ended evenly, but [growth with zones did not](bug-full-copies-block-rebalancing.md). It did not measure searches under load.

@@ -16,3 +16,5 @@ waits for, and an existing test founded a second cluster. P-256 certificates mor
 **Test.** `handshakes_that_outlast_the_usual_timeout_complete_while_connections_open_slowly`.
 
 **Cost and limit.** A silent client holds a handshake slot for 20 s instead of 5. Of 22 nodes that joined at once on one core, 21 were ready after 70 s; of 42, most were not.
+
+**Independent test.** A model that did not write the fix restarted nodes with TLS at 10% packet loss and on saturated links, and joined, restarted, upgraded and rolled back nodes beside each earlier release. All connected. It did not repeat the mass joins.

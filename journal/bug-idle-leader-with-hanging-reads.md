@@ -12,3 +12,5 @@
 
 **Cost.** Each read from a file takes one process-wide lock twice, for an insertion and a removal in a set of at most one number per thread. That was not
 measured apart. Hits in the block cache take none. Leaderships return 10 s after the last slow read, so a disk that stays bad delays reads again and again.
+
+**Independent test.** A model that did not write the fix delayed every 30th read of two nodes by 1.3 s, and killed the third. Both counted as slow, and all writes and document reads still succeeded. Most searches then missed their deadline, as with b27c869.

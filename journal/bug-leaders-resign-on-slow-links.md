@@ -25,3 +25,6 @@ The coordinator also repeated a proposal after 1 s, so the entry was replicated 
 
 **Cost.** Up to four small calls per second, lane and peer. A coordinator without a replica notices later that a live leader does not answer a large write.
 Other writes to the shard still wait for the transfer, and end as `no_quorum` at their deadlines; health is red meanwhile.
+
+**Independent test.** A model that did not write the fix looked for false alarms with 5 and 15% packet loss, pauses of up to 2.5 s, writes of 0.6 MB at 4 Mbit/s, and three busy nodes on one core. No leader resigned, and no connection closed.
+At 30% loss on one link, a lane counted as stalled, and no request failed. The padding [delayed restarts on slow links](bug-padded-greetings-saturate-link.md).

@@ -21,3 +21,6 @@ A shard of one replica stands in for the cold followers. Other scenarios turn re
 
 **Cost and limits.** The relay carries the pair's traffic on its I/O thread, and calls in flight fail when the direct link returns. There is only one hop,
 and none below version 3, which `tests/known_issues/test_partial_partition.py` shows.
+
+**Independent test.** A model that did not write the fix cut links in one or both directions, dropped large packets, killed and paused the relay, and restarted, emptied, joined and readdressed nodes behind a cut link, also with TLS.
+In the runs with a recorded history, none of 29,000 acknowledged appends was lost or repeated, and no read was stale. Draining the only relay is allowed, and cuts off the node behind it.

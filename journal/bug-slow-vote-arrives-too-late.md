@@ -21,3 +21,5 @@ to other threads left 3 of 20, and was not kept. In two of those the appends sti
 **Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/known_issues/test_slow_voter.py`, which usually passes.
 
 **Cost.** An ignored pre-vote is repeated after 40 ms or more.
+
+**Independent test.** A model that did not write the fix paused a node again and again while one or two others took 0.3 to 1.5 s for each sync, also beside a node of b27c869. No acknowledged write was lost, and no read was stale.
