@@ -488,6 +488,32 @@ fn a_feed_cursor_expires_only_if_a_purge_may_have_erased_an_unread_deletion() {
 }
 
 #[test]
+fn a_forced_recovery_expires_only_a_feed_cursor_of_an_earlier_epoch() {
+    let is_accepted = |old_version, new_version| {
+        let mut reader = FeedReader::new(None, false);
+        reader.has_forced_recovery = true;
+        reader.apply_response(create_feed_page(&reader, old_version, vec![]), &[]).unwrap();
+        reader.apply_response(fail(ErrorCode::CursorExpired), &[]).unwrap();
+        reader.apply_response(create_feed_page(&reader, new_version, vec![]), &[]).is_ok()
+    };
+    let recovered_version = 1 << 50;
+    assert!(is_accepted(1, recovered_version));
+    assert!(!is_accepted(1, 2));
+    assert!(!is_accepted(recovered_version, recovered_version + 1));
+}
+
+#[test]
+fn a_failed_feed_page_names_only_shards_of_its_cursor() {
+    let mut reader = FeedReader::new(None, false);
+    reader.apply_response(create_feed_page(&reader, 1, vec![]), &[]).unwrap();
+    for (shard, is_accepted) in [(0, true), (1, false)] {
+        let mut error = Error::new(ErrorCode::ShardsUnreachable, "");
+        error.unreachable_shards = vec![shard];
+        assert_eq!(reader.apply_response(Err(error), &[]).is_ok(), is_accepted);
+    }
+}
+
+#[test]
 fn a_feed_neither_omits_nor_repeats_a_change_nor_returns_a_400() {
     let (mut reader, keys) = (FeedReader::new(None, false), [create_key("a")]);
     let first_page = create_feed_page(&reader, 1, vec![DocumentChange::Written(create_document("a", 1, 1))]);

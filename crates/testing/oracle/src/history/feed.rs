@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use raftsearch_model::{
     Change, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
-    FeedStart, Result, WriteEffect,
+    FeedStart, Result, WriteEffect, get_epoch,
 };
 
 use super::outages::is_read_outage;
@@ -41,6 +41,7 @@ impl FeedReader {
     /// Applies a response, and returns the linearizable reads that it amounts to: one of each written document and,
     /// after the last page, one of each of `keys` from the copy. It fails with the description of a broken promise.
     pub fn apply_response(&mut self, result: Result<ChangesPage>, keys: &[DocumentKey]) -> Result<Vec<Call>, String> {
+        let has_shard = |shard| self.cursor.as_ref().is_none_or(|cursor| (shard as usize) < cursor.positions.len());
         let page = match result {
             Ok(page) => page,
             Err(error) if error.code == ErrorCode::CursorExpired && self.cursor.is_some() => {
@@ -48,15 +49,20 @@ impl FeedReader {
                 self.changes.clear();
                 return Ok(Vec::new());
             }
-            Err(error) if is_read_outage(&error, |_| true) => return Ok(Vec::new()),
+            Err(error) if is_read_outage(&error, has_shard) => return Ok(Vec::new()),
             Err(error) => return Err(format!("the change feed returned {error:?}")),
         };
         let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);
-        let expired_cursor = self.expired_cursor.take().filter(|_| !self.has_forced_recovery);
+        let is_recovered = |cursor: &FeedCursor| {
+            let mut positions = cursor.positions.iter().zip(&page.cursor.positions);
+            self.has_forced_recovery
+                && positions.any(|(old, new)| get_epoch(old.get_minimum_index()) < get_epoch(new.get_minimum_index()))
+        };
+        let expired_cursor = self.expired_cursor.take().filter(|cursor| !is_recovered(cursor));
         let mut reads = Vec::new();
         if let Some(cursor) = expired_cursor.filter(|cursor| get_identity(cursor) == get_identity(&page.cursor)) {
             if !self.has_purges {
-                return Err(format!("{cursor:?} has expired without a purge or a reindex"));
+                return Err(format!("{cursor:?} has expired without a purge, a reindex or a forced recovery"));
             }
             reads.push(Call::FeedExpiry { cursor });
         }
