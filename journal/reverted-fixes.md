@@ -18,7 +18,7 @@ The fixes share their commits with others, and later commits build on them. So e
 | | Only the stalled apply | 8 | 24, 31, 77 | `availability` |
 | [A failed sync is trusted](bug-failed-sync-is-trusted.md) | The last WAL batch is not written again | 10 | 23, 40, 47 | `progress`: a group has no majority |
 | | A partly received file is not written again, and is verified through the page cache | 3 | 15, 19, 165 | `durability`: a power loss changes a segment |
-| | The identity files are not written again | **0** | | Only `identity_survives_a_failed_sync_and_a_power_loss_during_the_next_save` was seen to fail |
+| | The identity files are not written again | 0, now 11 | 23, 27, 40 | `durability`: a power loss changes both files. See the independent test |
 | [A purge copies a checkpoint](bug-purge-copies-old-checkpoint.md) | It waits for no new checkpoint | 13 | 30, 42, 61 | `purge`: a WAL file holds a replaced write |
 | The [planted breakage](reindex.md#deliberate-breakages), with `--reindex` | New shards accept writes before all old ones are retired | 39 | 8, 11, 18 | `retirement` |
 
@@ -33,3 +33,9 @@ a regression under many cluster shapes and timings, and say little about bugs of
 
 **Found on the way.** With no revert, one seed showed that [a revocation never returned](bug-revocation-waits-for-drained-nodes.md) once a dead node and drained ones were the majority
 of an earlier list of members.
+
+**Independent test.** A model that wrote none of these checks repeated three reverts at `d0f8b5d`, on the same 200 seeds. The outdated survivor failed
+6 seeds (21, 27, 82, …), and the switch to a lost shard 9 (8, 16, 52, …), each with the failure above.
+
+A node loses its identity only if both files are torn, which is too rare for random faults. So that model added a sequence that fails a sync of those
+files, cuts the power before each sync of the next start, and requires that one file stays unchanged. With it, the third revert fails 11 seeds.

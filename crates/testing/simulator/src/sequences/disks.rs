@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::{DiskOperation, Host};
+use raftsearch_simulation::{DiskOperation, Exit, Host};
 use rand::seq::SliceRandom;
 
 use crate::cluster::POLL_INTERVAL;
@@ -20,6 +20,10 @@ const FAILED_SYNC_ROUND_COUNT: usize = 5;
 const START_DURATION: Duration = Duration::from_secs(3);
 /// The end of the name of a segment that is being received.
 const PARTIAL_SUFFIX: &str = ".segment.partial";
+/// A part of the paths of both identity files.
+const IDENTITY_SUBSTRING: &str = "/identity-";
+/// A start writes and syncs each identity file twice.
+const IDENTITY_OPERATION_COUNT: u64 = 8;
 
 impl Workload<'_> {
     /// Fails the syncs of all nodes during a write, and kills them. They restart on their page caches,
@@ -42,6 +46,47 @@ impl Workload<'_> {
             self.write_until_acknowledged(&member, 0).await?;
             cluster.list_hosts().iter().for_each(Host::cut_power);
             self.read_document(&self.find_key(0)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails a sync of a node's identity files, and cuts its power before each of their syncs in the next start. That may
+    /// change only one of the files. They are compared directly, because two changed files are rarely both torn.
+    pub(super) async fn fail_identity_syncs(&self) -> Result<(), String> {
+        let (cluster, member) = (self.client.cluster, self.client.cluster.choose_member());
+        let disk = member.host.get_disk();
+        let read_files = || {
+            ["identity-a", "identity-b"].map(|name| {
+                disk.read_file(&member.config.data_directory.join(name)).expect("the node has started before")
+            })
+        };
+        let wait_for_exit = async || cluster.simulation.wait_until(START_DURATION, || !member.host.is_running()).await;
+        let crash_after_failed_sync = async |operation_count| {
+            disk.set_failing_paths(IDENTITY_SUBSTRING);
+            disk.set_failing_operation(Some(DiskOperation::Sync));
+            // A running node saves its identity only for new watermarks of its peers.
+            if !wait_for_exit().await {
+                member.start();
+                wait_for_exit().await;
+            }
+            disk.set_failing_operation(None);
+            disk.schedule_crash(operation_count, IDENTITY_SUBSTRING, Exit::Killed);
+            member.start();
+            wait_for_exit().await;
+            disk.cancel_crash();
+            let cached_files = read_files();
+            member.host.cut_power();
+            if read_files().iter().zip(&cached_files).all(|(stored, cached)| stored != cached) {
+                let message = format!("a power loss changed both identity files of node {}", member.id);
+                cluster.report_violation("durability", message);
+            }
+        };
+        for operation_count in (0..FAILED_SYNC_ROUND_COUNT).flat_map(|_| (1..IDENTITY_OPERATION_COUNT).step_by(2)) {
+            let get_node = async || member.get_node().ok_or_else(|| format!("node {} has not started", member.id));
+            cluster.wait_until(PROGRESS_TIMEOUT, get_node).await?;
+            cluster
+                .keep_stopped(&member, member.disk_faults.count_during(crash_after_failed_sync(operation_count)))
+                .await;
         }
         Ok(())
     }

@@ -58,7 +58,10 @@ impl Workload<'_> {
         let (node_count, replica_count) = (cluster.list_members().len(), client.replica_count.get());
         tracing::info!(?sequence, node_count, "beginning a sequence of faults");
         match sequence {
-            FaultSequence::FailedSync => self.fail_syncs_before_power_loss().await?,
+            FaultSequence::FailedSync => {
+                self.fail_syncs_before_power_loss().await?;
+                self.fail_identity_syncs().await?;
+            }
             FaultSequence::FailedSnapshotSync if replica_count >= 2 => self.fail_snapshot_syncs().await?,
             FaultSequence::RollbackAfterCrash if replica_count >= 3 => self.roll_back_after_crash(injector).await?,
             FaultSequence::RollbackBeforeGrowth if node_count == 1 => self.roll_back_before_growth().await?,

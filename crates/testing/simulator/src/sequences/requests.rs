@@ -57,6 +57,13 @@ impl Cluster {
         if removal == Some(Ok(())) && aliases.contains_key(NAME) {
             self.report_violation("metadata", format!("a removed alias exists again; its creation gave {creation:?}"));
         }
+        let was_absent = matches!(&removal, Some(Err(error)) if error.code == ErrorCode::NotFound);
+        if creation == Some(Ok(())) && was_absent && !aliases.contains_key(NAME) {
+            self.report_violation(
+                "metadata",
+                "a created alias is missing, although its removal returned `not_found`".to_owned(),
+            );
+        }
         Ok(())
     }
 
