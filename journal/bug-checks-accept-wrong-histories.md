@@ -43,7 +43,7 @@ accepted a 400 for the retry of an applied patch of named fields (`a_retry_of_an
 no longer searched a re-created collection for its predecessor's document. Both are strict again.
 
 **Second review.** A model that wrote none of those changes reviewed the last of them, and the limits that fixes had loosened. It then
-[reverted the real fixes](reverted-fixes.md). No further model has reviewed its changes.
+[reverted the real fixes](reverted-fixes.md).
 
 | Check | Verdict | Now |
 |---|---|---|
@@ -58,3 +58,25 @@ no longer searched a re-created collection for its predecessor's document. Both 
 | 15 s for each retry of a metadata request | Only a revocation needs it, for the lease of 5.5 s | 3 s again for all others |
 | At least as many damaged replicas as the shard has | The counter rightly counts a reopened replica again, but any excess passed | Exactly the shard's replicas are damaged |
 | `verify` ended an alias's sequence at a lost reply, and took no backups | Avoided cases | It sends idempotency keys and continues. It restores every backup. `a_lost_outdated_or_undeleted_document_is_rejected` |
+
+**Third review.** A model that wrote none of the checks read their changes from `fbad6bc` to `d0f8b5d`, and gave the oracle six further wrong histories, of which
+it rejected five. One check was weaker than before: the format archives discarded the ranked page of an API key with a filter. The others were at least as strict.
+These were looser than their promises:
+
+| Accepted or avoided | Now | Test |
+|---|---|---|
+| A feed's error that names shard 999 of one shard | Only shards of the reader's cursor | `a_failed_feed_page_names_only_shards_of_its_cursor` |
+| Every 410 of the feed after the recovery of a pair | Only for a cursor of an earlier epoch | `a_forced_recovery_expires_only_a_feed_cursor_of_an_earlier_epoch` |
+| A round of `verify` in which every backup fails, so that none is restored | One after the faults must succeed | |
+| An alias whose acknowledged creation is lost in the sequence of a lost reply | It must exist if its removal returned `not_found` | |
+| No collection with two replicas in `verify` | `--replicas 2`, with every kind of fault | `a_history_of_two_replicas_under_faults_has_no_violation` |
+
+These remain:
+
+- The simulator leaves 1.5 s between random disk losses, and damages one node at a time, also with five replicas.
+- Only the simulator checks availability, the refusal within 2 s, and a restart during the repair of two replicas.
+- `overloaded` passes in the simulator's other runs and in `verify`. The error of a feed's first page may name any shard.
+- An approximate hybrid page past the first windows is checked by its score formula, not by its ranks.
+- With reindexes, a bulk request's atomicity is checked for keys that share a shard under all settings.
+- The sequence of failed snapshot syncs compares the segments that exist after the power loss, and misses one that vanishes.
+- The limits test accepts any status, and a dropped connection.

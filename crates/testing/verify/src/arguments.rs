@@ -33,6 +33,9 @@ pub struct Arguments {
     /// The shard count of the checked collection [default: chosen by the seed].
     #[arg(long)]
     pub(crate) shards: Option<u32>,
+    /// The replica count of the checked collection [default: 3 or 5, chosen by the seed].
+    #[arg(long, value_parser = value_parser!(u32).range(2..=3), conflicts_with = "upgrade_from")]
+    pub(crate) replicas: Option<u32>,
     /// The number of concurrent clients.
     #[arg(long, default_value_t = 20)]
     pub(crate) clients: usize,

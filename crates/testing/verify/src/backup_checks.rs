@@ -31,6 +31,10 @@ pub struct BackupClient<'a> {
     runtime: &'a Runtime,
     collection: String,
     location: PathBuf,
+    /// The newest bulk request, which the end of the faults may leave unresolved.
+    last_write: Option<Request>,
+    /// The documents after `last_write`.
+    texts: Texts,
     /// What each backup must hold, by its id.
     backups: BTreeMap<String, Texts>,
 }
@@ -44,27 +48,20 @@ impl<'a> BackupClient<'a> {
         let create = async || cluster.create_collection(&cluster.list_urls()[0], &collection, &request, None).await;
         runtime.block_on(cluster.wait_until(create))?;
         fs::create_dir_all(location.join("manifests"))?;
-        Ok(Self { client, runtime, collection, location, backups: BTreeMap::new() })
+        let texts = vec![Value::Null; DOCUMENT_COUNT];
+        Ok(Self { client, runtime, collection, location, last_write: None, texts, backups: BTreeMap::new() })
     }
 
     /// Alternates writes and backups until the round ends.
     pub fn create_backups(&mut self) -> Result<()> {
-        let mut texts = vec![Value::Null; DOCUMENT_COUNT];
         for number in 0.. {
-            match self.runtime.block_on(self.write_documents(number, &mut texts)) {
+            match self.runtime.block_on(self.write_documents(number)) {
                 Ok(()) => {}
                 Err(Interruption::Stopped) => break,
                 Err(Interruption::Violation(message)) => bail!(message),
             }
             // A fault may fail the command, but every manifest must be right.
-            let (result, backup_count) = (self.run_subcommand("backup", &[]), self.backups.len());
-            for entry in fs::read_dir(self.location.join("manifests"))? {
-                if let Some(id) = entry?.file_name().to_string_lossy().strip_suffix(".json") {
-                    self.backups.entry(id.to_owned()).or_insert_with(|| texts.clone());
-                }
-            }
-            ensure!(result.is_err() || self.backups.len() > backup_count, "backup {number} wrote no manifest");
-            let name = if result.is_ok() { "backup: ok" } else { "backup: failed" };
+            let name = if self.create_backup()?.is_ok() { "backup: ok" } else { "backup: failed" };
             self.client.cluster.findings.lock().add_count("requests", name, 1);
             let next_start = Instant::now() + BACKUP_INTERVAL;
             while self.client.cluster.is_running() && Instant::now() < next_start {
@@ -74,9 +71,29 @@ impl<'a> BackupClient<'a> {
         Ok(())
     }
 
-    /// Restores each backup under a new name, compares its documents and drops it.
-    pub fn check_restores(&self) -> Result<()> {
+    /// Runs `backup`, records the expected documents of each new manifest, and returns the command's result.
+    fn create_backup(&mut self) -> Result<Result<()>> {
+        let (result, backup_count) = (self.run_subcommand("backup", &[]), self.backups.len());
+        for entry in fs::read_dir(self.location.join("manifests"))? {
+            if let Some(id) = entry?.file_name().to_string_lossy().strip_suffix(".json") {
+                self.backups.entry(id.to_owned()).or_insert_with(|| self.texts.clone());
+            }
+        }
+        ensure!(result.is_err() || self.backups.len() > backup_count, "a successful backup wrote no manifest");
+        Ok(result)
+    }
+
+    /// Takes a last backup, which must succeed. Restores each backup under a new name, compares its documents and drops it.
+    pub fn check_restores(&mut self) -> Result<()> {
         let (cluster, url) = (self.client.cluster, &self.client.cluster.list_urls()[0]);
+        if let Some(request) = &self.last_write {
+            self.runtime.block_on(cluster.wait_until(async || {
+                let response = cluster.http.call::<Value>(url, request).await?;
+                ensure!(response["errors"] == false, "the last bulk request returned {response}");
+                Ok(())
+            }))?;
+        }
+        self.create_backup()?.context("the backup after the faults")?;
         let ids = json!({"ids": Vec::from_iter(0..DOCUMENT_COUNT)}).to_string();
         for (number, (id, expected)) in self.backups.iter().enumerate() {
             let name = format!("{}-restored-{number}", cluster.name_prefix);
@@ -92,7 +109,7 @@ impl<'a> BackupClient<'a> {
         Ok(())
     }
 
-    async fn write_documents(&self, number: u64, texts: &mut Texts) -> Result<(), Interruption> {
+    async fn write_documents(&mut self, number: u64) -> Result<(), Interruption> {
         let mut lines = Vec::new();
         for line in 0..LINES_PER_BACKUP {
             let generator = &mut self.client.generator.lock().0;
@@ -101,12 +118,13 @@ impl<'a> BackupClient<'a> {
                 true => json!({"id": id.to_string(), "text": format!("write {number} line {line}")}),
                 false => json!({"id": id.to_string(), "op": "delete"}),
             };
-            texts[id] = operation["text"].clone();
+            self.texts[id] = operation["text"].clone();
             lines.push(operation.to_string());
         }
         let target = format!("{}/bulk?timeout_ms={TIMEOUT_MS}", format_collection_path(&self.collection));
         let request = Request::new(Method::POST, target, lines.join("\n"));
         let request = Request { idempotency_key: Some(number.to_string()), ..request };
+        self.last_write = Some(request.clone());
         self.client.send_request("backup bulk", request).await.map(drop)
     }
 

@@ -88,7 +88,7 @@ impl Round<'_> {
         let request = CollectionRequest {
             metric: generator.choose(&[Metric::Cosine, Metric::Dot, Metric::L2]),
             shards: Some(self.arguments.shards.unwrap_or(generator.choose(&[2, 6, 16, 64]))),
-            replicas: has_five_replicas.then_some(5),
+            replicas: self.arguments.replicas.or(has_five_replicas.then_some(5)),
             multi_tenant: true,
             ..CollectionRequest::new(DIMENSIONS)
         };

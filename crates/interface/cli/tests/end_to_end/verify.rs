@@ -32,6 +32,12 @@ fn a_history_with_reindexes_under_faults_has_no_violation() {
 }
 
 #[test]
+fn a_history_of_two_replicas_under_faults_has_no_violation() {
+    let counts = run_verify("--faults 8 --replicas 2 --fault-kinds kill,pause,isolate,wipe");
+    assert!(counts["faults"]["wipe"].is_number() && counts["faults"]["kill"].is_number(), "{counts}");
+}
+
+#[test]
 fn a_running_cluster_is_checked_through_its_urls() {
     let cluster = TestCluster::start(3);
     let counts = run_verify(&format!("--duration 2 --urls {}", cluster.list_urls().join(",")));

@@ -35,7 +35,7 @@ impl Nemesis<'_> {
             self.nodes.resume_node(node)?;
         }
         let mut repairs = Vec::new();
-        if self.generator.0.random_bool(AIMED_LOSS_PROBABILITY) {
+        if self.generator.0.random_bool(AIMED_LOSS_PROBABILITY) && !self.may_leave_one_replica(fault) {
             let directions = vec![(writer, laggard), (laggard, writer)];
             self.sleep_millis(500..1000);
             self.record_fault(Fault::PartialPartition, &directions);

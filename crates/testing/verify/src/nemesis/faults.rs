@@ -69,12 +69,24 @@ impl Fault {
         self as u8 >= Self::Wipe as u8
     }
 
+    /// Returns whether the fault is transient and ends a process.
+    pub(super) fn is_restart(self) -> bool {
+        matches!(self, Self::Kill | Self::KillDuringStart | Self::KillAll | Self::Terminate)
+    }
+
     pub(super) fn get_name(self) -> String {
         self.to_possible_value().expect("no variant is skipped").get_name().to_owned()
     }
 }
 
 impl Nemesis<'_> {
+    /// Returns whether `fault` may destroy one of two replicas. Their shard stops if the other restarts before the repair.
+    pub(super) fn may_leave_one_replica(&self, fault: Fault) -> bool {
+        use Fault::{CorruptWal, RestoreCopy, RestoreSnapshot, TearWal, Wipe};
+        self.arguments.replicas == Some(2)
+            && matches!(fault, Wipe | RestoreCopy | RestoreSnapshot | TearWal | CorruptWal)
+    }
+
     /// Begins a fault that is not lasting, and returns what ends it. Does nothing if no node can be its target.
     pub(super) fn begin_transient_fault(&mut self, fault: Fault) -> Result<Option<Repair>> {
         let running = self.list_running_nodes();

@@ -131,10 +131,14 @@ impl<'a> Nemesis<'a> {
         while self.fault_count < end_count {
             self.sleep_millis(200..2000);
             let has_lasting_fault = transient.is_empty() || self.generator.0.random_bool(LASTING_FAULT_PROBABILITY);
+            let mut defers_restarts = false;
             if let Some(&fault) = has_lasting_fault.then(|| lasting_faults.next()).flatten() {
                 self.wait_until_healthy()?;
                 self.begin_lasting_fault(fault)?;
+                defers_restarts = self.may_leave_one_replica(fault);
             }
+            let is_allowed = |fault: &Fault| !(defers_restarts && fault.is_restart());
+            let transient = Vec::from_iter(transient.iter().copied().filter(is_allowed));
             let mut repairs = Vec::new();
             for _ in 0..if transient.is_empty() { 0 } else { self.generator.choose(&[1, 1, 2, 3]) } {
                 self.sleep_millis(0..500);
@@ -148,6 +152,9 @@ impl<'a> Nemesis<'a> {
             for repair in repairs {
                 self.sleep_millis(0..500);
                 self.apply_repair(repair)?;
+            }
+            if defers_restarts {
+                self.wait_until_healthy()?;
             }
         }
         self.wait_until_healthy()
