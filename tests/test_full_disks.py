@@ -1,17 +1,14 @@
 """Deletions, elections, repairs and purges on full disks."""
 
 import functools
-import random
 import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume, fill_volume, find_files_containing, flip_byte
+from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, find_files_containing, flip_byte, write_large_documents
 from support.requests import encode_lines
 from support.system import poll_until, run_command, wait_until
-
-TEXT = "refund " + "".join(random.Random(1).choices("!#$%()*+,-./:;=?@[]^{|}~", k=250_000))
 
 
 def test_purge_succeeds_beside_a_full_follower_of_its_collection():
@@ -19,9 +16,7 @@ def test_purge_succeeds_beside_a_full_follower_of_its_collection():
     with Cluster(volumes={3: volume}) as cluster:
         collection = cluster.create_collection(shards=4)
         cluster.write_bulk(collection, [{"id": "deleted", "text": "zqsecret"}])
-        body = {"text": TEXT}
-        for path in (f"{collection}/documents/{index}" for index in range(280)):
-            wait_until(lambda path=path: cluster.send(1, "PUT", path, body).status == 200)
+        write_large_documents(cluster, collection, range(280))
         cluster.write_bulk(collection, [{"op": "delete", "id": "deleted"}])
         assert cluster.send(1, "POST", f"{collection}/purge?timeout_ms=20000").status == 200
         assert not any(find_files_containing(cluster.get_data_directory(node), "zqsecret") for node in cluster.nodes)
@@ -30,12 +25,56 @@ def test_purge_succeeds_beside_a_full_follower_of_its_collection():
         wait_until(lambda: cluster.get_health().get("status") == "green")
 
 
+def test_purges_leave_the_files_of_a_majority():
+    volumes = {2: MemoryVolume(600), 3: MemoryVolume(64)}
+    with Cluster(volumes=volumes) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        fill_volume(volumes[2])
+        wait_until(lambda: "[2] have full disks" in str(cluster.get_health()))
+        write_large_documents(cluster, collection, range(300, 360))
+        cluster.send(1, "POST", f"{collection}/purge?timeout_ms=6000")
+        cluster.stop_node(1)
+        for volume in volumes.values():
+            volume.resize(2 << 30)
+        assert poll_until(lambda: cluster.read_json(collection, 2).get("document_count") == 360, 30)
+
+
+def test_purge_succeeds_beside_an_emptied_replica_of_another_collection():
+    with Cluster(volumes={3: MemoryVolume(64)}) as cluster:
+        collection, other_collection = cluster.create_collection(), cluster.create_collection("articles")
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        write_large_documents(cluster, collection, range(300, 340))
+        cluster.write_bulk(other_collection, [{"id": "1", "text": "zqsecret"}, {"op": "delete", "id": "1"}])
+        assert cluster.send(1, "POST", f"{other_collection}/purge?timeout_ms=20000").status == 200
+        assert not find_files_containing(cluster.get_data_directory(3), "zqsecret")
+
+
+def test_emptied_replica_is_rebuilt_before_the_timeout_of_an_interrupted_purge():
+    volume = MemoryVolume(64)
+    with Cluster(volumes={3: volume}) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        log_length = len(cluster.read_log(3))
+        # Node 3 needs more than a second for the first round, so the final one never begins.
+        cluster.send(1, "POST", f"{collection}/purge?timeout_ms=600000", timeout=0.5)
+        cluster.restart_node(1, signal.SIGKILL)
+        poll_until(lambda: "no space to apply a purge" in cluster.read_log(3)[log_length:], 8)
+        volume.resize(1 << 30)
+        assert poll_until(lambda: cluster.get_health().get("status") == "green", 45), cluster.get_health()
+
+
 def test_quarantine_leaves_space_to_rebuild_one_of_two_replicas():
     volume = MemoryVolume(1024)
     with Cluster(2, volumes={2: volume}) as cluster:
         collection = cluster.create_collection(shards=12)
         for start in range(0, 1000, 50):
-            cluster.write_bulk(collection, [{"id": id, "text": TEXT[:100_000]} for id in range(start, start + 50)])
+            cluster.write_bulk(
+                collection, [{"id": id, "text": LARGE_TEXT[:100_000]} for id in range(start, start + 50)]
+            )
         # The purge then builds the segments, so that the budget of the disk has room for one copy of the data.
         cluster.write_bulk(collection, [{"op": "delete", "id": id} for id in range(900, 1000)])
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")

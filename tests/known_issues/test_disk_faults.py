@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume, damage_marker
+from support.disks import MemoryVolume, damage_marker, write_large_documents
 from support.system import BINARY, get_release_binary, poll_until, wait_until
 
 
@@ -47,3 +47,14 @@ def test_deletions_free_a_disk_that_the_first_release_has_filled():
         cluster.wait_until_ready()
         cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(600)])
         assert poll_until(lambda: shutil.disk_usage(volume.path).free > 4 << 20, 10), cluster.get_health()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the emptied replica's entries do not fit into the WAL a second time")
+def test_purge_succeeds_beside_an_emptied_replica_with_a_long_log():
+    with Cluster(volumes={3: MemoryVolume(64)}) as cluster:
+        collection, other_collection = cluster.create_collection(), cluster.create_collection("articles")
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        write_large_documents(cluster, collection, range(300, 440))
+        wait_until(lambda: cluster.read_metric(3, "raftsearch_wal_size_bytes") > 32 << 20)
+        assert cluster.send(1, "POST", f"{other_collection}/purge?timeout_ms=6000").status == 200

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import random
 import shutil
 import signal
 import struct
@@ -14,6 +15,7 @@ from support.system import require_programs, require_root, wait_until
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+LARGE_TEXT = "refund " + "".join(random.Random(1).choices("!#$%()*+,-./:;=?@[]^{|}~", k=250_000))
 
 
 class MemoryVolume:
@@ -155,6 +157,12 @@ def fill_volume(volume):
         with contextlib.suppress(OSError):
             while True:
                 file.write(bytes(1 << 20))
+
+
+def write_large_documents(cluster, collection, ids):
+    """Use single writes, which a minority of full disks does not stop."""
+    for path in (f"{collection}/documents/{id}" for id in ids):
+        wait_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200)
 
 
 def damage_marker(cluster, node, marker):

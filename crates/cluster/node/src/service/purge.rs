@@ -20,6 +20,8 @@ use crate::member::Member;
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A round that takes this long checks whether its replicas lack space.
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that is being emptied refuses entries and files for at most this long, and then accepts them for as long.
+const EMPTYING_TIMEOUT: Duration = Duration::from_secs(10);
 /// While the change feed has had a reader within [`FEED_ACTIVITY_WINDOW`], a purge leaves it this long to read the
 /// deletions whose keys it then erases, but at most a third of its time.
 const FEED_GRACE_PERIOD: Duration = Duration::from_secs(10);
@@ -91,15 +93,15 @@ impl Service {
         };
         let entries = Vec::from_iter((first_group..).map(GroupId).zip(indexes.iter().copied()));
         let attempts = async {
-            let mut kept_entries = entries.clone();
+            let mut retry_times = vec![start; entries.len()];
             loop {
                 // A replica that is emptied during an attempt fails it.
-                let is_emptying = entries
-                    .iter()
-                    .any(|entry| !kept_entries.contains(entry) && !self.multiraft.is_replica_emptied(entry.0, entry.1));
+                let is_emptying = entries.iter().zip(&retry_times).any(|(&(group, index), &retry_time)| {
+                    self.runtime.now() < retry_time && !self.multiraft.is_replica_emptied(group, index)
+                });
                 tokio::select! {
                     biased;
-                    () = self.empty_replicas_without_space(&mut kept_entries, deadline) => {}
+                    () = self.empty_replicas_without_space(&entries, &mut retry_times, deadline) => {}
                     result = purge(&mut awaited) => match result {
                         Err(_) if is_emptying => self.runtime.sleep(BUILD_POLL_INTERVAL).await,
                         result => break result,
@@ -115,14 +117,27 @@ impl Service {
         Response::Purge(result.map_err(|error| format!("{error:#}")))
     }
 
-    /// Completes once it has begun to empty any replicas of `entries`, and removes those.
-    async fn empty_replicas_without_space(&self, entries: &mut Vec<(GroupId, LogIndex)>, deadline: Instant) {
-        let entry_count = entries.len();
-        while entries.len() == entry_count {
+    /// Completes once it has begun to empty any replicas of `entries`, and advances their `retry_times`.
+    async fn empty_replicas_without_space(
+        &self,
+        entries: &[(GroupId, LogIndex)],
+        retry_times: &mut [Instant],
+        deadline: Instant,
+    ) {
+        let mut has_begun = false;
+        while !has_begun {
             self.runtime.sleep(SPACE_POLL_INTERVAL).await;
             let Some(member) = self.member.get().and_then(Weak::upgrade) else { continue };
-            for (group, index) in entries.extract_if(.., |(group, _)| self.must_empty_replica(&member, *group)) {
-                self.multiraft.begin_emptying(group, index, deadline);
+            let now = self.runtime.now();
+            for (&(group, index), retry_time) in entries.iter().zip(&mut *retry_times) {
+                if now < *retry_time
+                    || !self.must_empty_replica(&member, group)
+                    || self.multiraft.is_replica_emptied(group, index)
+                {
+                    continue;
+                }
+                (has_begun, *retry_time) = (true, now + 2 * EMPTYING_TIMEOUT);
+                self.multiraft.begin_emptying(group, index, deadline.min(now + EMPTYING_TIMEOUT));
                 // The replica may have stored the entry at `index`, and is emptied only once it lacks a committed one.
                 let member = member.clone();
                 self.runtime.spawn(async move {

@@ -35,7 +35,7 @@ const MIN_CHECKPOINT_DIVISOR: u64 = 16;
 const STATE_BYTES_PER_ENTRY_BYTE: u64 = 2;
 /// The WAL's file has this much room for writes in flight even if the disk has none.
 const MIN_WRITE_ALLOWANCE_BYTES: u64 = 128 << 10;
-/// One pass writes entries again only up to the free space divided by this.
+/// Outside a purge, one pass writes entries again only up to the free space divided by this.
 const REWRITE_DIVISOR: u64 = 16;
 
 /// A purge waits this many quorum timeouts for lagging followers, which afterward need a snapshot.
@@ -264,12 +264,15 @@ impl Driver {
         let is_purging = self.is_purging() || unmirrored_end.is_some();
         let is_purge_overdue =
             self.context.tick >= self.maintenance.purge_tick + PURGE_QUORUM_TIMEOUTS * self.context.quorum_ticks;
+        // A purge cannot end before the entries of a damaged replica are written again, in up to two copies.
+        let purge_budget_bytes =
+            if self.is_purging() { self.context.space.headroom_bytes.max(0) as u64 / 2 } else { 0 };
         Horizons {
             checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(release_position),
             retention_position: end_position.saturating_sub(limits.retained_bytes).max(release_position),
             backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(release_position),
             is_purging,
-            rewrite_budget_bytes: self.context.space.free_bytes / REWRITE_DIVISOR,
+            rewrite_budget_bytes: purge_budget_bytes.max(self.context.space.free_bytes / REWRITE_DIVISOR),
             limit_position: end_position.saturating_sub(limit_bytes).max(if is_purge_overdue {
                 purge_position
             } else {

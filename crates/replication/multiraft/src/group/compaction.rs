@@ -164,7 +164,9 @@ impl Group {
     ) -> Option<Arc<StoredCheckpoint>> {
         // This check binds the replica id to its disk.
         let is_member = self.configuration.find_member(recipient.replica) == Some(recipient);
-        if !is_member || self.handle.is_damaged() || self.handle.is_halted() || self.handle.get_reader().is_none() {
+        let is_emptying = context.shared.blocked_snapshots.find_purge_index(self.id, context.now).is_some();
+        let has_state = !self.handle.is_damaged() && self.handle.get_reader().is_some();
+        if !is_member || is_emptying || !has_state || self.handle.is_halted() {
             return None;
         }
         let leases = &mut self.checkpoints.leases;

@@ -101,6 +101,7 @@ impl Fetcher {
         }
         if fetch.is_purge_waiting {
             self.decline_files(fetch, source, &snapshot).await;
+            ensure!(self.has_intact_quorum(fetch, &snapshot).await, "the other replicas with files are no majority");
             return Ok(snapshot);
         }
         let (shared, group) = (self.shared.clone(), fetch.group);
@@ -144,8 +145,24 @@ impl Fetcher {
         fetch.lacks_space.store(true, Relaxed);
         let offer = (snapshot.checkpoint.index, self.shared.runtime.now());
         self.shared.blocked_snapshots.offers.lock().insert(fetch.group, offer);
-        let operation = Operation::Lease { disk: self.shared.disk, min_index: LogIndex::MAX };
-        self.call::<Snapshot>(fetch, source, operation).await.ok();
+        self.request_lease(fetch, source, LogIndex::MAX).await.ok();
+    }
+
+    /// Returns whether the other voters that offer a checkpoint are a majority. A commit does not prove that, because an
+    /// emptied replica acknowledges entries too. One that is being emptied offers none, so two never count each other.
+    async fn has_intact_quorum(&self, fetch: &Fetch, snapshot: &Snapshot) -> bool {
+        let (configuration, mut intact_nodes) = (&snapshot.checkpoint.configuration, Vec::new());
+        for voter in configuration.iter_voters() {
+            if voter.node != self.shared.node && self.request_lease(fetch, voter.node, 0).await.is_ok() {
+                self.request_lease(fetch, voter.node, LogIndex::MAX).await.ok();
+                intact_nodes.push(voter.node);
+            }
+        }
+        configuration.has_quorum(|voter| intact_nodes.contains(&voter.node))
+    }
+
+    async fn request_lease(&self, fetch: &Fetch, source: NodeId, min_index: LogIndex) -> anyhow::Result<Snapshot> {
+        self.call(fetch, source, Operation::Lease { disk: self.shared.disk, min_index }).await
     }
 
     /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space. Only a
@@ -231,8 +248,7 @@ impl Fetcher {
 
     async fn lease_snapshot(&self, fetch: &Fetch) -> anyhow::Result<(NodeId, Snapshot)> {
         for &source in &fetch.sources {
-            let operation = Operation::Lease { disk: self.shared.disk, min_index: fetch.min_index };
-            let Ok(snapshot) = self.call::<Snapshot>(fetch, source, operation).await else { continue };
+            let Ok(snapshot) = self.request_lease(fetch, source, fetch.min_index).await else { continue };
             let checkpoint = &snapshot.checkpoint;
             checkpoint.configuration.validate()?;
             let is_valid = Position { index: checkpoint.index, term: checkpoint.term }.is_valid()
