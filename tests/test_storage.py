@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import Cluster
-from support.disks import damage_marker, find_files_containing, flip_byte, inject_fault
+from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault
 from support.system import poll_until, require_programs, require_root, wait_until
 
 
@@ -91,6 +91,21 @@ def test_cluster_resumes_after_the_logs_of_a_majority_were_unreadable_for_one_st
         for node in (1, 2):
             cluster.start_node(node)
         assert poll_until(lambda: cluster.send(3, "GET", f"{collection}/documents/1").status == 200, 15)
+
+
+def test_sporadic_read_errors_do_not_quarantine_a_mirrored_log():
+    require_root()
+    require_programs("strace")
+    with Cluster(2) as cluster:
+        collection = cluster.create_collection(shards=2, replicas=1)
+        cluster.write_bulk(collection, [{"id": id, "text": LARGE_TEXT} for id in range(8)])
+        cluster.stop_node(2)
+        directory = cluster.get_data_directory(2)
+        options = ["-e", "inject=pread64:error=EIO:when=1+20", *(f"-P{path}" for path in directory.glob("data/wal/*"))]
+        cluster.prefixes[2] = ["strace", "-D", "-f", "-o", "/dev/null", *options]
+        cluster.start_node(2)
+        wait_until(lambda: list(directory.glob("quarantine-*")) or cluster.send(2, "GET", "/ready").status == 200)
+        assert not list(directory.glob("quarantine-*"))
 
 
 @pytest.mark.parametrize("system_call", ["openat", "rename", "pwrite64", "statx"])

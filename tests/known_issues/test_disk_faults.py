@@ -6,7 +6,8 @@ import shutil
 import pytest
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume, damage_marker, write_large_documents
+from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, write_large_documents
+from support.requests import encode_lines
 from support.system import BINARY, get_release_binary, poll_until, wait_until
 
 
@@ -58,3 +59,12 @@ def test_purge_succeeds_beside_an_emptied_replica_with_a_long_log():
         write_large_documents(cluster, collection, range(300, 440))
         wait_until(lambda: cluster.read_metric(3, "raftsearch_wal_size_bytes") > 32 << 20)
         assert cluster.send(1, "POST", f"{other_collection}/purge?timeout_ms=6000").status == 200
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an unsealed memtable counts as 7/4 of its size")
+def test_small_shards_can_use_two_thirds_of_a_disk():
+    with Cluster(1, volumes={1: MemoryVolume(1024)}, arguments=("--cores", "2", "--memory-limit", "16GiB")) as cluster:
+        collection = cluster.create_collection(shards=64)
+        for start in range(0, 7000, 50):
+            body = encode_lines({"id": id, "text": LARGE_TEXT[id : id + 100_000]} for id in range(start, start + 50))
+            assert "disk_full" not in str(cluster.send(1, "POST", f"{collection}/bulk", body).body)

@@ -13,7 +13,7 @@ use crate::format::BLOCK_BYTES;
 /// The size of one write, and of one read in the search for unreadable blocks.
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// Reads one copy of the segment, and writes both.
+/// Reads one copy of the segment where that is readable, and writes both.
 struct MirroredFile {
     file: Arc<dyn File>,
     /// The offset of that copy in a pair of blocks.
@@ -72,8 +72,12 @@ fn split_blocks(offset: u64, length: usize) -> impl Iterator<Item = (Range<usize
 
 impl File for MirroredFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        split_blocks(offset, buffer.len())
-            .try_for_each(|(range, offset)| self.file.read_exact_at(&mut buffer[range], offset + self.copy_offset))
+        // Each block is one read, so without the other copy, sporadic errors would fail every attempt at a long range.
+        split_blocks(offset, buffer.len()).try_for_each(|(range, offset)| {
+            let (part, offset) = (&mut buffer[range], offset + self.copy_offset);
+            let result = self.file.read_exact_at(part, offset);
+            result.or_else(|error| self.file.read_exact_at(part, offset ^ BLOCK_BYTES).map_err(|_| error))
+        })
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
