@@ -12,3 +12,6 @@
 fix too: an idle replica is not repaired at once. It now repeats the purge for up to 40 s, which never succeeds without the fix.
 
 **Cost.** A read error during a checkpoint can cost a repair.
+
+**Independent test.** A model that did not write the fix repeatedly failed the reads of only replicas under writes and purges. They
+reopened, and later purges succeeded.

@@ -12,3 +12,7 @@ to votes, drops and the metadata, and a follower 32 KiB. Votes need space, so a 
 **Test.** `test_shard_elects_a_leader_while_every_disk_is_full`.
 
 **Cost.** Deletions that free nothing get 507 a little before they would have timed out.
+
+**Independent test.** A model that did not write the fix cut the power of one node with 32 shards eight times, and refilled its disk each
+time. Reads, deletions and a drop worked after each start. Directly after a bulk write had taken the reserve, deletions [got 507 for a
+moment](open-bugs.md).

@@ -14,3 +14,6 @@ files and so filled that disk instead.
 **Test.** `new_replicas_leave_the_reserve_of_a_small_disk`.
 
 **Cost.** A shard stays short of a replica until its destination has space. Placement does not choose another one.
+
+**Independent test.** A model that did not write the fix stopped one of four nodes whose disks had almost no headroom. The rebuilds waited.
+One disk counted as full, so some shards refused writes. After deletions all replicas were rebuilt, with every remaining document.

@@ -19,3 +19,8 @@ and of a full disk also run with mirroring. Two tests of unrepairable logs now d
 `single_node_with_a_corrupt_log_exits_and_keeps_its_files` and `quarantine_is_removed_for_lack_of_space_except_for_a_last_copy`.
 
 **Cost.** Such a node writes its whole log twice, checkpoints up to twice as often, and keeps half as many entries for lagging followers.
+
+**Independent test.** A model that did not write the fix overwrote one block of a log after each of about 100 power losses, also after
+purges, upgrades from both releases and changes between one and three replicas. No write was lost. One start failed on a segment header
+after nine such faults. A rerun that never damaged both copies of a block passed; by the code, a start rewrites neither a damaged header nor
+a damaged second copy. It also found that [sporadic read errors quarantined the log](bug-sporadic-errors-quarantine-mirrored-log.md).

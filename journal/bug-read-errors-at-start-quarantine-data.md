@@ -19,3 +19,6 @@ changes nothing. An error of single blocks that outlasts both replays cannot be 
 `test_cluster_resumes_after_the_logs_of_a_majority_were_unreadable_for_one_start`.
 
 **Cost.** A damaged log is read twice. If a whole log file stays unreadable, the operator has to empty the directory.
+
+**Independent test.** A model that did not write the fix failed the log's reads in several patterns. The node started or exited with its
+data, except that [intermittent errors quarantined a mirrored log](bug-sporadic-errors-quarantine-mirrored-log.md).

@@ -11,3 +11,6 @@
 **Test.** `checkpoints_that_free_too_little_do_not_keep_a_disk_throttled`.
 
 **Cost.** If checkpoints take longer than that to restore any headroom, bulk writes get 507 instead of 429 meanwhile.
+
+**Independent test.** A model that did not write the fix loaded 750 MB onto a disk of 1 GiB, and overwrote it with bulk and single writes.
+No write got 507. It did not repeat the reindex.

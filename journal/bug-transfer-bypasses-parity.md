@@ -13,3 +13,6 @@ open files. Only if the file is still bad is the replica damaged.
 **Test.** `only_replica_repairs_its_files_when_it_is_moved`.
 
 **Cost.** None without damage.
+
+**Independent test.** A model that did not write the fix flipped a random byte in each of 32 files of running only replicas, and raised the
+replica count to three. All documents were intact, and the digests were equal.

@@ -15,3 +15,6 @@ trusts it again; its test cuts the power afterward, with one and with three repl
 `failed_sync_of_a_segment_reopens_the_replica_instead_of_ending_the_node` and `test_node_survives_errors_while_the_wal_opens_a_segment`.
 
 **Cost.** A node whose disk has become read-only exits a minute later.
+
+**Independent test.** A model that did not write the fix injected lasting and intermittent `EIO` into opens, writes, truncations, renames,
+reads and the syncs of segments, on one and three nodes, between power losses and purges. Of about 145,000 checked writes none was lost.
