@@ -175,6 +175,8 @@ def test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_
             return cluster.send(1, "POST", f"{collection}/delete_by_query", {"filter": {"iccid": condition}}).status
 
         assert [delete_documents({operator: [WIDE_INTEGER]}) for operator in ("$nin", "$in")] == [400, 400]
+        for operator in ("$gt", "$gte", "$lt", "$lte"):
+            assert [delete_documents({operator: WIDE_INTEGER + offset}) for offset in (-1, 1)] == [400, 400], operator
         cluster.write_bulk(collection, [{"id": "other", "metadata": {"iccid": 1}}])
         assert delete_documents({"$nin": [WIDE_INTEGER, float(WIDE_INTEGER)]}) == 200
         assert list(cluster.scroll_documents(collection)) == ["rounded"]

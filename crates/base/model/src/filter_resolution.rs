@@ -57,13 +57,14 @@ impl Filter {
         }
     }
 
-    /// Replaces each integer beyond 64 bits with its nearest float, and adds that to `floats` under its key.
-    pub fn round_wide_integers(&mut self, floats: &mut BTreeMap<String, Vec<Scalar>>) {
+    /// Replaces each integer beyond 64 bits with its nearest float, and adds that to `floats` under its key. If
+    /// `is_inclusive` is given, it decides whether a range with such a bound includes the float.
+    pub fn round_wide_integers(&mut self, is_inclusive: Option<bool>, floats: &mut BTreeMap<String, Vec<Scalar>>) {
         match self {
             Self::And(filters) | Self::Or(filters) => {
-                filters.iter_mut().for_each(|filter| filter.round_wide_integers(floats))
+                filters.iter_mut().for_each(|filter| filter.round_wide_integers(is_inclusive, floats))
             }
-            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.round_wide_integers(floats),
+            Self::Not(filter) | Self::ElementMatch { filter, .. } => filter.round_wide_integers(is_inclusive, floats),
             Self::Condition { key, predicate } => {
                 let operands = match predicate {
                     Predicate::Exists | Predicate::Prefix(_) => return,
@@ -73,12 +74,20 @@ impl Filter {
                     | Predicate::Less(bound)
                     | Predicate::LessOrEqual(bound) => std::slice::from_mut(bound),
                 };
+                let is_inclusive = is_inclusive.filter(|_| operands.iter().any(|it| it.round_wide_integer().is_some()));
                 for operand in operands {
                     if let Some(float) = operand.round_wide_integer() {
                         floats.entry(key.clone()).or_default().push(float.clone());
                         *operand = float;
                     }
                 }
+                *predicate = match (&*predicate, is_inclusive) {
+                    (Predicate::Greater(bound), Some(true)) => Predicate::GreaterOrEqual(bound.clone()),
+                    (Predicate::Less(bound), Some(true)) => Predicate::LessOrEqual(bound.clone()),
+                    (Predicate::GreaterOrEqual(bound), Some(false)) => Predicate::Greater(bound.clone()),
+                    (Predicate::LessOrEqual(bound), Some(false)) => Predicate::Less(bound.clone()),
+                    _ => return,
+                };
             }
             Self::Id(_) | Self::Versioned(..) | Self::Restriction(_) => {}
         }

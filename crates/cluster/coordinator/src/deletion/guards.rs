@@ -49,7 +49,7 @@ impl Selection<'_> {
             predicate: Predicate::GreaterOrEqual(Scalar::String(String::new())),
         };
         let candidates = keys.iter().map(select_strings).collect();
-        self.find_ambiguous_document(candidates, |_| true, [as_strings, as_years]).await?.map_or(Ok(()), |document| {
+        self.find_ambiguous_document(candidates, |_| true, &[as_strings, as_years]).await?.map_or(Ok(()), |document| {
             Err(Error::invalid_request(format!(
                 "in `filter`, a bound of four digits, as on `{first_key:.64}`, may be a year or a string, and the document \
                  \"{:.64}\" matches only one reading; write a year as a month or a date, such as 2024-01, and compare \
@@ -63,34 +63,40 @@ impl Selection<'_> {
     pub async fn check_wide_integers(self) -> Result<()> {
         let Some(filter) = &self.request.filter else { return Ok(()) };
         let exact = self.resolve_by_latest_rules(filter)?;
-        let (mut rounded, mut floats) = (exact.clone(), BTreeMap::new());
-        rounded.round_wide_integers(&mut floats);
+        let round_filter = |is_inclusive| {
+            let (mut rounded, mut floats) = (exact.clone(), BTreeMap::new());
+            rounded.round_wide_integers(is_inclusive, &mut floats);
+            (rounded, floats)
+        };
+        let (rounded, floats) = round_filter(None);
         let Some(first_key) = floats.keys().next().cloned() else { return Ok(()) };
+        // The nearest float of a bound stands for integers on both sides of it.
+        let filters = [round_filter(Some(true)).0, round_filter(Some(false)).0, rounded, exact];
         let select_floats = |(key, floats)| Filter::Condition { key, predicate: Predicate::In(floats) };
         let candidates = floats.into_iter().map(select_floats).collect();
-        let document = self.find_ambiguous_document(candidates, Metadata::has_large_float, [exact, rounded]).await?;
+        let document = self.find_ambiguous_document(candidates, Metadata::has_large_float, &filters).await?;
         document.map_or(Ok(()), |document| {
             Err(Error::invalid_request(format!(
                 "`filter` has an integer beyond 64 bits, as on `{first_key:.64}`, and the document \"{:.64}\" has its \
-                 nearest float, to which release 0.1.0 rounded such integers; write that document again, or add its \
-                 float to `$in` or `$nin`",
+                 nearest float, to which release 0.1.0 rounded such integers; write that document again, add its \
+                 float to `$in` or `$nin`, or make that the bound",
                 document.key.id
             )))
         })
     }
 
-    /// Returns a document that matches one of `candidates`, `is_affected`, and exactly one of `filters`.
+    /// Returns a document that matches one of `candidates`, `is_affected`, and some but not all of `filters`.
     async fn find_ambiguous_document(
         self,
         candidates: Vec<Filter>,
         is_affected: fn(&Metadata) -> bool,
-        filters: [Filter; 2],
+        filters: &[Filter],
     ) -> Result<Option<Document>> {
         let mut scan = self.scan_filter(Some(Filter::Or(candidates)), &["metadata"]);
-        let [first, second] = filters.map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST));
+        let filters = Vec::from_iter(filters.iter().map(|filter| DocumentFilter::new(filter, FormatVersion::LATEST)));
         scan.verifier = Arc::new(move |Document { key, content, .. }| {
-            let metadata = &content.metadata;
-            is_affected(metadata) && first.matches(&key.id, metadata) != second.matches(&key.id, metadata)
+            let matches = filters.iter().filter(|filter| filter.matches(&key.id, &content.metadata));
+            is_affected(&content.metadata) && (1..filters.len()).contains(&matches.count())
         });
         Ok(scan.read_page().await?.into_iter().next())
     }
