@@ -8,7 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.requests import encode_lines
-from support.system import get_release_binary, wait_until
+from support.system import BINARY, get_release_binary, wait_until
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -105,16 +105,22 @@ def test_open_reads_return_nothing_after_the_revocation():
             assert not (response.body.get("document_count") or response.body.get("tenants")), response
 
 
-def test_scores_of_a_key_with_a_filter_equal_those_without_the_hidden_documents():
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_scores_of_a_key_with_a_filter_equal_those_without_the_hidden_documents(version):
     def create_document(index):
         text = "refund " * (index % 5) + ("merger AB-1234" if index % 3 else "mergers")
         return {"id": str(index), "text": text, "vector": [1, index], "metadata": {"public": index < 20}}
 
-    with Cluster(use_tls=True) as cluster:
+    with Cluster(use_tls=True, binary=get_release_binary(version) if version < 3 else BINARY) as cluster:
         collection, reference = cluster.create_collection(replicas=1), cluster.create_collection("reference")
         cluster.write_bulk(collection, [create_document(index) for index in range(200)])
         cluster.write_bulk(reference, [create_document(index) for index in range(20)])
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"public": True}})
+        if version < 3:
+            for node in cluster.nodes:
+                cluster.binaries[node] = BINARY
+                cluster.restart_node(node)
+            wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 3)
         for hidden_id in ("1", "2"):
             cluster.send_checked(1, "PATCH", f"{collection}/documents/{hidden_id}", {"metadata": {"public": False}})
             cluster.send_checked(1, "DELETE", f"{reference}/documents/{hidden_id}")

@@ -121,6 +121,14 @@ impl Fixture {
             self.send_request(&request)
         });
         assert!(actual["hits"].is_array() && actual == expected, "{request}");
+        let [actual, expected] = [request.clone(), filtered.clone()].map(|mut request| {
+            request["body"]["limit"] = expected["total_hits"].clone();
+            let mut hits = self.send_request(&request)["hits"].as_array().unwrap().clone();
+            hits.iter_mut().for_each(|hit| hit.as_object_mut().unwrap().retain(|name, _| !name.ends_with("score")));
+            hits.sort_by_cached_key(|hit| hit["id"].to_string());
+            hits
+        });
+        assert!(actual == expected, "{request}");
         self.send_request(&filtered)
     }
 
