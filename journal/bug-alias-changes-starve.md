@@ -11,3 +11,5 @@
 **Test.** `change_is_outdated_only_by_its_own_tenant` also changes aliases.
 
 **Cost.** 8 KiB of metadata state.
+
+**Independent test.** A model that did not write the fix moved 18 aliases through three nodes, which finished 1,049, 918 and 1,056 changes without an error.

@@ -17,3 +17,5 @@ The store asks for the one name.
 
 **Independent test.** A model that did not write the fix ran sessions of both clients under faults and reindexes, and found that [a later
 change broke deletions in Rust](bug-rust-session-cannot-delete-after-alias-move.md). It did not try LangChain.
+
+Another such model shared a Python session among seven threads while its alias moved, and none of 2,659 searches failed. It did not try the store.

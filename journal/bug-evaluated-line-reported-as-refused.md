@@ -11,3 +11,5 @@
 **Test.** `a_line_that_failed_in_its_shard_confirms_the_invalid_ones`.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix paused one shard's node. The other shards' lines were `version_conflict`, and an invalid line was reported as such.

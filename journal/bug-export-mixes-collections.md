@@ -21,3 +21,5 @@ Without a feed, at version 1 or for only `shared_tenants`, the token comes from 
 **Independent test.** A model that did not write the fix ran 39 exports of 30,000 documents while nodes were killed and
 reindexes were requested, and others after a restore and on both earlier releases. All were complete. It found [an empty
 export after an alias moves](bug-export-empty-after-alias-moves.md). A link whose target does not exist is now refused.
+
+Another such model exported without the feed and the aliases. The export continued through reindexes and a restart, and failed after a restore or another creation.

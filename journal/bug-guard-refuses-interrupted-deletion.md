@@ -40,3 +40,5 @@ and no 503 had deleted anything.
 
 The finder's script no longer gets through its set-up. A model that did not write the fix removed that dependency, and then saw the bug
 with `b27c869` and not with the fix. It read the tests above and found them as strict.
+
+Another such model killed a node in 25 deletions with six negated keys. Nine were partly applied, every repeat succeeded, and a misspelled key stayed refused.

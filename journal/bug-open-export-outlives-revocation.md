@@ -11,3 +11,5 @@
 **Test.** `test_open_reads_return_nothing_after_the_revocation`.
 
 **Cost.** A copy of the headers for each `GET`, and with credentials one SHA-256. It was not measured.
+
+**Independent test.** A model that did not write the fix held a count, scroll, search, feed page and `mget` across a revocation by pausing a node. None returned data. It did not try a shard's export.

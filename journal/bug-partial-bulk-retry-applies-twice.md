@@ -14,3 +14,6 @@ prefix, and gets the first result or a 409. The API key's own `tenants` were rej
 **Test.** `test_retry_of_the_last_bulk_lines_of_several_tenants_does_not_apply_again`.
 
 **Cost.** A reused key whose last line in a shard is of another tenant counts as a new request there, instead of a 409.
+
+**Independent test.** A model that did not write the fix repeated requests for two tenants with other API keys under faults. None applied twice, unless
+[one key lacked a tenant](bug-bulk-retry-has-other-lines.md).

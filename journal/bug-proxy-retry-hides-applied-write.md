@@ -13,3 +13,6 @@ Sending single writes as bulk requests would avoid the methods, but change the s
 **Test.** `test_write_that_a_proxy_repeats_is_not_reported_as_refused` and `refusal_of_a_method_that_a_proxy_repeats_is_an_unknown_outcome`.
 
 **Cost.** Behind such a proxy, a put or delete that was refused until the retries ended is `outcome_unknown`, even if the proxy repeats nothing.
+
+**Independent test.** A model that did not write the fix used the Python client through nginx without a majority. Puts and deletes were unknown, a patch was refused, and a later retry
+returned its definite result. An applied put that nginx repeated was unknown too.

@@ -12,3 +12,5 @@ the collection's settings, but not the cluster version.
 **Test.** `a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version`.
 
 **Cost.** At an earlier version and without a metadata majority, an invalid request ends as `no_quorum` at its deadline.
+
+**Independent test.** A model that did not write the fix cut off a node at version 1. Its feed and a filter with `$id` were `no_quorum`, and no 400.

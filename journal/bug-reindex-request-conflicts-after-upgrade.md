@@ -9,3 +9,5 @@
 **Fix.** The comparison uses the running copy's analyzer version.
 
 **Test.** `test_repeated_reindex_request_sets_the_rate_after_the_upgrade`. **Cost.** None.
+
+**Independent test.** A model that did not write the fix raised the rate after a rolling upgrade of three nodes, with a key and through another node, and the reindex finished.

@@ -13,3 +13,5 @@ attempt returns those. The metadata keeps the last 1,024.
 **Test.** `test_retry_returns_the_first_settings_after_a_drop_and_another_creation`.
 
 **Cost.** Up to 1,024 copies of settings in the metadata.
+
+**Independent test.** A model that did not write the fix repeated a creation, a reindex and two changes of the settings after an alias's move, a drop and a kill of all nodes. Each returned its first response.

@@ -20,3 +20,6 @@ collection discards its keys. Versions 1 and 2 have neither the record nor the e
 **Cost.** During that time a keyed write takes one more commit for each earlier collection, and fails while that shard has no majority.
 
 **Independent test.** A model that did not write the fix repeated the case, and got the first result.
+
+Another such model retried and replayed 34,000 keyed requests through a moving alias, with three API keys in turn, reindexes, kills, pauses and partitions.
+Each line applied once. On an idle node the lookups ended after 901 s. Single cases showed [a regression](bug-first-write-through-alias-counts-as-retry.md) and [a gap](bug-bulk-retry-has-other-lines.md), which are open.

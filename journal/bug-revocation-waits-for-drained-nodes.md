@@ -16,3 +16,5 @@ majority of the other members is half of the one list that its removal adds.
 **Independent test.** A model that did not write the fix revoked a key during each of 10 joins and drains, with a member paused. Each
 returned and held. After a forced recovery of one node of three and three joins, a revocation ended as 504 until the lost nodes were
 drained. The manual now says so.
+
+Another such model revoked a key with one of five real nodes down and one drained. That took 5.5 s, and the other three refused the key.

@@ -14,3 +14,6 @@ A write that nobody has copied is not in the new collection, and no search there
 **Test.** `session_reads_linearizably_after_it_has_dropped_tokens`, for both clients.
 
 **Cost.** Such a session's searches need a leader of every shard.
+
+**Independent test.** A model that did not write the fix searched through a node that was paused during the copy and the move. A Python session found its write 8 times of 8,
+and a plain handle once. It did not try the Rust client.

@@ -16,3 +16,5 @@ version 1 have no mass deletion at all.
 
 **Independent test.** A model that did not write the fix deleted four such tenants and their synonyms with the Python client through nodes
 of versions 2 and 3, and found nothing.
+
+Another such model deleted tenants with a space, `/`, `#`, `?` and `%20` in their names through a mixed cluster, and found nothing.

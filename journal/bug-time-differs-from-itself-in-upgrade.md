@@ -11,3 +11,6 @@
 **Test.** `test_time_with_a_small_negative_offset_equals_itself_in_a_segment_of_version_2`. **Cost.** None.
 
 **Limit.** Ranges see the old instant of a row until its segment is rewritten.
+
+**Independent test.** A model that did not write the fix counted with equality, `$in`, `$ne` and `$nin` through all nodes, in a mixed cluster and after its upgrade, and all counts were right.
+A range in an earlier API key's filter also uses the corrected instant, so it can admit such a document.

@@ -18,3 +18,6 @@ resolves the bounds by the old rules and removes that wrapper before it sends th
 **Tests.** `test_key_keeps_the_month_and_year_bounds_of_version_2`, `test_key_reads_the_same_documents_through_both_releases_of_a_mixed_cluster`.
 
 **Cost.** At version 2, an upgraded node forwards no search of a key with a filter to a time slot's owner.
+
+**Independent test.** A model that did not write the fix compared up to 16 key filters of each earlier release over six routes, in mixed, held and upgraded clusters. No month or year bound changed its documents.
+A key of 0.1.0 with the bound `now` is a 400 on upgraded nodes until the version rises.

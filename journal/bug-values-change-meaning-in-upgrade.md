@@ -31,3 +31,6 @@ No fix was tried for these. None applies a line twice, and they end 15 minutes a
   to keep the old parser and to commit a lookup of its result.
 - A bulk request with a rounded integer conflicts below version 3, where the result of applying an entry cannot change, and if the retry's entry lacks
   some of the shard's lines, as a part or a lookup after an alias's move does.
+
+**Independent test.** A model that did not write the fix stored 156 wide integers with 0.1.0, also in lists and objects. Every keyed retry returned its first result, and
+[a range passed the guard](bug-range-deletes-rounded-integer.md), which is fixed. It did not try cursors.

@@ -1,0 +1,12 @@
+# The first write through a moved alias can count as a retry
+
+**Found by** a model that tested the fixes of retries, and wrote none of them.
+
+**How it shows.** After a move, a writer sends each event to the old collection by name and then to the alias, with the event's id as `Idempotency-Key`. The second
+write is a 200 with the old collection's token, and the new collection lacks the document. The second release applied both.
+
+**Cause.** [The lookup in the old collection](bug-retry-after-alias-move-denies-write.md) finds any record of the key, because a record lacks the name through which its write came.
+
+**Why it is open.** That name needs a new format of the entry and the record, and no time remained to test one.
+
+**Test.** The expected failure `test_first_write_through_a_moved_alias_applies_although_the_old_collection_knows_its_key`.
