@@ -1,7 +1,7 @@
 //! Confirms a page: gets its documents and, in the same round trip, a majority's vote on each of its shards.
 
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
-use raftsearch_model::{Consistency, ErrorCode, Hit, Result, ShardId};
+use raftsearch_model::{Consistency, Document, ErrorCode, Hit, Result, ShardId};
 use smallvec::SmallVec;
 
 use super::Search;
@@ -13,16 +13,26 @@ use crate::protocol::Omission;
 impl Search<'_> {
     /// Returns the hits of `page`, or `None` after discarding the parts that are stale or lost.
     ///
-    /// A page that exceeds one reply is confirmed in batches, each of which loses its omitted fields before the next arrives.
-    pub(super) async fn confirm_page(&mut self, page: &[PageEntry]) -> Result<Option<Vec<Hit>>> {
-        let (mut hits, mut batch_size, mut free_bytes) = (Vec::new(), page.len(), MAX_RESPONSE_BYTES);
+    /// A page that exceeds one reply lowers `batch_size`. Each batch loses its omitted fields before the next arrives.
+    pub(super) async fn confirm_page(
+        &mut self,
+        page: &[PageEntry],
+        batch_size: &mut usize,
+    ) -> Result<Option<Vec<Hit>>> {
+        let (mut hits, mut is_validated, mut free_bytes) = (Vec::new(), false, MAX_RESPONSE_BYTES);
         let candidate_bytes = self.resources.get_memory_bytes();
         let mut memory_bytes = candidate_bytes;
         loop {
-            let entries = &page[hits.len()..page.len().min(hits.len() + batch_size)];
-            match self.confirm_batch(entries).await {
+            if *batch_size < page.len() && !is_validated {
+                is_validated = Box::pin(self.validate_page(page)).await?;
+                if !is_validated {
+                    return self.resources.set_memory(candidate_bytes).map(|()| None);
+                }
+            }
+            let entries = &page[hits.len()..page.len().min(hits.len().saturating_add(*batch_size))];
+            match self.confirm_batch(entries, is_validated).await {
                 Err(error) if error.code == ErrorCode::TooLarge && entries.len() > 1 => {
-                    batch_size = entries.len().div_ceil(4);
+                    *batch_size = entries.len().div_ceil(4);
                 }
                 Err(error) => return Err(error),
                 Ok(None) => return self.resources.set_memory(candidate_bytes).map(|()| None),
@@ -45,10 +55,35 @@ impl Search<'_> {
         }
     }
 
-    /// The parts are unchanged unless this returns `None`.
-    async fn confirm_batch(&mut self, page: &[PageEntry]) -> Result<Option<Vec<Hit>>> {
-        let PageContents { documents, shards, mut lost_parts, was_refused } =
-            self.fetch_page(page, self.group_hits(page)).await?;
+    /// Takes the votes on all of `page` without its documents. Votes with each batch would come so late that concurrent
+    /// writes make some hit stale in every repetition.
+    async fn validate_page(&mut self, page: &[PageEntry]) -> Result<bool> {
+        let mut shards = self.group_hits(page);
+        shards.iter_mut().for_each(ShardHits::skip_documents);
+        Ok(self.confirm_shards(page, shards).await?.is_some())
+    }
+
+    /// Takes no votes if `is_validated`.
+    async fn confirm_batch(&mut self, page: &[PageEntry], is_validated: bool) -> Result<Option<Vec<Hit>>> {
+        let mut shards = self.group_hits(page);
+        if is_validated {
+            shards.iter_mut().for_each(|hits| hits.tally.verdict = Verdict::Current);
+        }
+        let Some(documents) = self.confirm_shards(page, shards).await? else { return Ok(None) };
+        let hits = page.iter().zip(documents).map(|(entry, document)| {
+            let PageEntry { score, keyword_score, vector_score, .. } = *entry;
+            Some(Hit { cursor: entry.cursor.clone(), ..Hit::new(document?, score, keyword_score, vector_score) })
+        });
+        Ok(hits.collect())
+    }
+
+    /// Returns the fetched documents of `page`. The parts are unchanged unless this returns `None`.
+    async fn confirm_shards(
+        &mut self,
+        page: &[PageEntry],
+        shards: Vec<ShardHits>,
+    ) -> Result<Option<Vec<Option<Document>>>> {
+        let PageContents { documents, shards, mut lost_parts, was_refused } = self.fetch_page(page, shards).await?;
         self.was_refused |= was_refused;
         let part_count = self.parts.len();
         lost_parts.sort_unstable();
@@ -60,14 +95,7 @@ impl Search<'_> {
             }
         }
         self.apply_verdicts(&shards, !lost_parts.is_empty()).await?;
-        if self.parts.len() < part_count {
-            return Ok(None);
-        }
-        let hits = page.iter().zip(documents).map(|(entry, document)| {
-            let PageEntry { score, keyword_score, vector_score, .. } = *entry;
-            Some(Hit { cursor: entry.cursor.clone(), ..Hit::new(document?, score, keyword_score, vector_score) })
-        });
-        Ok(hits.collect())
+        Ok((self.parts.len() >= part_count).then_some(documents))
     }
 
     /// Groups the page by shard, and counts the votes that came with the candidates.

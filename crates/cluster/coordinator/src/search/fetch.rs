@@ -49,6 +49,11 @@ impl ShardHits {
             tally,
         }
     }
+
+    /// Limits the calls about these hits to votes.
+    pub fn skip_documents(&mut self) {
+        self.has_documents = true;
+    }
 }
 
 /// What the replicas answered about a page.

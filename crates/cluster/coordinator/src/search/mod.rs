@@ -246,7 +246,7 @@ impl Search<'_> {
             self.abandon_shards(leaderless_shards)?;
         }
         self.check_future_epochs().await?;
-        let (mut inexact_parts, mut pager) = (Vec::new(), Pager::default());
+        let (mut inexact_parts, mut pager, mut batch_size) = (Vec::new(), Pager::default(), usize::MAX);
         loop {
             self.gather_parts(std::mem::take(&mut inexact_parts), None).await?;
             self.check_token_epochs()?;
@@ -271,7 +271,7 @@ impl Search<'_> {
                 }
                 Evaluation::Window(window) => inexact_parts = self.change_window(window),
                 Evaluation::Page(page, response) => {
-                    if let Some(hits) = self.confirm_page(&page).await? {
+                    if let Some(hits) = self.confirm_page(&page, &mut batch_size).await? {
                         return Ok(SearchResponse { hits, ..response });
                     }
                     self.repeat_count += 1;
