@@ -28,6 +28,8 @@ pub enum Pool {
 impl Pool {
     /// The threads of [`Pool::Search`] beyond one per core, so that a search can start beside other tenants' long ones.
     pub const RESERVE_SEARCH_THREAD_COUNT: usize = 16;
+    /// Further threads of [`Pool::Search`], which read large documents by id.
+    pub const DOCUMENT_READ_THREAD_COUNT: usize = 4;
 }
 
 /// An executor.

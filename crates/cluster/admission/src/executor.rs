@@ -41,6 +41,8 @@ pub struct SearchExecutor {
     /// Costly steps have slots of their own, so that they never delay the cheap ones.
     inline: Scheduler,
     offloaded: Arc<Scheduler>,
+    /// A read of one document takes milliseconds, so it must not wait for costly steps either.
+    reads: Arc<Scheduler>,
     refusals: Counter,
 }
 
@@ -67,6 +69,7 @@ impl SearchExecutor {
             offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0)
                 .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT)
                 .into(),
+            reads: Scheduler::new(Pool::DOCUMENT_READ_THREAD_COUNT, MAX_OFFLOADED_WAIT, 0).into(),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
         }
     }
@@ -100,8 +103,25 @@ impl<'a> StepRunner<'a> {
         input_bytes: Option<usize>,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ExecutionError> {
+        self.run_on_pool(&self.executor.offloaded, input_bytes, step).await
+    }
+
+    /// Runs `read`, which reads one document, on [`Pool::Search`] without waiting for searches.
+    pub async fn offload_read<T: Send + 'static>(
+        self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ExecutionError> {
+        self.run_on_pool(&self.executor.reads, None, read).await
+    }
+
+    async fn run_on_pool<T: Send + 'static>(
+        self,
+        scheduler: &'a Arc<Scheduler>,
+        input_bytes: Option<usize>,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ExecutionError> {
         // A step that stops late keeps its slot, so that its tenant cannot take further threads.
-        let slot = self.acquire_slot(&self.executor.offloaded).await?.into_owned(self.executor.offloaded.clone());
+        let slot = self.acquire_slot(scheduler).await?.into_owned(scheduler.clone());
         let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
         let (deadline, cancellation) = (Some(self.deadline), Some(guard.create_token()));
         let job = move || {

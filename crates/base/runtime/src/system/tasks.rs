@@ -78,7 +78,8 @@ impl SystemTasks {
                 lower_thread_priority(10)
             }),
             search_jobs: LazyLock::new(|| {
-                start_pool("search", count_cores() + Pool::RESERVE_SEARCH_THREAD_COUNT, || lower_thread_priority(5))
+                let thread_count = count_cores() + Pool::RESERVE_SEARCH_THREAD_COUNT + Pool::DOCUMENT_READ_THREAD_COUNT;
+                start_pool("search", thread_count, || lower_thread_priority(5))
             }),
         }
     }

@@ -112,7 +112,7 @@ impl Service {
         } else {
             let first_group = get_first_group(&replica.handle, &replica.reader);
             let runner = self.executor.create_runner(first_group, &key.tenant, deadline);
-            Box::pin(runner.offload(None, move || view.get_document(&key))).await
+            Box::pin(runner.offload_read(move || view.get_document(&key))).await
         };
         Ok(match result {
             Ok(Ok(document)) => Ok(LeaderReply { document: document.map(Box::new), ..create_reply(index) }),
