@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::Query;
-use axum::http::header::{CONNECTION, EXPECT};
+use axum::http::header::{CONNECTION, CONTENT_ENCODING, EXPECT};
 use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -330,12 +330,14 @@ impl HttpServer {
         uri: &Uri,
         connection: &ConnectionState<'_>,
     ) -> Result<Response, Infallible> {
-        if needs_key_lookup(request.headers(), &self.state) {
+        let needs_lookup = needs_key_lookup(request.headers(), &self.state);
+        // A key's lookup and a body's decompression wait before the route has parsed `timeout_ms`.
+        if needs_lookup || request.headers().contains_key(CONTENT_ENCODING) {
             Query::try_from_uri(uri).map(|Query(field)| TimeoutField::apply_to_request(field)).ok();
-            if !request.headers().contains_key(EXPECT) {
-                Box::pin(timeout(PREFETCH_TIMEOUT, request.body_mut().prefetch_small_body())).await.ok();
-                peek_timeout(&request.body().prefetched_bytes);
-            }
+        }
+        if needs_lookup && !request.headers().contains_key(EXPECT) {
+            Box::pin(timeout(PREFETCH_TIMEOUT, request.body_mut().prefetch_small_body())).await.ok();
+            peek_timeout(&request.body().prefetched_bytes);
         }
         let mut response = if let Some(collection) = match_plain_search(request.method(), uri) {
             // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.
