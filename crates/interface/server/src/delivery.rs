@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -33,6 +34,31 @@ pub(crate) struct LargeBody(pub Arc<Mutex<Option<JsonBody>>>);
 struct ReservedChunk {
     json: Vec<u8>,
     _reservation: Reservation,
+    _expansion: Option<Expansion>,
+}
+
+/// One chunk's part of [`crate::body::BodyPool::expansion_bytes`].
+struct Expansion(Arc<ServerState>, u64);
+
+impl Expansion {
+    fn new(state: Arc<ServerState>, byte_count: u64) -> Self {
+        state.bodies.expansion_bytes.fetch_add(byte_count, Relaxed);
+        Self(state, byte_count)
+    }
+}
+
+impl Drop for Expansion {
+    fn drop(&mut self) {
+        self.0.bodies.expansion_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// Returns whether encoding has to wait until chunks are sent. Escapes make one up to six times as large as its source.
+/// The sources do not count, because only encoding frees them.
+fn is_expansion_exceeded(state: &ServerState, memory_use: MemoryUse) -> bool {
+    let memory = &state.node.get_runtime().memory;
+    let share_bytes = memory.get_share_bytes(memory_use);
+    state.bodies.expansion_bytes.load(Relaxed) > share_bytes && memory.get_used_bytes(memory_use) > 2 * share_bytes
 }
 
 impl AsRef<[u8]> for ReservedChunk {
@@ -51,7 +77,7 @@ struct Encoder {
 impl Encoder {
     async fn take_chunk(mut self) -> Option<(Bytes, Self)> {
         let chunk = match self.remainder.take()? {
-            (JsonBody::Encoded(json), _reservation) => ReservedChunk { json, _reservation },
+            (JsonBody::Encoded(json), _reservation) => ReservedChunk { json, _reservation, _expansion: None },
             (JsonBody::Pending(chunks), reservation) => self.encode_chunk(chunks, reservation).await,
         };
         Some((Bytes::from_owner(chunk), self))
@@ -59,12 +85,10 @@ impl Encoder {
 
     async fn encode_chunk(&mut self, mut chunks: JsonChunks, mut reservation: Reservation) -> ReservedChunk {
         let (runtime, memory_use) = (self.state.node.get_runtime(), self.memory_use);
-        let memory = runtime.memory.clone();
-        // Escapes make a chunk up to six times as large as its source. Sending the chunks of other responses ends the wait.
-        let max_used_bytes = 2 * memory.get_share_bytes(memory_use) + reservation.get_byte_count();
+        let (memory, state) = (runtime.memory.clone(), self.state.clone());
         let permit = loop {
             let permit = self.state.bodies.encoding_threads.clone().acquire_owned().await;
-            if memory.get_used_bytes(memory_use) <= max_used_bytes {
+            if !is_expansion_exceeded(&state, memory_use) {
                 break permit;
             }
             drop(permit);
@@ -72,8 +96,10 @@ impl Encoder {
         };
         let job = move || {
             let (_permit, json) = (permit, chunks.encode_chunk(CHUNK_BYTES));
+            let freed_bytes = reservation.get_byte_count() - chunks.get_source_bytes() as u64;
+            let _expansion = Some(Expansion::new(state, (json.len() as u64).saturating_sub(freed_bytes)));
             reservation.resize(chunks.get_source_bytes() as u64);
-            let chunk = ReservedChunk { _reservation: memory.charge(memory_use, json.len() as u64), json };
+            let chunk = ReservedChunk { _reservation: memory.charge(memory_use, json.len() as u64), json, _expansion };
             (chunk, (!chunks.is_finished()).then_some((JsonBody::Pending(chunks), reservation)))
         };
         let chunk;
@@ -106,12 +132,19 @@ impl LargeBody {
         let encoder = Encoder { state: state.clone(), memory_use, remainder: Some((body, reservation)) };
         let mut chunks = Box::pin(stream::unfold(encoder, Encoder::take_chunk)).fuse();
         let (mut buffered_chunks, mut buffered_bytes) = (Vec::new(), 0);
+        let deadline = progress.compute_deadline();
         while buffered_bytes <= MAX_BUFFERED_BYTES
             && (buffered_bytes as u64 <= byte_count || !memory.is_exceeded(memory_use))
-            && let Ok(Some(chunk)) = runtime.timeout_at(progress.compute_deadline(), chunks.next()).await
         {
-            buffered_bytes += chunk.len();
-            buffered_chunks.push(chunk);
+            match runtime.timeout_at(deadline.min(runtime.now() + MEMORY_POLL_INTERVAL), chunks.next()).await {
+                Ok(Some(chunk)) => {
+                    buffered_bytes += chunk.len();
+                    buffered_chunks.push(chunk);
+                }
+                // The encoder may wait for the buffered chunks to be sent.
+                Err(_) if runtime.now() < deadline && !is_expansion_exceeded(state, memory_use) => {}
+                _ => break,
+            }
         }
         match chunks.is_done() {
             true => response.headers_mut().insert(CONTENT_LENGTH, buffered_bytes.into()),
