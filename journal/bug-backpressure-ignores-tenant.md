@@ -14,3 +14,5 @@ where 177 of the flooding tenant's own 4,244 writes ended as `outcome_unknown`.
 expected the refusal of a small put just above the share. It now expects that of a large put there, and that of the small one above twice the share.
 
 **Cost.** None without backpressure. An exempt write waits behind the backlog, and one above 256 KiB is never exempt.
+
+**Independent test.** A model that did not write the fix ran a flood, small writes of four other tenants, five kills and a backup. Every acknowledged small write existed and no refused one did. 100 of 1,446 small writes still got 429 in that run.

@@ -15,3 +15,5 @@ for room in its connection's queue, or becomes `Overloaded`. An `mget` repeats r
 **Tests.** Those of pages, ids and reads through another node in `tests/test_resource_bounds.py`.
 
 **Cost.** A page above 16 MiB takes several round trips, and each split reads 16 MiB in vain. Omitted fields still cross the network.
+
+**Independent test.** A model that did not write the fix checked each hit of pages of 40 MB under writes, kills and pauses, and found none stale or mixed. It found [repeating pages](bug-batched-page-repeats.md).

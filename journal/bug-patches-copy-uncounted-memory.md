@@ -16,3 +16,5 @@ first attempt was cut anywhere else. `tests/known_issues/test_remaining_bounds.p
 **Tests.** That of long field names in `tests/test_resource_bounds.py`, and `an_entry_patches_a_bounded_number_of_documents`.
 
 **Cost.** More commits for large bulk requests of patches, above all at version 1.
+
+**Independent test.** A model that did not write the fix retried keyed requests of 5,000 patches across kills and pauses at versions 1 to 3, also beside both earlier releases. No line changed its version, and each append applied once. It did not test field names.

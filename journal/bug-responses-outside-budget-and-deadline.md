@@ -24,3 +24,5 @@ unauthenticated clients fill the memory for requests. An expected failure of `te
 
 **Cost.** Two threads, and one more per core. A burst of feed pages gets 429 where it exceeded the limit: 567 of those 600, at a peak of 516 MiB.
 A large write has less time for its commit, by the time of its parsing. Throughput was not measured.
+
+**Independent test.** A model that did not write the fix tried HTTP/1.0, pipelining, `HEAD`, nginx, slow uploads and downloads, and the header limit without a find. It found [stalled responses](bug-responses-wait-for-each-other.md), [refused reads](bug-large-read-waits-for-searches.md) and [refused gzipped bodies](bug-gzip-ignores-timeout.md).

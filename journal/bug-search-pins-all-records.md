@@ -12,3 +12,5 @@ capacity, less 32 MiB, counts as its working memory.
 **Test.** `test_sort_by_long_ids_pins_no_records` in `tests/test_resource_bounds.py`.
 
 **Cost.** One allocation for each id of 12 bytes or more that is read from a segment.
+
+**Independent test.** A model that did not write the fix ran concurrent exact, approximate and hybrid searches over 400 MB of vectors with UUIDs on a node of 512 MiB. None was refused, and the peak was 439 MiB.

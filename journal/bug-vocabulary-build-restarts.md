@@ -13,3 +13,5 @@ because an interrupted analyzer ends early by itself.
 **Tests.** That of prefix searches in `tests/test_resource_bounds.py`, and `the_vocabulary_of_a_prefix_search_counts_toward_the_memtables`.
 
 **Cost.** One search per row can outlast its deadline by the analysis of that row, on its tenant's thread. The tenant's own first searches can still time out: 30 of 964 at 300 ms.
+
+**Independent test.** A model that did not write the fix compared prefix searches, many of them interrupted, with a brute-force result over up to 3 million distinct terms. Every answer was right, and later writes succeeded.

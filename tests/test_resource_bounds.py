@@ -1,6 +1,7 @@
 """The bounds on memory, time and size, and the isolation between tenants."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import random
@@ -201,3 +202,59 @@ def test_large_reads_through_another_node_succeed_or_are_refused():
         assert set(pool.map(read_document, range(200))) - {429} == {200}
         metrics = cluster.send_checked(leader, "GET", "/metrics")
         assert 'raftsearch_transport_refused_messages_total{lane="request"} 0' in metrics
+
+
+def test_large_page_finishes_beside_writes():
+    with ThreadPoolExecutor(4) as pool, Cluster() as cluster:
+        collection = cluster.create_collection(shards=256)
+        write_documents(cluster, collection, range(1000), 40_000)
+        request = {"text": "refund", "limit": 1000, "include_fields": [], "timeout_ms": 60_000}
+
+        def write_patches(node):
+            while cluster.processes:
+                cluster.send(
+                    node, "PATCH", f"{collection}/documents/{random.randrange(1000)}", {"metadata": {"seen": 1}}
+                )
+                time.sleep(0.005)
+
+        for node in cluster.nodes:
+            pool.submit(write_patches, node)
+        for _ in range(6):
+            assert len(cluster.send_checked(1, "POST", f"{collection}/search", request)["hits"]) == 1000
+        # With votes on each batch, a search repeats until it has asked most of the 256 leaders.
+        metric = "raftsearch_search_leader_validations_total"
+        assert sum(cluster.read_metric(node, metric) for node in cluster.nodes) < 6 * 90
+
+
+def test_large_document_is_read_beside_costly_searches():
+    with ThreadPoolExecutor(16) as pool, Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": "refund order late parcel " * 8000} for id in range(60)])
+        request = {"text": "refund parcel", "limit": 60, "highlight": {}, "include_fields": [], "timeout_ms": 60_000}
+
+        def send_searches():
+            while cluster.processes:
+                cluster.send(1, "POST", f"{collection}/search", request)
+
+        for _ in range(16):
+            pool.submit(send_searches)
+        assert not poll_until(lambda: cluster.send(1, "GET", f"{collection}/documents/1").status != 200, 5)
+
+
+def test_gzipped_bulk_requests_wait_for_decompression_by_their_timeout():
+    body, headers = gzip.compress(b'{"id":1}'.ljust(30_000_000)), {"Content-Encoding": "gzip"}
+    with ThreadPoolExecutor(60) as pool, Cluster(1, arguments=("--cores", "2", "--memory-limit", "16GiB")) as cluster:
+        path = f"{cluster.create_collection()}/bulk?timeout_ms=120000"
+        responses = pool.map(lambda _: cluster.send(1, "POST", path, body, headers=headers), range(60))
+        assert not [response for response in responses if "in time" in response.error.get("message", "")]
+
+
+def test_concurrent_export_pages_do_not_wait_for_their_deadline():
+    with ThreadPoolExecutor(100) as pool, Cluster(1, arguments=("--cores", "2", "--memory-limit", "512MiB")) as cluster:
+        collection = cluster.create_collection()
+        write_documents(cluster, collection, range(1), 4_000_000)
+        for _ in range(4):
+            statuses = pool.map(
+                lambda _: cluster.send(1, "GET", f"{collection}/shards/0/export", timeout=20).status, range(100)
+            )
+            assert set(statuses) - {429} == {200}
