@@ -11,7 +11,7 @@ use raftsearch_model::{
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
-use raftsearch_shard::{Command, Fence};
+use raftsearch_shard::{Command, Fence, ShardReader};
 use raftsearch_simulation::{Simulation, initialize_logging};
 use raftsearch_simulator::{Cluster, Member};
 
@@ -249,5 +249,39 @@ fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contac
         assert!(!has_replica(&lost));
         cluster.simulation.get_network().heal();
         assert_eq!(get_write_epoch(cluster, &lost).await, 1);
+    });
+}
+
+/// An expected failure; see journal/bug-recovery-recreates-retired-shard.md.
+#[test]
+#[should_panic(expected = "the recreated shard leads without its fence")]
+fn a_retired_shard_that_a_forced_recovery_recreates_never_serves() {
+    run_recovery_scenario(1, async |cluster, _| {
+        let [lost, survivor, _] = list_replica_roles(cluster);
+        finish_reindex(cluster, &survivor, 3).await;
+        lost.host.kill();
+        let get_leader_fence = |member: &Rc<Member>| {
+            let replica = cluster
+                .get_multiraft(member.id)?
+                .get_replica(GroupId(1))
+                .filter(|it| it.is_leader() && it.is_ready())?;
+            Some(replica.get_reader()?.downcast_ref::<ShardReader>()?.get_fence())
+        };
+        let recover = async {
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            recover_groups(&survivor, &[lost.id], true).await.unwrap();
+        };
+        let read_first_fence = async {
+            let deadline = cluster.simulation.get_elapsed() + TIMEOUT;
+            loop {
+                if let Some(fence) = cluster.list_members().iter().find_map(get_leader_fence) {
+                    return fence;
+                }
+                assert!(cluster.simulation.get_elapsed() < deadline, "the shard was not recreated");
+                cluster.simulation.sleep(Duration::from_micros(100)).await;
+            }
+        };
+        let ((), fence) = cluster.keep_stopped(&lost, futures::future::join(recover, read_first_fence)).await;
+        assert_eq!(fence, Fence::Retired, "the recreated shard leads without its fence");
     });
 }

@@ -1,0 +1,14 @@
+# A forced recovery recreates a retired shard without its fence
+
+**Found by** the simulator (`--seed 12002984 --reindex` at `3ae0475`), run by a model that reviewed the checks.
+
+**Symptom.** After a finished reindex, the only replica of an old shard was lost. `recover` recreated that shard empty, and 60 ms later it still led
+without being retired, while the new shards acknowledged a write. By the code, a node that has missed the reindex would read it as empty, or have a write
+acknowledged that is then lost. No run has shown such a response.
+
+**Cause.** The retirement is an entry of the old shard's log, and is lost with it. `plan_cleanup` in `background/reindex/mod.rs` commits it again,
+but only at its next check, every 250 ms. Until then `act_as_leader` serves the shard, because it consults only the fence.
+
+**Open.** No fix was tried, for lack of time. The recreated replica should start retired, or refuse requests while its node's metadata calls it retired.
+
+**Test.** `a_retired_shard_that_a_forced_recovery_recreates_never_serves`, a scenario of the simulator that is expected to panic.
