@@ -19,3 +19,6 @@ layout stays a function of the log. The next checkpoint rewrites the other files
 
 **Independent test.** A model that did not write the fix changed the replica count between 1, 2 and 3 under load. No replica was reported
 as diverged, and no write was lost. It damaged no file after such a change.
+
+**Independent test.** A model that did not write the rewrite of earlier files killed all nodes just after a change to one replica. Fifteen
+seconds after their restart it flipped a byte in each of 32 segment and chunk files. Parity repaired all of them.
