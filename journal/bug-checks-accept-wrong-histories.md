@@ -60,7 +60,7 @@ no longer searched a re-created collection for its predecessor's document. Both 
 | `verify` ended an alias's sequence at a lost reply, and took no backups | Avoided cases | It sends idempotency keys and continues. It restores every backup. `a_lost_outdated_or_undeleted_document_is_rejected` |
 
 **Third review.** A model that wrote none of the checks read their changes from `fbad6bc` to `d0f8b5d`, and gave the oracle six further wrong histories, of which
-it rejected five. One check was weaker than before: the format archives discarded the ranked page of an API key with a filter. The others were at least as strict.
+it rejected five. One check was weaker than before: the format archives discarded the ranked page of an API key with a filter, whose documents they now compare again. The others were at least as strict.
 These were looser than their promises:
 
 | Accepted or avoided | Now | Test |
