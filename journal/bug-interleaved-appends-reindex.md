@@ -3,7 +3,7 @@
 **Found by** a model that reviewed the tests' history, and wrote none of the code.
 
 **How it shows.** 20 appends to each of 12 documents of 840 KB take over three times the CPU time if the lines alternate between the documents.
-The limits test's bound was raised for this case, to the size of the document for each line.
+The limits test's bound was raised for this case, to the size of the document for each line. It is restored, so a long run can fail on it.
 
 **Cause.** Edits coalesce only within an entry, whose work ends at 8 MiB.
 

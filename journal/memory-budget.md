@@ -90,7 +90,7 @@ Neither change of the allocator helps under a cgroup, which counts resident page
 
 ### Runs after these changes
 
-Two runs shared each machine, which had 4 cores, or 8 in the last two rows. **No node aborted or exceeded 2 GiB.** The greatest resident size was 1,920 MiB.
+Two runs shared each machine, which had 4 cores, or 8 for `c6ccd79` and `86479d1`. **No node aborted or exceeded 2 GiB.** The greatest resident size was 1,920 MiB.
 
 | Commit | Steps | Runs | Result |
 |---|---|---:|---|
@@ -99,11 +99,13 @@ Two runs shared each machine, which had 4 cores, or 8 in the last two rows. **No
 | `650a6df`, `df1b262` | With those features and a reindex | 8 | Each ended within an hour at a reindex that took more than the generator's 180 s |
 | `c6ccd79` | The same | 2 of 40 minutes | Passed |
 | `86479d1` | Without those features | 4 of 25 minutes | Passed |
+| `dc2c752` | With those features and a reindex, alone on 4 busy cores | 1 | Failed after 15 minutes at a [stalled reindex](bug-repeated-import-stalls-reindex.md) |
+| Shortly before `d0f8b5d`, with its fix | The same | 1 of 27 minutes | Passed, at 1,812 MiB and 42% of the CPU bound. No full hour has run with these steps |
 
 - `VmData` did reach the cap in some runs, so the waiting allocation is in use.
 - **Wrong guess** for seed 3039: that waiting replicas polled too often. A repetition waited as long and used 0.24 s, before the polling was slowed. The cause is not known.
 - The reindex of seed 8002 waited for a combined index that could never fit. After that fix it took 22 s. The slow ones that I inspected were otherwise still copying.
-- The bound for appends counts lines times document size once the edited documents exceed one entry. That is the real cost, but no bound per input byte.
+- The bound for appends counts each edited document once again in the last two rows. A seed with enough [interleaved appends](bug-interleaved-appends-reindex.md) will exceed it.
 
 ## Connections
 
