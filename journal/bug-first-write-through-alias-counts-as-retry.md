@@ -1,4 +1,4 @@
-# The first write through a moved alias can count as a retry
+# The first write through a moved alias counted as a retry
 
 **Found by** a model that tested the fixes of retries, and wrote none of them.
 
@@ -7,6 +7,9 @@ write is a 200 with the old collection's token, and the new collection lacks the
 
 **Cause.** [The lookup in the old collection](bug-retry-after-alias-move-denies-write.md) finds any record of the key, because a record lacks the name through which its write came.
 
-**Why it is open.** That name needs a new format of the entry and the record, and no time remained to test one.
+**Fix.** A write through an alias is also recorded under a second key, and the lookup asks only for that.
 
-**Test.** The expected failure `test_first_write_through_a_moved_alias_applies_although_the_old_collection_knows_its_key`.
+**Test.** `test_first_write_through_a_moved_alias_applies_although_the_old_collection_knows_its_key` in `tests/test_retries.py`.
+
+**Cost.** Twice the records for keyed writes through an alias. Two aliases of one collection still share their keys, and so does the collection's
+own name for the writes before a reindex of the last 15 minutes.

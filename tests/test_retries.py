@@ -99,3 +99,13 @@ def test_retry_returns_the_first_settings_after_a_drop_and_another_creation(meth
         assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected
         cluster.create_collection(dimensions=3)
         assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected
+
+
+def test_first_write_through_a_moved_alias_applies_although_the_old_collection_knows_its_key():
+    with Cluster(1) as cluster:
+        for name in ("old", "new"):
+            cluster.create_collection(name)
+            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
+        for name in ("old", "current"):
+            cluster.send_checked(1, "PUT", f"/v1/collections/{name}/documents/1", {}, headers=IDEMPOTENCY_HEADERS)
+        assert list(cluster.scroll_documents("/v1/collections/current")) == ["1"]

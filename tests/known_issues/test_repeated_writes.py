@@ -60,17 +60,6 @@ def test_bulk_retry_applies_once_if_one_api_key_may_not_write_all_lines(scopes):
         assert cluster.scroll_documents(collection, tenant="acme")["1"]["text"] == "subject\ncomment"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a key's record lacks the name through which its write came")
-def test_first_write_through_a_moved_alias_applies_although_the_old_collection_knows_its_key():
-    with Cluster(1) as cluster:
-        for name in ("old", "new"):
-            cluster.create_collection(name)
-            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
-        for name in ("old", "current"):
-            cluster.send_checked(1, "PUT", f"/v1/collections/{name}/documents/1", {}, headers=IDEMPOTENCY_HEADERS)
-        assert list(cluster.scroll_documents("/v1/collections/current")) == ["1"]
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="the new collection's fingerprint covers only the lines that it got")
 def test_bulk_request_that_two_collections_applied_returns_its_result_after_the_alias_moves_back():
     body = encode_lines([{"id": "1"}, {"id": "2", "vector": [1, 0, 0]}])

@@ -14,6 +14,7 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::idempotency::derive_alias_key;
 use crate::{DeletedVersion, Fence, Import, VersionOrigin};
 
 const STAMP_OFFSET: usize = 2;
@@ -159,14 +160,21 @@ pub fn encode_write(
     encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations))
 }
 
-/// Returns an entry without effect whose output is the one that the shard remembers for the idempotency key of the write
+/// Ends the idempotency key of a write through an alias, from version 3 on. It is no part of the key, and no header has a NUL.
+pub const ALIAS_KEY_SUFFIX: &str = "\0alias";
+
+/// Returns an entry without effect whose output is that of an earlier write through an alias with the idempotency key of
 /// `entry`, or else that of a fenced write. Returns `None` if `entry` has no such key.
 pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
     let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
     let write = write.decode().ok()?;
     let (scoped_key, fingerprint) = write.compute_identity()?;
     let fingerprint = (!write.accepts_any_fingerprint).then_some(fingerprint);
-    let scope = IdempotencyScope::Lookup { scoped_key, fingerprint, shared_keys: write.compute_shared_keys() };
+    let scope = IdempotencyScope::Lookup {
+        scoped_key: derive_alias_key(scoped_key),
+        fingerprint,
+        shared_keys: write.compute_shared_keys().map(|key| key.map(derive_alias_key)),
+    };
     let idempotency = Idempotency { key: String::new(), scope };
     Some(encode_write(FormatVersion::V3, write.attempt, Some(&idempotency), &[] as &[Operation]))
 }
@@ -282,6 +290,7 @@ pub(crate) struct EncodedWrite<'a> {
 }
 
 pub(crate) struct DecodedWrite {
+    pub(crate) is_through_alias: bool,
     pub(crate) version: FormatVersion,
     pub(crate) attempt: AttemptId,
     /// The client's key, and a hash of the operations.
@@ -343,7 +352,11 @@ impl EncodedWrite<'_> {
     }
 
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
-        let ((attempt, idempotency), operations) = postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
+        let ((attempt, mut idempotency), operations) =
+            postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
+        let key = idempotency.as_mut().map(|idempotency| &mut idempotency.key);
+        let alias_key = key.filter(|key| self.version >= FormatVersion::V3 && key.ends_with(ALIAS_KEY_SUFFIX));
+        let is_through_alias = alias_key.map(|key| key.truncate(key.len() - ALIAS_KEY_SUFFIX.len())).is_some();
         let add_fingerprint = |idempotency: Idempotency| match idempotency.scope {
             IdempotencyScope::FirstPart { fingerprint }
             | IdempotencyScope::Lookup { fingerprint: Some(fingerprint), .. } => (idempotency, fingerprint),
@@ -351,6 +364,7 @@ impl EncodedWrite<'_> {
         };
         Ok(DecodedWrite {
             version: self.version,
+            is_through_alias,
             attempt,
             accepts_any_fingerprint: self.version >= FormatVersion::V3
                 && matches!(

@@ -71,6 +71,11 @@ pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&Do
     xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()
 }
 
+/// Returns the second key of a write through an alias. A lookup must not find a write to the collection's own name.
+pub(crate) fn derive_alias_key(key: ScopedKey) -> ScopedKey {
+    key.map(|byte| !byte)
+}
+
 impl DecodedWrite {
     pub(crate) fn is_lookup(&self) -> bool {
         matches!(self.idempotency, Some((Idempotency { scope: IdempotencyScope::Lookup { .. }, .. }, _)))
@@ -135,7 +140,10 @@ impl DecodedWrite {
     /// Returns the keys under which to record the write's output, and its fingerprint.
     pub(crate) fn list_record_keys(&self) -> impl Iterator<Item = (ScopedKey, u64)> + use<> {
         let (identity, [shared_key, public_key]) = (self.compute_identity(), self.compute_shared_keys());
-        identity.into_iter().chain(public_key.and(shared_key).zip(identity.map(|(_, fingerprint)| fingerprint)))
+        let keys =
+            identity.into_iter().chain(public_key.and(shared_key).zip(identity.map(|(_, fingerprint)| fingerprint)));
+        let alias_keys = self.is_through_alias.then(|| keys.clone()).into_iter().flatten();
+        keys.chain(alias_keys.map(|(key, fingerprint)| (derive_alias_key(key), fingerprint)))
     }
 }
 

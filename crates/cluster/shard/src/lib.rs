@@ -31,8 +31,8 @@ mod state_machine;
 
 pub use chunk::verify_file;
 pub use command::{
-    AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_lookup, encode_write,
-    may_write_key,
+    ALIAS_KEY_SUFFIX, AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_lookup,
+    encode_write, may_write_key,
 };
 pub use descriptor::ShardDescriptor;
 pub use entry_class::{classify_entry, is_drop_entry, writes_documents};

@@ -30,7 +30,8 @@ impl Node {
         let (operation, key) = (&operation, options.idempotency_key.as_deref());
         let write = |entry: Entry| async move {
             let routes = context.select_write_routes(collection, &entry.routes, key)?;
-            member.coordinator.write(&routes, operation.clone(), key, deadline).await
+            let key = key.map(|key| context.mark_alias_key(collection, &routes, key));
+            member.coordinator.write(&routes, operation.clone(), key.as_deref(), deadline).await
         };
         context.run_on_collection(collection, |_| false, write).await?
     }
@@ -59,7 +60,9 @@ impl Node {
                 entry.routes.settings.check_operation(operation).inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
             let routes = context.select_write_routes(collection, &entry.routes, key)?;
-            let outcomes = member.coordinator.write_bulk(&routes, &due_operations, check, key, deadline).await;
+            let key = key.map(|key| context.mark_alias_key(collection, &routes, key));
+            let outcomes =
+                member.coordinator.write_bulk(&routes, &due_operations, check, key.as_deref(), deadline).await;
             if results.is_empty() {
                 results = outcomes;
             } else {
