@@ -4,7 +4,8 @@ import signal
 from functools import partial
 
 from support.cluster import Cluster
-from support.system import wait_until
+from support.network import PartitionableCluster, list_cut_links
+from support.system import run_checked_command, wait_until
 
 
 def test_recreated_shards_begin_at_the_cluster_version():
@@ -58,3 +59,24 @@ def test_returning_lost_node_does_not_write_to_a_dropped_collection():
             responses = (cluster.send(lost_node, "PUT", f"{collection}/documents/new", {}) for _ in range(100_000))
             assert any(response.status == 200 for response in responses)
             assert list(cluster.scroll_documents(collection, survivor)) == ["new"]
+
+
+def test_metadata_that_missed_the_raise_to_version_3_and_a_reindex_keeps_the_new_shards():
+    with PartitionableCluster(5, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
+        collection = cluster.create_collection(replicas=5)
+        cluster.wait_until_green()
+        # Node 1 leads the metadata unless it stalls. Node 2 stops before a relay can deliver the raise.
+        cluster.set_link_faults(list_cut_links([1], [2]))
+        wait_until(lambda: cluster.send(4, "POST", "/v1/cluster/upgrade").status == 200)
+        cluster.stop_node(2)
+        cluster.set_link_faults([])
+        # Each majority then includes node 4.
+        cluster.stop_node(5)
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url(4))
+        cluster.write_bulk(collection, [{"id": "new"}], 4)
+        for node in (1, 3):
+            cluster.stop_node(node)
+        cluster.start_node(2)
+        request = {"lost_nodes": [1, 3, 5], "source_node": 2, "accept_data_loss": True}
+        wait_until(lambda: cluster.send(4, "POST", "/v1/cluster/recovery", request).status == 200)
+        assert list(cluster.scroll_documents(collection, 4)) == ["new"]

@@ -101,7 +101,7 @@ async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Insta
             false => member.multiraft.get_recovery().is_peer_unreachable(*node),
         };
         if member.runtime.now() < deadline && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided) {
-            return plan_recovery(request, member.catalog.get_state().version, &inventories, &progresses);
+            return plan_recovery(request, &inventories, &progresses);
         }
         member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + RETRY_INTERVAL)).await;
     }

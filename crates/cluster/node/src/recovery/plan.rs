@@ -48,7 +48,6 @@ pub(super) fn format_group(group: &GroupRecovery) -> String {
 
 pub(super) fn plan_recovery(
     request: &RecoveryRequest,
-    cluster_version: FormatVersion,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
 ) -> Result<Plan> {
@@ -81,12 +80,17 @@ pub(super) fn plan_recovery(
         get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
     };
     let mut restored_state = ClusterState::clone(state);
-    for source in state.collections.values().filter(|it| cluster_version >= FormatVersion::V3 && is_replaced(state, it))
-    {
+    for source in state.collections.values().filter(|it| is_replaced(state, it)) {
         if let Some(target) = find_successor(state, source, inventories, progresses) {
-            let command = Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target });
-            restored_state.apply_command(state.index, command.clone())?;
-            plan.commands.push(command);
+            // Only a generation of version 3 has a name, so every node was prepared for a raise that `state` may have missed.
+            let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
+            for command in [
+                Command::RaiseVersion { version: FormatVersion::V3, prepared_nodes },
+                Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target }),
+            ] {
+                restored_state.apply_command(state.index, command.clone())?;
+                plan.commands.push(command);
+            }
         }
     }
     if plan.metadata_step.is_some() || is_unfinished {
