@@ -80,11 +80,14 @@ pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> 
             CharacterClass::Punctuation => !"-./:'?!*".contains(next) && !is_in_number(offset),
             _ => false,
         };
-        for range in split_range(text, chunk, is_delimiter).take_while(|_| !should_stop(1000)) {
+        for range in split_range(text, chunk.clone(), is_delimiter).take_while(|_| !should_stop(1000)) {
             let word = trim_punctuation(text, range.clone());
             // The punctuation of `ORD-*` and `[SPAM]*` ends no sentence.
             if is_prefix && !word.is_empty() && word.end < prefix_end && text[range.end..].chars().all(is_in_prefix) {
-                ranges.push(word.start..prefix_end);
+                // With its opening bracket, the latter does not match `[NOT SPAM]`.
+                let before = text[..range.start].strip_suffix(['(', '[', '{', '【']);
+                let is_bracketed = before.map(str::len) == Some(chunk.start) && range.end < prefix_end;
+                ranges.push(if is_bracketed { chunk.start } else { word.start }..prefix_end);
             } else if is_literal(analyzer, &text[word.clone()], &mut scratch) {
                 ranges.push(word);
             }

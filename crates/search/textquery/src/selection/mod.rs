@@ -155,7 +155,7 @@ impl TextSelection {
             let is_searched = self.weights.get(name) != Some(&0.0);
             if is_searched && !missing_clauses.is_empty() {
                 let matches = matcher.match_whole_words(name, text);
-                missing_clauses.retain(|clause| matches.find_ranges(clause).next().is_none());
+                missing_clauses.retain(|clause| !matches.has_contiguous_match(clause, text));
             }
             if !self.conditions.is_empty() {
                 let text = FieldText::new(text);

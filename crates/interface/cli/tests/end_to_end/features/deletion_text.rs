@@ -223,7 +223,9 @@ fn a_word_in_several_scripts_matches_only_whole() {
     let cases: &[Case] = &[
         ("3号楼", &["住在3号楼里"], &["5号楼3层"]),
         ("3月5日", &["在3月5日到"], &["5月3日"]),
-        ("T恤", &["买的T恤衫"], &["抚恤 t"]),
+        ("T恤", &["买的T恤衫"], &["抚恤 t", "T 体恤"]),
+        ("3月", &["3月份", "在3月"], &["3个月"]),
+        ("第3", &["请看第3章"], &["第一3"]),
     ];
     for operator in ["and", "or"] {
         check_cases(&["standard"], &json!({"operator": operator}), cases);
@@ -246,7 +248,8 @@ fn a_prefix_keeps_its_last_punctuation() {
         ("ORD-*", &["ord-1", "see ORD-X7"], &["my order", "ORD", "EU-ORD-1"]),
         ("test.*", &["test.user"], &["I tested it"]),
         ("refu*", &["refund"], &["ref"]),
-        ("[SPAM]*", &["[SPAM] offer", "[spam]offer"], &["block this spammer"]),
+        ("[SPAM]*", &["[SPAM] offer", "[spam]offer", "Re:[EXT][SPAM] a"], &["block this spammer", "[NOT SPAM] a"]),
+        ("a[0]*", &["a[0] is null"], &["a[01] is null"]),
         ("2024-001-*", &["2024-001-7"], &["2024-0012-7"]),
     ];
     check_cases(&["english"], &json!({"syntax": "simple"}), cases);
