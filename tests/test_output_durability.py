@@ -5,7 +5,7 @@ import re
 import pytest
 
 from support.cluster import Cluster
-from support.system import require_programs, run_checked_command
+from support.system import require_programs, run_checked_command, run_command
 
 
 @pytest.mark.parametrize("command", ["export", "create-credentials"])
@@ -25,13 +25,16 @@ def test_directory_is_synced_after_the_last_rename(command, tmp_path):
     assert re.findall(r'"([^"]*)/[^/"]*"', rename)[-1] == re.findall("<(.*?)>", sync)[0]
 
 
-def test_import_syncs_each_checkpoint(tmp_path):
+@pytest.mark.parametrize("rejected_count", [0, 1])
+def test_import_syncs_each_checkpoint(rejected_count, tmp_path):
     require_programs("strace")
-    (tmp_path / "rows.jsonl").write_text('{"id": "1", "text": "refund"}')
+    (tmp_path / "rows.jsonl").write_text('{"id": "1", "text": "refund"}' + "\nmalformed" * rejected_count)
     with Cluster(1) as cluster:
         cluster.create_collection()
         prefix = ["strace", "-f", "-o", "trace", "-e", "trace=/^rename,fsync"]
         options = ["--checkpoint=checkpoint", "--url", cluster.get_url()]
-        run_checked_command("import", "tickets", "rows.jsonl", *options, prefix=prefix, cwd=tmp_path)
+        result = run_command("import", "tickets", "rows.jsonl", *options, prefix=prefix, cwd=tmp_path)
+        assert result.returncode == rejected_count
     calls = re.findall(r"(rename|fsync)\w*\(", (tmp_path / "trace").read_text())
-    assert calls == ["fsync", "rename", "fsync"] * 2
+    checkpoint_calls = ["fsync", "rename", "fsync"]
+    assert calls == checkpoint_calls + ["fsync", "fsync"] * rejected_count + checkpoint_calls

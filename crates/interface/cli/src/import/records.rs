@@ -36,6 +36,13 @@ impl Read for RecordingReader<'_> {
     }
 }
 
+/// Yields the characters of `text` in lowercase, and the bytes that are invalid in UTF-8 as errors.
+fn iterate_lowercase(text: &[u8]) -> impl Iterator<Item = Result<char, &u8>> {
+    text.utf8_chunks().flat_map(|chunk| {
+        chunk.valid().chars().flat_map(char::to_lowercase).map(Ok).chain(chunk.invalid().iter().map(Err))
+    })
+}
+
 /// The header, and then the rows that are neither blank nor the header of a concatenated file.
 pub struct Records<'a> {
     reader: csv::Reader<RecordingReader<'a>>,
@@ -65,7 +72,7 @@ impl<'a> Records<'a> {
         let is_name = |(name, cell): (&[u8], &[u8])| {
             let cell = cell.strip_prefix("\u{feff}".as_bytes()).unwrap_or(cell).trim_ascii();
             let unquoted = cell.strip_prefix(b"\"").and_then(|cell| cell.strip_suffix(b"\""));
-            unquoted.unwrap_or(cell).eq_ignore_ascii_case(name.trim_ascii())
+            iterate_lowercase(unquoted.unwrap_or(cell)).eq(iterate_lowercase(name.trim_ascii()))
         };
         let has_names = |header: &&ByteRecord| {
             header.len() > 1
@@ -87,6 +94,8 @@ impl<'a> Records<'a> {
             match self.reader.read_byte_record(&mut self.cells) {
                 Ok(false) => return Ok(None),
                 Ok(true) if matches!(self.cells.as_slice().trim_ascii(), b"" | b"\x1a") => {}
+                // Excel's line with the delimiter precedes the header of a concatenated file.
+                Ok(true) if self.dialect.header_offset > 0 && self.cells.as_slice().trim_ascii() == b"sep=" => {}
                 Ok(true) if self.repeats_header(line_number)? => {}
                 Ok(true) => break line_number,
                 Err(error) => bail!("cannot read the row on line {line_number}: {error}"),

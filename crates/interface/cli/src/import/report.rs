@@ -120,12 +120,22 @@ impl Report {
         Ok(())
     }
 
+    /// With a checkpoint, it syncs `rejections`, because a resumed import skips their rows. A pipe cannot be synced.
+    fn append_rejections(&self, rejections: &str) -> std::io::Result<()> {
+        let path = &self.arguments.rejects;
+        let mut file = File::options().create(true).append(true).open(path)?;
+        file.write_all(rejections.as_bytes())?;
+        if self.arguments.checkpoint.is_some() && file.metadata()?.is_file() {
+            file.sync_all()?;
+            File::open(path.canonicalize()?.with_file_name("."))?.sync_all()?;
+        }
+        Ok(())
+    }
+
     fn save_progress(&mut self, counts: Counts, rejections: &str) -> Result<()> {
         if !rejections.is_empty() {
             let path = &self.arguments.rejects;
-            let file = File::options().create(true).append(true).open(path);
-            file.and_then(|mut file| file.write_all(rejections.as_bytes()))
-                .with_context(|| format!("cannot write {}", path.display()))?;
+            self.append_rejections(rejections).with_context(|| format!("cannot write {}", path.display()))?;
         }
         self.checkpoint.counts = counts;
         let row_count = self.checkpoint.get_row_count();

@@ -212,5 +212,8 @@ fn a_short_date_is_read_in_the_given_order() {
 #[test]
 fn a_second_header_may_differ_in_case_but_not_in_order() {
     assert_eq!(select_values("id,text\na,x\nID,Text\nb,y\n", &[], "/id"), json!(["a", "b"]));
+    for rows in ["id,text,тема\na,x,p\nId,Text,Тема\nb,y,q\n", "sep=;\nid;text\na;x\nsep=;\nid;text\nb;y\n"] {
+        assert_eq!(select_values(rows, &[], "/id"), json!(["a", "b"]));
+    }
     expect_refusal("id,text\na,x\ntext,id\ny,b\n", "", "line 3 is a header");
 }
