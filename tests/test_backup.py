@@ -192,8 +192,19 @@ def test_abandoned_merge_selects_no_backup_for_a_narrower_restore(cluster, tmp_p
     assert "unfinished restore" in run_command("backup", tmp_path, "--url", cluster.get_url()).stdout
     command = ("restore", tmp_path, "--url", cluster.get_url(), "--collection=tickets", "--tenant=acme", "--merge")
     assert "--backup" in run_command(*command).stderr
+    assert "--backup" in run_command(*command[:4], "--exclude-tenant=other", "--merge").stderr
     assert cluster.scroll_documents(collection, tenant="acme")["0"]["text"] == "new"
     run_checked_command(*command, "--backup=2")
+
+
+def test_retention_ignores_an_unfinished_restore_to_a_replaced_collection(cluster, tmp_path):
+    create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    run_refused_restore(cluster, tmp_path, "--collection=tickets", "--as=old")
+    cluster.send_checked(1, "DELETE", "/v1/collections/old")
+    create_tickets(cluster, "old")
+    options = ("--url", cluster.get_url(), "--keep=1", "--collection=tickets")
+    assert "Deleted 1 older" in run_checked_command("backup", tmp_path, *options).stdout
 
 
 def test_retention_spares_the_backup_of_an_unfinished_restore(cluster, tmp_path):

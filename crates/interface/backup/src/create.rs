@@ -80,7 +80,7 @@ pub async fn create_backup(
         let (collection_id, document_count) = (backup.get_collection_id(), backup.get_document_count());
         let mut is_incomplete = false;
         for restore in restores {
-            if restore.matches_collection(client, &name, collection_id, document_count).await? {
+            if restore.matches_collection(client, &name, Some(collection_id), document_count).await? {
                 is_incomplete |= !restore.had_documents;
                 unfinished_restores.push(restore);
             }
@@ -105,8 +105,13 @@ pub async fn create_backup(
     // A restore under another name can need a backup of these collections.
     for restore in repository.read_restores().await?.0 {
         if !collections.contains_key(&restore.name) && !omitted_collections.contains(&restore.name) {
-            let error_code = client.get_collection(&restore.name).await.err().and_then(|error| error.get_code());
-            unfinished_restores.extend((error_code != Some(ErrorCode::CollectionNotFound)).then_some(restore));
+            let may_continue = match client.get_collection(&restore.name).await {
+                Ok(info) => {
+                    restore.matches_collection(client, &restore.name, None, info.document_count).await.unwrap_or(true)
+                }
+                Err(error) => error.get_code() != Some(ErrorCode::CollectionNotFound),
+            };
+            unfinished_restores.extend(may_continue.then_some(restore));
         }
     }
     if collections.is_empty() && !omitted_collections.is_empty() {

@@ -29,6 +29,8 @@ pub struct RestoreOptions {
     pub backup_id: String,
     /// Whether the restore is limited to one collection of the backup.
     pub is_single_collection: bool,
+    /// Whether the command excludes tenants besides those of the repository.
+    pub has_exclusions: bool,
     /// The only tenant to restore.
     pub tenant: Option<String>,
     /// The tenants to leave out.
@@ -171,6 +173,7 @@ fn create_record(name: &str, options: &RestoreOptions) -> UnfinishedRestore {
         name: name.to_owned(),
         tenant: options.tenant.clone(),
         is_single_collection: options.is_single_collection,
+        has_exclusions: options.has_exclusions,
         token: None,
         had_documents: false,
     }

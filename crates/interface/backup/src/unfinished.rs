@@ -24,6 +24,9 @@ pub struct UnfinishedRestore {
     /// Whether the restore was limited to this collection.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_single_collection: bool,
+    /// Whether the command excluded tenants.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_exclusions: bool,
     /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
     pub(crate) token: Option<Token>,
     /// Whether the collection had documents, so that its backups continue.
@@ -31,17 +34,17 @@ pub struct UnfinishedRestore {
 }
 
 impl UnfinishedRestore {
-    /// Returns whether the restore wrote to the collection `name`, whose id is `id` since its last reindex.
+    /// Returns whether the restore wrote to the collection `name`, whose id since its last reindex is `id`, if known.
     pub(crate) async fn matches_collection(
         &self,
         client: &Client,
         name: &str,
-        id: CollectionId,
+        id: Option<CollectionId>,
         document_count: u64,
     ) -> Result<bool> {
         match self.token {
             None => Ok(self.name == name && document_count == 0),
-            Some(token) if token.collection == id || self.name != name => Ok(token.collection == id),
+            Some(token) if Some(token.collection) == id || self.name != name => Ok(Some(token.collection) == id),
             Some(token) => match client.open_collection(name).resolve_tokens(&[token]).await {
                 // Nodes of format version 1 have neither that route nor reindexes.
                 Err(error) if matches!(error.get_code(), Some(ErrorCode::InvalidToken | ErrorCode::NotFound)) => {
@@ -100,7 +103,7 @@ impl Repository {
                 result => result?,
             };
             let id = fetch_token(client, &restore.name, info.settings.multi_tenant).await?.collection;
-            if restore.matches_collection(client, &restore.name, id, info.document_count).await? {
+            if restore.matches_collection(client, &restore.name, Some(id), info.document_count).await? {
                 found.push(restore);
             }
         }

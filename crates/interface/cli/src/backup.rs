@@ -170,7 +170,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let repository = Repository::open(&source.transfer.repository.location, false).await?;
     let client = connection.create_client(RETRY_TIMEOUT)?;
     let target_name = new_name.as_deref().or(collection.as_deref());
-    let mut selection = source.backup;
+    let (mut selection, has_exclusions) = (source.backup, !exclude_tenant.is_empty());
     if may_merge && selection.is_none() {
         // An interrupted restore continues with its own backup, whichever were added since. A wider one is no continuation.
         for restore in repository.find_restores(&client, target_name).await? {
@@ -178,10 +178,12 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
                 && (restore.tenant.is_none() || restore.tenant == tenant)
             {
                 // A merge into a collection in use may have been abandoned long ago.
-                let has_same_scope = restore.tenant == tenant && restore.is_single_collection == collection.is_some();
+                let has_same_scope = restore.tenant == tenant
+                    && restore.is_single_collection == collection.is_some()
+                    && restore.has_exclusions == has_exclusions;
                 ensure!(
                     has_same_scope || !restore.had_documents,
-                    "a wider restore of backup {} to \"{}\" has not finished; select that or another backup with --backup",
+                    "a wider or narrower restore of backup {} to \"{}\" has not finished; select that or another backup with --backup",
                     restore.backup,
                     restore.name
                 );
@@ -201,6 +203,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let options = RestoreOptions {
         backup_id: manifest.id.clone(),
         is_single_collection: collection.is_some(),
+        has_exclusions,
         tenant,
         excluded_tenants,
         shards,
