@@ -8,6 +8,9 @@
 
 **Fix.** If the collection had documents, a narrower restore needs `--backup`. `backup` prints each unfinished restore.
 
-**Test.** `test_abandoned_merge_selects_no_backup_for_a_narrower_restore`. The finder wrote the fix, so it has had no independent test.
+**Test.** `test_abandoned_merge_selects_no_backup_for_a_narrower_restore`.
 
 **Cost.** The same command still continues with the old backup, however late.
+
+**Independent test.** A model that did not write the fix tried wider and narrower restores. One with `--exclude-tenant` still took the old backup. The
+record now says whether its command excluded tenants, though not which, and the same test covers that.

@@ -30,3 +30,5 @@ A longer wait only moves the boundary. Below version 3 the previous settings are
 changed addresses to DNS names, and moved nodes to random addresses. The originals were unharmed. It found two regressions: [an only node
 waited](bug-only-node-waits-for-member.md), and [nodes that move together](bug-moved-founders-split-cluster.md) split the cluster. It made
 no block-level clone.
+Another model started whole and partial block-level clones of seven clusters beside their originals, under load and with one original
+stopped. The originals lost no write.

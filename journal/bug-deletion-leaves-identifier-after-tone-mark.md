@@ -8,6 +8,9 @@
 
 **Fix.** Marks of Thai, Lao, Myanmar and Khmer count as their scripts. The indexed terms are unchanged.
 
-**Test.** `a_tone_mark_does_not_continue_an_identifier`. The finder wrote the fix, so it has had no independent test.
+**Test.** `a_tone_mark_does_not_continue_an_identifier`.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix deleted numbers after Thai, Lao, Myanmar and Khmer labels, and addresses and amounts after
+Thai ones. It found nothing.

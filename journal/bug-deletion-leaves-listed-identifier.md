@@ -19,3 +19,4 @@ The tester also saw `Manning` delete `man` under `english`. That is the document
 **Independent test.** A model that did not write the fix reran the finder's script, which passes. `202 555 0143/202 555 0199` is still
 spared, and `48213` selects `48213/2024-001`. Both are fixed since: a slash separates only two long numbers
 (`an_alternative_matches_whole_and_a_slash_separates_only_long_numbers`).
+Another model tried further lists with slashes. `1234567` selects `1234567/2024-001`, which counts as two long numbers.

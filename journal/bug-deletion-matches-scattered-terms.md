@@ -16,3 +16,4 @@
 **Independent test.** A model that did not write the fix reran the finder's script, and tried other hyphens and scripts under all three
 analyzer versions. It found [words of several scripts](bug-deletion-splits-word-between-scripts.md). Under `or`, `O'Brien` also selected
 `Brien`. Each alternative now matches as it does without `or` (`an_alternative_matches_whole_and_a_slash_separates_only_long_numbers`).
+Another model tried `or` with names, accents, dates, prefixes and typing errors, and found nothing.

@@ -9,6 +9,9 @@ digits was compared as a phone number.
 
 **Fix.** Adjoining terms form a phrase. Both prefixes are matched as written.
 
-**Test.** `a_word_in_several_scripts_matches_only_whole` and `a_prefix_keeps_its_last_punctuation`. The finder wrote the fix, so it has had no independent test.
+**Test.** `a_word_in_several_scripts_matches_only_whole` and `a_prefix_keeps_its_last_punctuation`.
 
 **Cost.** Such deletions select fewer documents than a search.
+
+**Independent test.** A model that did not write the fix tried Chinese, Japanese, Korean and Thai words and 18 prefixes under three analyzers. It found
+[two remaining cases](bug-deletion-skips-character-of-pair.md). `2024-001*` has seven digits, so it also selects `202-400-1999`.

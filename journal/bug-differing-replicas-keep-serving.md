@@ -23,3 +23,5 @@ report, `diverged_replica_of_the_metadata_is_rebuilt`, `replicas_whose_segments_
 dispute. It provoked no real one.
 Another model wrote 1.5 million varied changes to two replicas, during upgrades from both releases, purges, changes to one replica and restarts
 with memory limits from 256 MiB. It saw no dispute of segments or metadata either.
+A third model read that a segment's input hash omits the tenants' names. Equal documents of two tenants at equal versions, copied into one
+shard by a reindex, caused no dispute in its runs.

@@ -12,3 +12,5 @@ metadata needed a forced recovery.
 **Test.** `grown_cluster_is_green_only_once_its_metadata_has_three_voters` also requires a durable configuration.
 
 **Cost.** In a group that has grown, green comes about two ticks later.
+
+**Independent test.** A model that did not write the fix only reran the finder's script, which passed 25 times.

@@ -13,3 +13,6 @@ replica at once was rejected: a recovery with `--source-node` may still want it.
 **Test.** `test_returning_lost_node_does_not_write_to_a_dropped_collection`.
 
 **Cost and limit.** Such a start waits for up to 3 s. If the metadata has not caught up by then, as without a leader, the old shard still serves.
+
+**Independent test.** A model that did not write the fix returned the lost node 18 times, also beside one peer, beside restarting peers, and without a
+new collection. No write was lost.

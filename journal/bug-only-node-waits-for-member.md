@@ -11,3 +11,6 @@
 **Test.** `test_only_node_starts_with_its_new_address_as_the_seed`.
 
 **Cost and limit.** None. With future nodes in its settings, such a node still waits until one of them starts, as another cluster's directory must.
+
+**Independent test.** A model that did not write the fix started block-level clones of a sole founder that named only themselves. Those of a grown cluster
+refused writes, and the originals were unharmed.

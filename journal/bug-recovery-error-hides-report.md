@@ -11,3 +11,6 @@
 **Test.** Only the finder's script, since the race is rare.
 
 **Cost.** A recovery whose metadata group stays without a leader fails only at its deadline.
+
+**Independent test.** A model that did not write the fix recovered 30 clusters that had lost three nodes of five. Each first request succeeded, and
+named every group.

@@ -20,3 +20,5 @@ A generation that began at version 2 has no name, and is reported and deleted.
 
 **Independent test.** A model that did not write the fix recovered a node that had missed a reindex at cluster version 2, and reran the
 finder's script with `--source-node`. Both plans named what they deleted. It did not reach the replacement of retired shards at version 3.
+Another model did, with `--source-node`, after one and two missed reindexes. Every document survived, unless the metadata had also
+[missed the raise to version 3](bug-recovery-misses-version-raise.md).

@@ -15,3 +15,4 @@ A removed replica whose log is newer than an intact member's is still preferred 
 
 **Independent test.** A model that did not write the fix reran the scripts of the first two rows, which passed, and recovered a healthy
 cluster during reindexes, which [forced new shards](bug-recovery-plans-from-version-1-metadata.md). It made no attempt at the last row.
+Another model kept and gave up a removed replica, also after its restart and after the lost nodes had returned empty. It found nothing.

@@ -12,3 +12,6 @@ that it recreated began at version 1.
 **Tests.** `test_recreated_shards_begin_at_the_cluster_version`, `test_plan_omits_the_shards_that_a_reindex_is_creating`.
 
 **Cost and limit.** A longer reply. With an earlier release's metadata, a recreated shard still begins at version 1, and is then upgraded.
+
+**Independent test.** A model that did not write the fix recovered from outdated metadata through its own and another node. It found
+[a missed raise of the version](bug-recovery-misses-version-raise.md).

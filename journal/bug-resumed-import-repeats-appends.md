@@ -10,6 +10,9 @@ delayed the check at the start.
 
 **Fix.** Each checkpoint and its directory are synced. A repeated request ends when its key expires.
 
-**Test.** `test_import_syncs_each_checkpoint` and `test_resumed_append_is_not_retried_after_its_key_expires`. The finder wrote the fix, so it has had no independent test.
+**Test.** `test_import_syncs_each_checkpoint` and `test_resumed_append_is_not_retried_after_its_key_expires`.
 
 **Cost.** With `--checkpoint`, two syncs for each batch, and six for one with appends.
+
+**Independent test.** A model that did not write the fix cut the power of a concurrent import five times per run. Every append applied once, but
+[rejected rows were lost](bug-import-loses-rejected-rows.md). It did not wait for a key to expire.

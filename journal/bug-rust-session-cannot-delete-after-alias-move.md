@@ -8,6 +8,9 @@
 
 **Fix.** A deletion omits the field.
 
-**Test.** `a_session_survives_a_reindex_and_the_move_of_an_alias_but_not_a_drop`. The finder wrote the fix, so it has had no independent test.
+**Test.** `a_session_survives_a_reindex_and_the_move_of_an_alias_but_not_a_drop`.
 
 **Cost.** None.
+
+**Independent test.** A model that did not write the fix previewed and deleted after four moves of an alias, also with a reindex and a killed node. It
+found nothing.
