@@ -238,6 +238,9 @@ impl Fetcher {
             }
             *blocked_time = None;
         }
+        if !self.has_intact_quorum(fetch, snapshot).await {
+            return Ok(());
+        }
         tracing::warn!(group = %fetch.group, "discarding the files of a lagging replica to make room for its snapshot");
         handle.discard_state();
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
