@@ -93,3 +93,13 @@ def test_majority_that_missed_two_joins_refuses_a_revoked_key_at_version_2():
         wait_until(lambda: get_status(8) == get_status(9) == 200)
         wait_until(lambda: cluster.send(1, "DELETE", f"/v1/keys/{key['id']}").status in (200, 404))
         assert poll_until(lambda: get_status(7) != 200, 8)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="release 0.1.0 stored the integer as a float")
+def test_filter_matches_a_wide_integer_of_the_first_release():
+    metadata = {"iccid": 89014103211118510720}
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "metadata": metadata}])
+        upgrade_cluster(cluster)
+        assert cluster.send_checked(1, "POST", f"{collection}/count", {"filter": metadata})["count"] == 1
