@@ -11,4 +11,7 @@ kept its closing bracket, but not its opening one.
 
 **Tests.** `a_word_in_several_scripts_matches_only_whole` and `a_prefix_keeps_its_last_punctuation`.
 
-**Cost and limit.** None. A search has only the positions, and is unchanged.
+**Cost.** None.
+
+**Open.** A search for `"3月"` still finds `3个月`, as in b27c869. Its phrases compare only positions. No fix was tried,
+for lack of time. `test_phrase_of_several_scripts_skips_no_character` is an expected failure.
