@@ -13,3 +13,7 @@ write is a 200 with the old collection's token, and the new collection lacks the
 
 **Cost.** Twice the records for keyed writes through an alias. Two aliases of one collection still share their keys, and so does the collection's
 own name for the writes before a reindex of the last 15 minutes.
+
+**Independent test.** A model that did not write the fix repeated the case, and the write applied. With a second alias, or a reindex of the old collection, it was still
+acknowledged without effect, unlike in the second release. That is open; see `test_first_write_through_a_moved_alias_applies_although_another_alias_used_its_key`.
+A write at cluster version 2 has no second key, so its retry after the upgrade and a move applied again.

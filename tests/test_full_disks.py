@@ -41,6 +41,24 @@ def test_purges_leave_the_files_of_a_majority():
         assert poll_until(lambda: cluster.read_json(collection, 2).get("document_count") == 360, 30)
 
 
+def test_lagging_follower_keeps_its_files_while_another_replica_is_emptied():
+    volumes = {2: MemoryVolume(600), 3: MemoryVolume(64)}
+    with Cluster(volumes=volumes) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(500))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        fill_volume(volumes[2])
+        wait_until(lambda: "[2] have full disks" in str(cluster.get_health()))
+        write_large_documents(cluster, collection, range(500, 560))
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(0, 560, 2)])
+        cluster.send(1, "POST", f"{collection}/purge?timeout_ms=2000")
+
+        def count_replicas_with_files():
+            return sum(any(cluster.get_data_directory(node).glob("data/groups/1/*.segment")) for node in cluster.nodes)
+
+        assert not poll_until(lambda: count_replicas_with_files() < 2, 15)
+
+
 def test_purge_succeeds_beside_an_emptied_replica_of_another_collection():
     with Cluster(volumes={3: MemoryVolume(64)}) as cluster:
         collection, other_collection = cluster.create_collection(), cluster.create_collection("articles")

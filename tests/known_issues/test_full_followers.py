@@ -1,0 +1,25 @@
+"""Open bugs of followers that have fallen behind on a full disk."""
+
+import pytest
+
+from support.cluster import Cluster
+from support.disks import MemoryVolume, fill_volume, write_large_documents
+from support.system import poll_until, wait_until
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a replica that has applied the deletions requests a rewrite")
+def test_lagging_follower_resumes_after_deletions_without_a_purge():
+    with Cluster(volumes={3: MemoryVolume(600)}) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        fill_volume(cluster.volumes[3])
+        wait_until(lambda: "[3] have full disks" in str(cluster.get_health()))
+        write_large_documents(cluster, collection, range(300, 360))
+
+        def is_follower_ready():
+            return cluster.list_shards(collection)[0]["replicas"][2]["state"] == "ready"
+
+        wait_until(lambda: not is_follower_ready())
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(360) if id % 10])
+        assert poll_until(is_follower_ready, 20)
