@@ -9,3 +9,5 @@
 **Fix.** A request with `Content-Encoding` reads `timeout_ms` from its query first. Without one there, it is still refused after waiting 0.5 s.
 
 **Test.** `test_gzipped_bulk_requests_wait_for_decompression_by_their_timeout` in `tests/test_resource_bounds.py`.
+
+**Independent test.** A model that did not write the fix sent up to 32 bulk requests of 1 to 30 MB at once. As many succeeded with gzip as without.

@@ -17,3 +17,5 @@
 **Test.** `greetings_and_lanes_connect_promptly_at_256_kbit`.
 
 **Cost.** A node that has accepted a relayed control lane can dial another lane over a link that drops large packets. That lane is closed when it stalls.
+
+**Independent test.** A model that did not write the fix dropped large packets on links. In both directions, writes stalled once. In one direction [they kept stalling](bug-one-way-packet-loss-stalls-lanes.md). It tried no slow link.

@@ -17,3 +17,5 @@ otherwise never store a deletion. By the code, a shard with an emptied replica h
 **Test.** `test_purges_leave_the_files_of_a_majority`.
 
 **Cost.** While two of three replicas lack the space for a purge, it gets 504.
+
+**Independent test.** A model that did not write the fix filled a second follower beside an emptied one, and then emptied the leader's disk. The document count stayed right, unless the follower had [removed its files for a snapshot](bug-discard-leaves-one-copy.md).

@@ -14,3 +14,6 @@ indexed again. Every attempt thus waited behind all earlier ones. This may also 
 **Test.** `a_repeated_import_indexes_its_document_once_from_version_3_on`. With both changes, one run of seed 3003 reindexed in 38 s.
 
 **Cost.** One key lookup for each imported document that shares its version with the previous one.
+
+**Independent test.** A model that did not write the fix ran 68 reindexes under pauses and kills, beside keyed bulk requests that put, deleted and appended to the same ids.
+Every result and document matched its model. It did not count the repeated imports.

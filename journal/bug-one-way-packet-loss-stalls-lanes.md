@@ -1,0 +1,12 @@
+# A link that drops large packets in one direction keeps stalling
+
+**Found by** a model that tested [the reduced padding of handshakes](bug-padded-greetings-saturate-link.md), and did not write it.
+
+**How it shows.** With large packets from node 3 to node 1 dropped, a lane stalled every 2.7 s in all five runs, and writes through node 3 took up to 2.4 s.
+A build from before that change stalled once, and so did a link with the fault in both directions.
+
+**Cause.** By reading: node 3 installs the control lane although its padded answer is lost. It then dials the other lanes directly, with handshakes that are small enough to pass.
+
+**Why it is open.** It was found too late to test a fix. Padding the handshake of every lane should end it.
+
+**Test.** The expected failure `test_lanes_stop_stalling_on_a_link_that_drops_large_packets_in_one_direction`.
