@@ -1,4 +1,4 @@
-# A link that drops large packets in one direction keeps stalling
+# A link that drops large packets in one direction kept stalling
 
 **Found by** a model that tested [the reduced padding of handshakes](bug-padded-greetings-saturate-link.md), and did not write it.
 
@@ -7,6 +7,8 @@ A build from before that change stalled once, and so did a link with the fault i
 
 **Cause.** By reading: node 3 installs the control lane although its padded answer is lost. It then dials the other lanes directly, with handshakes that are small enough to pass.
 
-**Why it is open.** It was found too late to test a fix. Padding the handshake of every lane should end it.
+**Fix.** The handshake of every lane is padded. Greetings stay small.
 
-**Test.** The expected failure `test_lanes_stop_stalling_on_a_link_that_drops_large_packets_in_one_direction`.
+**Test.** `test_lanes_stop_stalling_on_a_link_that_drops_large_packets_in_one_direction` in `tests/test_link_faults.py`.
+
+**Cost.** 9 KiB in each direction for each further lane. `greetings_and_lanes_connect_promptly_at_256_kbit` passes unchanged.

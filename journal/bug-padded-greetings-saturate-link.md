@@ -4,7 +4,7 @@
 
 **Symptom.** Seconds until a restarted node of three is ready, under a light load:
 
-| Each node's rate to all peers | b27c869 | All handshakes padded | Now |
+| Each node's rate to all peers | b27c869 | All handshakes padded | Control lane padded |
 |---|---|---|---|
 | 2 Mbit/s | 0.1 to 0.5 | 1.0 to 1.4 | 0.2 to 0.5 |
 | 512 kbit/s | 0.1 to 0.4 | 4.4 to 7.7 | 0.6 to 1.8 |
@@ -12,7 +12,7 @@
 
 **Cause.** Each lane's handshake and each greeting had 9 KiB in both directions, and a node repeats its greeting until all lanes are connected.
 
-**Fix.** Only a probe and the control lane, which is dialed first, are padded.
+**Fix.** Only a probe and the control lane, which is dialed first, were padded. [A later fix](bug-one-way-packet-loss-stalls-lanes.md) added the other lanes.
 
 **Test.** `greetings_and_lanes_connect_promptly_at_256_kbit`.
 

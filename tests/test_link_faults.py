@@ -113,3 +113,16 @@ def test_large_write_commits_over_slow_links_to_an_earlier_release(version):
         cluster.replace_binary(1)
         wait_until(lambda: cluster.list_shards(collection)[0]["leader"] == 1)
         assert_large_write_commits_at_8_mbit(cluster, collection)
+
+
+def test_lanes_stop_stalling_on_a_link_that_drops_large_packets_in_one_direction():
+    with PartitionableCluster() as cluster:
+        collection = cluster.create_collection(shards=6)
+        cluster.set_link_faults([(3, 1, "mtu")])
+
+        def write_and_count_stalls():
+            for id in range(12):
+                cluster.send(3, "PUT", f"{collection}/documents/{id}", {"text": "open " * 4000})
+            return sum(cluster.read_log(node).count("a lane has stalled") for node in (1, 3))
+
+        assert not poll_until(lambda: write_and_count_stalls() > 3, 25)

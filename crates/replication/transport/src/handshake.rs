@@ -27,11 +27,11 @@ pub(crate) enum Hello {
 }
 
 impl Hello {
-    /// Returns whether this hello and its answer are padded: those of a probe, which is an empty call, and of the
-    /// control lane, which is dialed first. Padding every repeated greeting would saturate a slow link.
+    /// Returns whether this hello and its answer are padded: those of a probe, which is an empty call, and of each
+    /// lane. Padding every repeated greeting would saturate a slow link.
     pub fn is_padded(&self) -> bool {
         match self {
-            Self::Lane { lane, .. } => *lane == Lane::Control,
+            Self::Lane { .. } => true,
             Self::AddressCall(payload) => payload.is_empty(),
             Self::Relay { .. } => false,
         }
