@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use crate::limits::{MAX_KEY_BYTES, check_limit};
 use crate::{Error, Filter, HiddenFields, Result, check_collection_name};
 
-/// A kind of request. No action implies another.
+/// A kind of request. Only `admin` implies another action: `monitor`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {

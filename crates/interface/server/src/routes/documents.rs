@@ -56,7 +56,7 @@ struct WriteQuery {
     timeout_ms: Option<u64>,
     /// The version that the document must have; 0 means that it must not exist.
     if_version: Option<u64>,
-    /// A put or a delete applies only if this is above the document's external version, even after its deletion.
+    /// A put or a delete applies only if this is above the document's external version, also for 7 days after its deletion. A patch refuses it.
     external_version: Option<u64>,
 }
 

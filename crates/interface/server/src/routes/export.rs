@@ -29,7 +29,7 @@ pub(super) struct ExportQuery {
     /// The `position` of an earlier export, on every page. Documents that have not changed since are only fingerprinted.
     /// A position of another collection, shard or recovery epoch is ignored.
     since: Option<String>,
-    /// The `next` of the previous page. It is valid for 2 minutes; after that the response is a 404.
+    /// The `next` of the previous page. It is valid for at most 2 minutes; after that the response is a 404.
     cursor: Option<String>,
 }
 
