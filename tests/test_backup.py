@@ -483,3 +483,13 @@ def test_interrupted_merge_keeps_and_continues_its_backup(tmp_path, target):
         assert "1" in cluster.scroll_documents(collection)
         run_checked_command("backup", tmp_path, "--keep=1", "--url", url)
         assert run_command("check-backup", tmp_path, "--backup=1").returncode == 1
+
+
+def test_backup_key_suffices_after_an_unfinished_restore_to_another_cluster(cluster, tmp_path):
+    with Cluster(1, use_tls=True) as source:
+        create_tickets(source)
+        secret = source.send_checked(1, "POST", "/v1/keys", {"actions": ["backup"]})["secret"]
+        environment = {"RAFTSEARCH_API_KEY": secret, "RAFTSEARCH_CA_FILE": str(source.credentials / "ca.pem")}
+        back_up(source, tmp_path, environment=environment)
+        run_refused_restore(cluster, tmp_path)
+        back_up(source, tmp_path, environment=environment)

@@ -96,7 +96,7 @@ pub(super) async fn resolve_tokens(
     QueryParameters(query): QueryParameters<TokenResolutionQuery>,
     mut body: RequestBody,
 ) -> ApiResult {
-    caller.authorize_collection(&[Action::Search, Action::Write], &collection)?;
+    caller.authorize_collection(&[Action::Search, Action::Write, Action::Backup], &collection)?;
     let tokens = body.parse(&state.bodies, json::decode_tokens).await?;
     let mut tokens = state.node.resolve_tokens(&collection, tokens).await?;
     if tokens.is_empty() && query.pin_collection {
