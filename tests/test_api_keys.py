@@ -132,3 +132,20 @@ def test_scores_of_a_key_with_a_filter_equal_those_without_the_hidden_documents(
                 assert [hit | {"version": 0} for hit in hits] == [hit | {"version": 0} for hit in expected], options
             # This moves the documents from the memtables into segments.
             cluster.send_checked(1, "POST", f"{collection}/purge")
+
+
+def test_response_limit_of_mget_counts_nothing_hidden():
+    with Cluster(1, use_tls=True) as cluster:
+        collection = cluster.create_collection()
+        secret = "word " * 100_000
+        lines = [
+            {"id": "visible", "text": {"body": "hello", "notes": secret}, "metadata": {"public": True}},
+            {"id": "private", "text": secret, "metadata": {"public": False}},
+        ]
+        cluster.write_bulk(collection, lines)
+        grant = {"actions": ["search"], "filter": {"public": True}, "hidden_fields": ["text.notes"]}
+        api_key = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
+        for id, expected in [("private", None), ("visible", {"body": "hello"})]:
+            body = {"ids": [id] * 300, "timeout_ms": 50_000}
+            documents = cluster.send_checked(1, "POST", f"{collection}/mget", body, api_key=api_key)["documents"]
+            assert [document and document["text"] for document in documents] == [expected] * 300

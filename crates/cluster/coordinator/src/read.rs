@@ -33,11 +33,13 @@ impl Coordinator {
         }
     }
 
-    /// Returns the current version of each document that exists.
+    /// Returns the current version of each document that exists and that `restrict_document` accepts. The limits count
+    /// only what that leaves of a document, so they reveal nothing hidden.
     pub async fn get_documents(
         &self,
         routes: &CollectionRoutes,
         keys: &[DocumentKey],
+        restrict_document: impl Fn(&mut Document) -> bool,
         deadline: Instant,
     ) -> Result<Vec<Option<Document>>> {
         const MAX_CONCURRENT_READS: usize = 64;
@@ -66,9 +68,12 @@ impl Coordinator {
                         later_indexes.push(index);
                     }
                     result => {
-                        let document = documents[index].insert(result?);
-                        byte_count += document.content.get_byte_count();
-                        memory_bytes += document.estimate_byte_count() as u64;
+                        let mut document = result?;
+                        if restrict_document(&mut document) {
+                            byte_count += document.content.get_byte_count();
+                            memory_bytes += document.estimate_byte_count() as u64;
+                            documents[index] = Some(document);
+                        }
                     }
                 }
                 if byte_count > MAX_RESPONSE_BYTES {

@@ -129,7 +129,7 @@ impl<'a> Client<'a> {
     ) -> Option<Error> {
         let sent = keys.clone();
         let request = |node: Node| async move {
-            Ok(node.get_documents(COLLECTION_NAME, sent, timeout).await?.into_iter().flatten().collect())
+            Ok(node.get_documents(COLLECTION_NAME, sent, |_| true, timeout).await?.into_iter().flatten().collect())
         };
         let error = self.send(member, timeout, request, |result| create_reads(keys.clone(), result)).await?.err()?;
         if !is_read_outage(&error, |shard| keys.iter().any(|key| self.history.borrow().is_key_in_shard(key, shard))) {

@@ -21,14 +21,15 @@ impl Node {
         &self,
         collection: &str,
         keys: Vec<DocumentKey>,
+        restrict_document: impl Fn(&mut Document) -> bool,
         timeout: Duration,
     ) -> Result<Vec<Option<Document>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
         let _permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
-        let keys = &keys;
+        let (keys, restrict_document) = (&keys, &restrict_document);
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
-            member.coordinator.get_documents(&entry.routes, keys, deadline).await
+            member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
         context.run_on_collection(collection, |_| false, read).await
     }

@@ -78,10 +78,9 @@ impl DeletionQuery {
 pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult {
     let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_read(&key.tenant))?;
-    let mut documents = state.node.get_documents(&collection, keys, timeout).await?;
-    caller.confirm_key(&state.node).await?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
-    documents.iter_mut().for_each(|document| drop(document.take_if(|document| !restrict_document(document))));
+    let documents = state.node.get_documents(&collection, keys, restrict_document, timeout).await?;
+    caller.confirm_key(&state.node).await?;
     Ok(json::split_multi_get_response(documents).into())
 }
 

@@ -81,7 +81,8 @@ impl Cluster {
         stopped.host.kill();
         let count_documents = async |node: Node| {
             // These keys need every shard.
-            let documents = node.get_documents(NAME, (0..100).map(create_key).collect(), REQUEST_TIMEOUT).await?;
+            let documents =
+                node.get_documents(NAME, (0..100).map(create_key).collect(), |_| true, REQUEST_TIMEOUT).await?;
             Ok(documents.iter().flatten().count())
         };
         let read = async {
