@@ -3,21 +3,6 @@
 import pytest
 
 from support.cluster import Cluster
-from support.system import run_command
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the file is also valid with fewer rows")
-@pytest.mark.parametrize(
-    "content",
-    [
-        'id,text\nalpha,"broken screen\nbe,monitor 27"\npi,"late, again"\n',
-        '{"text": {"alpha": "broken screen", "be": "refund", "pi": "parcel"}}',
-    ],
-)
-def test_import_reads_three_rows_or_refuses_the_file(tmp_path, content):
-    (tmp_path / "rows").write_text(content)
-    result = run_command("import", "tickets", tmp_path / "rows", "--dry-run")
-    assert len(result.stdout.splitlines()) == (3 if result.returncode == 0 else 0)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a clause cannot hold two phrases")

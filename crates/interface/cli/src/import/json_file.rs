@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, BufRead, Read};
 use std::ops::ControlFlow;
 
@@ -62,6 +63,7 @@ impl JsonLayout {
         };
         let second_value = probe_next_value();
         let shares_line = second_value.is_some() && is_on_first_line();
+        ensure!(!(probe.has_row_numbers && probe.is_data_frame()), describe_data_frame());
         if second_value.is_none() {
             probe.check_only_value()?;
         }
@@ -220,7 +222,7 @@ fn create_deserializer<'a>(
 
 /// Receives the keys and arrays of a value that are not inside an array.
 trait Handler {
-    fn visit_key(&mut self, _path: &str) {}
+    fn visit_key(&mut self, _parent: &str, _path: &str) {}
     fn visit_array<'de, A: SeqAccess<'de>>(&mut self, path: &str, elements: A) -> Result<(), A::Error>;
 }
 
@@ -231,26 +233,40 @@ struct Probe<'a> {
     has_id: bool,
     /// Whether a column holds an object with numbers as keys, as in the default layout of a pandas data frame.
     has_row_numbers: bool,
+    /// Each top-level key, and a hash of the keys of its value if that has any.
+    columns: Vec<(String, Option<DefaultHasher>)>,
     /// The paths of arrays, each with whether any of its objects has a content column, and an id column.
     candidates: Vec<((bool, bool), String)>,
 }
 
 impl<'a> Probe<'a> {
     fn new(mapping: &'a Mapping) -> Self {
-        Self { mapping, has_content: false, has_id: false, has_row_numbers: false, candidates: Vec::new() }
+        Self {
+            mapping,
+            has_content: false,
+            has_id: false,
+            has_row_numbers: false,
+            columns: Vec::new(),
+            candidates: Vec::new(),
+        }
     }
 
     fn is_row(&self) -> bool {
         self.has_content || self.has_id
     }
 
-    /// Fails if the file's only value has a column of a row, but more likely holds many rows.
+    /// Returns whether the value has the default layout of a pandas data frame, in which each column is an object with
+    /// the same keys. A row that has only a text with named fields has that layout too.
+    fn is_data_frame(&self) -> bool {
+        let is_content = |name| self.mapping.iter_content_columns().any(|column| is_same_name(column, name));
+        let mut hashes = self.columns.iter().map(|(_, hasher)| hasher.as_ref().map(Hasher::finish));
+        self.columns.iter().any(|(name, _)| is_content(name))
+            && hashes.next().is_some_and(|first| first.is_some() && hashes.all(|hash| hash == first))
+    }
+
+    /// Fails if the file's only value has a column of a row, but may also hold many rows.
     fn check_only_value(&self) -> Result<()> {
-        const ONE_ROW: &str = "or enclose it in an array if it is one row";
-        ensure!(
-            !self.has_row_numbers,
-            "the object seems to hold columns; write it with `orient=\"records\"`, {ONE_ROW}"
-        );
+        ensure!(!self.has_row_numbers && !self.is_data_frame(), describe_data_frame());
         match self.candidates.iter().find(|(rank, _)| *rank == (true, true) && self.has_content != self.has_id) {
             Some((_, path)) => bail!("the object seems to wrap the rows in {path:?}; pass --rows-key, {ONE_ROW}"),
             None => Ok(()),
@@ -258,8 +274,19 @@ impl<'a> Probe<'a> {
     }
 }
 
+const ONE_ROW: &str = "or enclose it in an array if it is one row";
+
+fn describe_data_frame() -> String {
+    format!("the object seems to hold the columns of a data frame; write it with `orient=\"records\"`, {ONE_ROW}")
+}
+
 impl Handler for Probe<'_> {
-    fn visit_key(&mut self, path: &str) {
+    fn visit_key(&mut self, parent: &str, path: &str) {
+        if parent.is_empty() {
+            self.columns.push((path.to_owned(), None));
+        } else if let Some((_, hasher)) = self.columns.last_mut().filter(|(name, _)| name == parent) {
+            path.strip_prefix(parent).hash(hasher.get_or_insert_default());
+        }
         let is_content = |path| self.mapping.iter_content_columns().any(|column| is_same_name(column, path));
         self.has_content |= is_content(path);
         self.has_id |= self.mapping.get_id_column().is_some_and(|column| is_same_name(column, path));
@@ -355,7 +382,7 @@ impl<'de, H: Handler> Visitor<'de> for Walk<'_, H> {
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
         while let Some(key) = entries.next_key::<String>()? {
             let path = if self.path.is_empty() { key } else { format!("{:.1000}.{key}", self.path) };
-            self.handler.visit_key(&path);
+            self.handler.visit_key(self.path, &path);
             entries.next_value_seed(Walk { path: &path, handler: &mut *self.handler })?;
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Splits CSV into records, and checks their quotes, for which the `csv` crate reports no errors.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use anyhow::{Result, bail, ensure};
@@ -181,38 +182,61 @@ impl Record<'_> {
 }
 
 /// Finds stray quotes between rows whose ids have no pattern. A record is ambiguous if each of its lines is also a valid
-/// row, and it is trusted only if another record shows that the file's writer quotes cells.
+/// row. It is trusted only if those rows would have ids of a kind that the file lacks, and the file's writer quotes cells.
 #[derive(Default)]
 pub struct QuotingEvidence {
-    first_ambiguity: Option<String>,
+    /// For the id classes of ambiguous records' lines, the line number and the description of the first such record.
+    ambiguities: BTreeMap<u8, (u64, String)>,
+    /// The id classes of all records.
+    id_classes: u8,
     has_necessary_quotes: bool,
 }
 
 impl QuotingEvidence {
     pub fn add_record(&mut self, record: &Record<'_>, column_count: usize, id_index: Option<usize>) {
         let Dialect { delimiter, terminator, .. } = record.dialect;
-        if self.has_necessary_quotes || memchr2(delimiter, terminator, record.cells.as_slice()).is_none() {
-            return;
-        }
-        let is_number = |id: &[u8]| !id.is_empty() && id.iter().all(u8::is_ascii_digit);
-        let has_numeric_id = id_index.and_then(|index| record.cells.get(index)).is_some_and(is_number);
-        let is_row = |cells: Vec<&[u8]>| {
-            // In prose, a space or the end of the line follows a comma.
-            let is_prose = |cell: &&[u8]| cell.first().is_none_or(u8::is_ascii_whitespace);
-            cells.len() == column_count
-                && !cells[1..].iter().all(is_prose)
-                && id_index.is_none_or(|index| !has_numeric_id || is_number(cells[index].trim_ascii()))
-        };
-        if record.split_lines().nth(1).is_some() && record.split_lines().all(is_row) {
-            self.first_ambiguity.get_or_insert_with(|| record.describe_joined_rows());
-        } else {
-            self.has_necessary_quotes = true;
+        let id_class = id_index.and_then(|index| record.cells.get(index)).map_or(0, classify_id);
+        self.id_classes |= id_class;
+        let mut multiline_cells = record.cells.iter().filter(|cell| memchr(terminator, cell.trim_ascii()).is_some());
+        let has_rows = multiline_cells.any(|cell| !is_prose(cell, delimiter))
+            && record.split_lines().all(|cells| cells.len() == column_count);
+        let add_class = |classes, cells: Vec<&[u8]>| classes | id_index.map_or(0, |index| classify_id(cells[index]));
+        match has_rows.then(|| record.split_lines().fold(0, add_class)) {
+            Some(classes) => {
+                self.ambiguities.entry(classes).or_insert_with(|| (record.line_number, record.describe_joined_rows()));
+            }
+            None => self.has_necessary_quotes |= memchr2(delimiter, terminator, record.cells.as_slice()).is_some(),
         }
     }
 
     pub fn check_records(self) -> Result<()> {
-        self.first_ambiguity.filter(|_| !self.has_necessary_quotes).map_or(Ok(()), |message| bail!(message))
+        let has_reliable_classes = self.has_necessary_quotes || self.id_classes == NUMERIC_ID_CLASS;
+        let may_be_rows = |&(classes, _): &(u8, _)| !has_reliable_classes || classes & !self.id_classes == 0;
+        let first = self.ambiguities.into_iter().filter(may_be_rows).map(|(_, ambiguity)| ambiguity).min();
+        first.map_or(Ok(()), |(_, message)| bail!(message))
     }
+}
+
+const NUMERIC_ID_CLASS: u8 = 1;
+
+/// Returns one bit for each class of ids: numbers, other single words, and empty ids or those with spaces.
+fn classify_id(id: &[u8]) -> u8 {
+    match id.trim_ascii() {
+        id if id.is_empty() || id.contains(&b' ') => 4,
+        id if id.iter().all(u8::is_ascii_digit) => NUMERIC_ID_CLASS,
+        _ => 2,
+    }
+}
+
+/// Returns whether each `delimiter` in `cell` precedes whitespace, or separates the thousands of a number.
+fn is_prose(cell: &[u8], delimiter: u8) -> bool {
+    memchr_iter(delimiter, cell).all(|offset| {
+        let (before, after) = (&cell[..offset], &cell[offset + 1..]);
+        after.first().is_none_or(u8::is_ascii_whitespace)
+            || (delimiter == b','
+                && before.last().is_some_and(u8::is_ascii_digit)
+                && after.iter().take_while(|byte| byte.is_ascii_digit()).count() == 3)
+    })
 }
 
 /// Returns whether two ids differ only in their numbers, or have one fixed-width format, as UUIDs and hashes do.

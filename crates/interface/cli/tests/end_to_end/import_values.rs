@@ -82,7 +82,6 @@ fn stray_quotes_are_found_between_rows_with_words_as_ids() {
     {
         expect_refusal(table, "", "a quote on line 2 joins");
     }
-    assert_eq!(convert_text(&format!("{ambiguous}rho,\"late, again\"\n"), "").unwrap().len(), 3);
     assert_eq!(convert_text("id,text\nkim,\"Hello\nThanks, Kim\"\n", "").unwrap().len(), 1);
 }
 
@@ -216,4 +215,47 @@ fn a_second_header_may_differ_in_case_but_not_in_order() {
         assert_eq!(select_values(rows, &[], "/id"), json!(["a", "b"]));
     }
     expect_refusal("id,text\na,x\ntext,id\ny,b\n", "", "line 3 is a header");
+}
+
+#[test]
+fn other_quoted_cells_do_not_hide_stray_quotes() {
+    for rows in [
+        "alpha,\"broken screen\nbe,monitor 27\"\npi,\"late, again\"\n",
+        "pi,\"a \"\"late\"\" one, again\"\nalpha,\"broken screen\nbe,monitor 27\"\n",
+        "alpha,\"broken screen\nempty,\nbe,monitor 27\"\npi,parcel\n",
+        "7,\"broken screen\nbe,monitor 27\"\npi,parcel\n",
+    ] {
+        let table = format!("id,text\n{rows}");
+        expect_refusal(&table, "", "--trust-quotes");
+        assert_eq!(convert_text(&table, "--trust-quotes").unwrap().len(), 2);
+    }
+    for table in [
+        "id,text,status\nkim,\"Hello,\nThanks, Kim\",open\npi,parcel,new\n",
+        "id,text\nkim,\"Total\n$1,250\"\npi,parcel\n",
+        "id,text\nkim,\"Hello\nit broke,again\"\npi,\"late, again\"\n",
+        "id,text\n1,\"Hello\nThanks,Kim\"\n2,parcel\n",
+    ] {
+        assert_eq!(convert_text(table, "").unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_data_frame_is_not_taken_for_one_row() {
+    for frame in [
+        r#"{"text": {"alpha": "a", "be": "b"}}"#,
+        r#"{"status": {"jo@x.example": "open", "be": null}, "Text": {"jo@x.example": "a", "be": "b"}}"#,
+        r#"{"id": {"alpha": 1, "be": 2}, "text": {"alpha": "a", "be": "b"}}"#,
+        r#"{"text": {"0": "a", "1": "b"}}{"text": {"0": "c"}}"#,
+    ] {
+        expect_refusal(frame, "", "orient");
+    }
+    let row = r#"{"text": {"subject": "a", "body": "b"}}"#;
+    for (file, row_count) in [
+        (format!("[{row}]"), 1),
+        (format!("{row}\n{row}"), 2),
+        (row.replacen('{', r#"{"id": 1, "#, 1), 1),
+        (row.replacen('{', r#"{"metadata": {"status": "open"}, "#, 1), 1),
+    ] {
+        assert_eq!(select_values(file, &[], "/text/body"), json!(vec!["b"; row_count]));
+    }
 }
