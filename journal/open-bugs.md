@@ -2,9 +2,6 @@
 
 The README lists all [known issues](../README.md#known-issues). A gap that a fix left is described in that fix's `bug-*.md`.
 
-A model that tested the fixes of deletions found three more texts that they misjudge: trailing asterisks count as a wildcard, a prefix of seven
-digits as a phone number, and one Thai cluster before a digit has no term. No fix was tried; `test_ambiguous_input.py` shows them.
-
 ## Without a test
 
 | Bug | Found by a model that | Why it has none |

@@ -33,6 +33,7 @@ pub use multilingual::LanguageChoice;
 use multilingual::MULTILINGUAL;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, SYMBOL_TERM_PREFIX, Token, TokenKind};
+pub use unicode::is_mark;
 pub use version2::{CharacterClass, Spelling, list_markup};
 
 const STANDARD: &str = "standard";

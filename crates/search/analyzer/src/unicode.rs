@@ -102,6 +102,7 @@ pub(crate) fn is_letter_or_number(character: char) -> bool {
     matches!(character.general_category_group(), GeneralCategoryGroup::Letter | GeneralCategoryGroup::Number)
 }
 
-pub(crate) fn is_mark(character: char) -> bool {
+/// Returns whether `character` is a combining mark, such as an accent, a vowel sign or a tone mark.
+pub fn is_mark(character: char) -> bool {
     unicode_normalization::char::is_combining_mark(character)
 }

@@ -184,12 +184,7 @@ impl<'a> Parser<'a> {
         AnalyzedItem {
             list: TokenList::new(self.analyzer, item.text, &mut self.scratch),
             field: item.field,
-            role: match self.options.operator {
-                _ if item.is_excluded => Role::Excluded,
-                _ if item.is_quoted || item.field.is_some() => Role::Mandatory,
-                Operator::And | Operator::Whole => Role::Required,
-                Operator::Or => Role::Optional,
-            },
+            role: item.get_role(self.options.operator),
             prefix_position: written_list.tokens.last().filter(|_| has_prefix).map(|token| token.position),
             written_list,
             allows_edits,

@@ -1,9 +1,11 @@
 //! Splits a text in the `simple` syntax into items.
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::Syntax;
 use raftsearch_model::limits::MAX_FIELD_NAME_BYTES;
+use raftsearch_model::{Operator, Syntax};
 use raftsearch_runtime::should_stop;
+
+use crate::Role;
 
 const QUOTES: [char; 12] = ['"', '“', '”', '„', '‟', '«', '»', '＂', '「', '」', '『', '』'];
 /// More than any phone or card number has, with its spaces.
@@ -18,10 +20,21 @@ pub(crate) struct Item<'a> {
     pub(crate) text_with_field: Option<&'a str>,
     pub(crate) is_quoted: bool,
     pub(crate) is_excluded: bool,
-    /// Whether `*` follows the item.
+    /// Whether a single `*` follows the item. Several are emphasis or a mask.
     pub(crate) has_wildcard: bool,
     /// Whether the input ends inside the item, so that the user may still be typing it.
     pub(crate) is_unfinished: bool,
+}
+
+impl Item<'_> {
+    pub(crate) fn get_role(&self, operator: Operator) -> Role {
+        match operator {
+            _ if self.is_excluded => Role::Excluded,
+            _ if self.is_quoted || self.field.is_some() => Role::Mandatory,
+            Operator::And | Operator::Whole => Role::Required,
+            Operator::Or => Role::Optional,
+        }
+    }
 }
 
 /// Returns the items of `input`, which is one item in the `plain` syntax. A quotation that is not closed extends to the end.
@@ -62,13 +75,14 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
         let quotation = rest.split_once(QUOTES);
         (item.text, *input) = quotation.unwrap_or((rest, ""));
         item.is_quoted = true;
-        item.has_wildcard = input.starts_with('*');
+        item.has_wildcard = input.starts_with('*') && !input.starts_with("**");
+        *input = input.strip_prefix('*').filter(|rest| get_first_word(rest).is_empty()).unwrap_or(input);
         item.is_unfinished = quotation.is_none() && !rest.ends_with(char::is_whitespace);
     } else {
         let length = get_first_word(input).len();
         (item.text, *input) = input.split_at(find_number_end(analyzer, input).unwrap_or(length));
         item.text_with_field = item.field.map(|_| &operand[..operand.len() - input.len()]);
-        item.has_wildcard = item.text.ends_with('*');
+        item.has_wildcard = item.text.ends_with('*') && !item.text.ends_with("**");
         item.is_unfinished = input.is_empty();
     }
     item

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use raftsearch_analyzer::{CharacterClass, Spelling};
+use raftsearch_analyzer::{CharacterClass, Spelling, is_mark};
 
 use super::numbers::{
     MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, is_grouped_number,
@@ -11,6 +11,10 @@ use super::numbers::{
 
 /// The most characters on one side of a range that decide.
 const CONTEXT_LENGTH: usize = 64;
+/// The fewest digits of each number in a list with slashes.
+const MIN_LISTED_DIGITS: usize = 5;
+pub(super) const OPENING_BRACKETS: [char; 2] = ['[', '【'];
+pub(super) const CLOSING_BRACKETS: [char; 2] = [']', '】'];
 
 /// One field of a document.
 pub(super) struct FieldText {
@@ -33,7 +37,8 @@ impl Side {
         let is_separator = |character| CharacterClass::new(character) == CharacterClass::Separator;
         let mut gap: String = characters.take(CONTEXT_LENGTH).take_while(|&next| !is_separator(next)).collect();
         let mut word = gap.split_off(gap.find(is_word_character).unwrap_or(gap.len()));
-        let rest = word.split_off(word.find(|next| !is_word_character(next)).unwrap_or(word.len()));
+        let class = word.chars().next().map(CharacterClass::new);
+        let rest = word.split_off(word.find(|next| Some(CharacterClass::new(next)) != class).unwrap_or(word.len()));
         Self { gap, word, rest }
     }
 
@@ -48,9 +53,10 @@ impl Side {
 
     /// Returns whether the side continues an identifier whose nearest character is `edge`, by a rule of both sides.
     fn continues(&self, edge: char) -> bool {
-        let Some(neighbor) = self.word.chars().next() else {
-            return !is_word_character(edge) && self.gap.starts_with(edge);
-        };
+        if !is_word_character(edge) && self.gap.starts_with(edge) {
+            return true;
+        }
+        let Some(neighbor) = self.word.chars().next() else { return false };
         match self.gap.as_str() {
             "" => {
                 !is_word_character(edge) && CharacterClass::new(neighbor) == CharacterClass::Alphanumeric
@@ -58,8 +64,7 @@ impl Side {
             }
             "-" | "." | "+" | "%" | "::" => true,
             "'" => self.word.contains(is_digit),
-            // `48213/2` is one number, and `48213/48214` a list.
-            "/" if is_digit(edge) && self.word.len() < 5 && self.word.chars().all(is_digit) => true,
+            "/" if is_digit(edge) && self.word.chars().all(is_digit) => true,
             gap => gap.contains(['_', '@']) && gap.chars().all(|next| "-.+_@".contains(next)),
         }
     }
@@ -67,6 +72,10 @@ impl Side {
 
 pub(super) fn is_word_character(character: char) -> bool {
     CharacterClass::new(character).is_word()
+}
+
+pub(super) fn is_unspaced(character: char) -> bool {
+    CharacterClass::new(character) == CharacterClass::Unspaced
 }
 
 impl FieldText {
@@ -82,21 +91,51 @@ impl FieldText {
         let is_long = count_digits(&text[range.clone()]) >= *PHONE_DIGITS.start();
         let divides_number =
             |offset| find_enclosing_number(&self.numbers, offset).is_some_and(|number| is_long || number.has_prefix);
+        let (first_part, last_part) = self.find_outer_parts(range.clone());
         // Underscores on both sides are emphasis.
         let underscores = [&before, &after].map(|side| side.gap.starts_with('_'));
-        // `555-0143/555-0199` is a list of long numbers.
-        let is_number = is_long && is_grouped_number(&text[range.clone()]);
-        let is_listed = |side: &Side, offset| {
-            is_number && side.gap == "/" && find_enclosing_number(&self.numbers, offset).is_some()
+        let starts_inside = !first_part.is_empty()
+            && (underscores == [true, false]
+                || divides_number(range.start)
+                || (!(before.gap == "/" && self.separates_numbers(range.start - 1))
+                    && self.continues_before(first_part, &before, &after)));
+        let ends_inside = !last_part.is_empty()
+            && (underscores == [false, true]
+                || divides_number(range.end)
+                || (!(after.gap == "/" && self.separates_numbers(range.end))
+                    && self.continues_after(last_part, &after)));
+        let is_boundary = |offset| {
+            let (before, after) = text.split_at(offset);
+            !(before.ends_with(char::is_numeric) && after.starts_with(char::is_numeric) || after.starts_with(is_mark))
         };
-        let starts_inside = underscores == [true, false]
-            || divides_number(range.start)
-            || (!is_listed(&before, range.start.saturating_sub(2))
-                && self.continues_before(range.clone(), &before, &after));
-        let ends_inside = underscores == [false, true]
-            || divides_number(range.end)
-            || (!is_listed(&after, range.end + 2) && self.continues_after(range, &after));
-        !starts_inside && (is_prefix || !ends_inside)
+        is_boundary(range.start) && !starts_inside && (is_prefix || (is_boundary(range.end) && !ends_inside))
+    }
+
+    /// Returns the first and the last part of `range` that a neighbor can continue. Nothing continues a square bracket,
+    /// nor a script without spaces outside an address, a mention or a path.
+    fn find_outer_parts(&self, range: Range<usize>) -> (Range<usize>, Range<usize>) {
+        let text = &self.spelling.text[range.clone()];
+        let is_address = text.contains(['@', '\\']) || text.starts_with('/') || text.contains("://");
+        let mut parts = text.split(|next| !is_address && is_unspaced(next)).map(str::len);
+        let first_length = parts.clone().next().filter(|_| !text.starts_with(OPENING_BRACKETS)).unwrap_or(0);
+        let last_length = parts.next_back().filter(|_| !text.ends_with(CLOSING_BRACKETS)).unwrap_or(0);
+        (range.start..range.start + first_length, range.end - last_length..range.end)
+    }
+
+    /// Returns whether the slash at `offset` is that of a list: between two phone numbers with area codes, or two long
+    /// numbers of one format, as in `48213/48214`. Otherwise it joins them, as in `48213/2` and `1234567/2024-001`.
+    fn separates_numbers(&self, offset: usize) -> bool {
+        let (before, after) = (&self.spelling.text[..offset], &self.spelling.text[offset + 1..]);
+        let start = find_enclosing_number(&self.numbers, offset.saturating_sub(1))
+            .map_or_else(|| before.trim_end_matches(is_digit).len(), |number| number.range.start);
+        let length = find_enclosing_number(&self.numbers, offset + 2).map_or_else(
+            || after.len() - after.trim_start_matches(is_digit).len(),
+            |number| number.range.end - offset - 1,
+        );
+        let (left, right) = (&before[start..], &after[..length]);
+        let has_digits = |count| [left, right].iter().all(|number| number.matches(is_digit).nth(count - 1).is_some());
+        has_digits(MIN_NATIONAL_DIGITS)
+            || (has_digits(MIN_LISTED_DIGITS) && left.split(is_digit).eq(right.split(is_digit)))
     }
 
     fn continues_before(&self, range: Range<usize>, side: &Side, after: &Side) -> bool {

@@ -2,6 +2,7 @@
 
 use raftsearch_analyzer::{Analyzer, Scratch, TokenKind};
 
+use super::boundaries::is_unspaced;
 use super::literal::Literal;
 use super::numbers::is_digit;
 use crate::TermPattern;
@@ -21,6 +22,12 @@ pub(super) fn list_necessary_patterns(analyzer: Analyzer, literal: &Literal) -> 
     let words: Vec<_> = list.tokens.iter().filter(|token| token.is_word()).collect();
     let patterns = words.iter().enumerate().filter_map(|(index, word)| {
         let (term, is_first, is_last) = (list.get_term(word), index == 0, index + 1 == words.len());
+        if term.starts_with(is_unspaced) {
+            // In a longer run, a single character of Thai, Lao, Khmer or Myanmar has no term.
+            let run = TokenList::new(analyzer, &term.repeat(2), &mut Scratch::default());
+            let has_term = run.tokens.iter().any(|token| run.get_term(token) == term);
+            return has_term.then(|| vec![create_pattern(term, (is_last && literal.is_prefix).then(|| term.into()))]);
+        }
         let leading_digit_count = term.chars().take_while(char::is_ascii_digit).count();
         let has_variant = word.kind == TokenKind::Word && term.chars().count() >= MIN_VARIANT_LENGTH;
         let may_differ = ((is_first || is_last) && (!has_variant || literal.text.contains('\'')))
@@ -43,7 +50,8 @@ fn list_groups(digits: &str, index: usize, is_prefix: bool) -> Vec<TermPattern> 
     }
     // Two groups with a dot are one word, as in `+1.2025550143` and `555.0143`.
     for (start, dot) in [(0, 1), (0, 2), (0, 3), (digits.len() - 7, digits.len() - 4)] {
-        patterns.push(create_pattern(&[&digits[start..dot], &digits[dot..]].join("."), None));
+        let term = [&digits[start..dot], &digits[dot..]].join(".");
+        patterns.push(create_pattern(&term, is_prefix.then(|| term.clone())));
     }
     patterns
 }

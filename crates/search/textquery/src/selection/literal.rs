@@ -1,11 +1,11 @@
-//! The parts of a deletion's text that a document must have as they are written: identifiers, and words with symbols.
+//! The parts of a deletion's text that a document must have as they are written, which is all but its plain words.
 
 use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch};
 use raftsearch_runtime::should_stop;
 
-use super::boundaries::{FieldText, is_word_character};
+use super::boundaries::{CLOSING_BRACKETS, FieldText, OPENING_BRACKETS, is_unspaced, is_word_character};
 use super::numbers::{
     PHONE_DIGITS, collect_digits, find_enclosing_number, is_digit, is_group_separator, is_grouped_number, list_numbers,
 };
@@ -18,9 +18,9 @@ const MAX_PHONE_BYTES: usize = 48;
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Literal {
     pub text: String,
-    /// The digits of a phone number, which match with any punctuation.
+    /// The digits of a phone number, which match a whole number with any punctuation.
     pub digits: Option<String>,
-    /// Whether anything may follow it.
+    /// Whether anything may follow `text`.
     pub is_prefix: bool,
 }
 
@@ -33,14 +33,24 @@ impl Literal {
 
     pub fn occurs_in(&self, field: &FieldText) -> bool {
         let text = field.spelling.text.as_str();
-        let first = self.digits.as_ref().map_or(self.text.as_str(), |digits| &digits[..1]);
-        let starts = text.match_indices(first).take_while(|_| !should_stop(500)).map(|(start, _)| start);
-        let mut ranges = starts.filter_map(|start| match &self.digits {
-            Some(digits) => find_digits(text, start, digits),
-            None => Some(start..start + self.text.len()),
-        });
-        !should_stop(text.len()) && ranges.any(|range| field.is_whole(range, self.is_prefix))
+        let has_number = |digits: &String| {
+            let mut ranges = iterate_starts(text, &digits[..1]).filter_map(|start| find_digits(text, start, digits));
+            ranges.any(|range| field.is_whole(range, false))
+        };
+        let is_whole = |start| field.is_whole(start..start + self.text.len(), self.is_prefix);
+        !should_stop(text.len())
+            && (self.digits.as_ref().is_some_and(has_number)
+                || ((self.digits.is_none() || self.is_prefix) && iterate_starts(text, &self.text).any(is_whole)))
     }
+}
+
+/// Returns the offset of each occurrence of the non-empty `pattern` in `text`, including those that overlap.
+fn iterate_starts(text: &str, pattern: &str) -> impl Iterator<Item = usize> {
+    let find_next = move |&start: &usize| {
+        let offset = text.ceil_char_boundary(start + 1);
+        Some(offset + text[offset..].find(pattern)?)
+    };
+    std::iter::successors(text.find(pattern), find_next).take_while(|_| !should_stop(500 + pattern.len()))
 }
 
 /// Returns the range from `start` in which `text` has `digits`, in any groups.
@@ -67,14 +77,12 @@ fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
 pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> Vec<Range<usize>> {
     let (numbers, mut scratch) = (list_numbers(text), Scratch::default());
     let is_in_number = |offset| find_enclosing_number(&numbers, offset).is_some();
-    let (mut ranges, prefix_end) = (Vec::new(), text.trim_end_matches('*').len());
+    let mut ranges = Vec::new();
     let is_space = |offset, next| CharacterClass::new(next) == CharacterClass::Separator && !is_in_number(offset);
     let is_in_prefix = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '"';
     for chunk in split_range(text, 0..text.len(), is_space) {
-        let (is_url, is_address) =
-            (text[chunk.clone()].contains("://"), text[chunk.clone()].contains(['@', '/', '\\']));
+        let is_url = text[chunk.clone()].contains("://");
         let is_delimiter = |offset, next| match CharacterClass::new(next) {
-            CharacterClass::Unspaced => !is_address,
             CharacterClass::Punctuation if next == ',' => !is_url && !is_in_amount(text, offset),
             CharacterClass::Punctuation if next.is_ascii() && is_url => "<>\"".contains(next),
             CharacterClass::Punctuation => !"-./:'?!*".contains(next) && !is_in_number(offset),
@@ -82,18 +90,28 @@ pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> 
         };
         for range in split_range(text, chunk.clone(), is_delimiter).take_while(|_| !should_stop(1000)) {
             let word = trim_punctuation(text, range.clone());
-            // The punctuation of `ORD-*` and `[SPAM]*` ends no sentence.
-            if is_prefix && !word.is_empty() && word.end < prefix_end && text[range.end..].chars().all(is_in_prefix) {
-                // With its opening bracket, the latter does not match `[NOT SPAM]`.
-                let before = text[..range.start].strip_suffix(['(', '[', '{', '【']);
-                let is_bracketed = before.map(str::len) == Some(chunk.start) && range.end < prefix_end;
-                ranges.push(if is_bracketed { chunk.start } else { word.start }..prefix_end);
-            } else if is_literal(analyzer, &text[word.clone()], &mut scratch) {
+            if word.is_empty() {
+                continue;
+            }
+            let tag = add_brackets(text, word.clone());
+            // The punctuation of `ORD-*` and `(SPAM)*` ends no sentence.
+            if is_prefix && word.end < text.len() && text[range.end..].chars().all(is_in_prefix) {
+                let is_enclosed = text[chunk.start..range.start] == *"(" && range.end < text.len();
+                ranges.push(if is_enclosed { chunk.start } else { tag.start }..text.len());
+            } else if has_identifier(analyzer, &text[word.clone()], &mut scratch) {
                 ranges.push(word);
+            } else if tag != word || text[word].contains(|next| next == '*' || is_unspaced(next)) {
+                ranges.push(tag);
             }
         }
     }
     ranges
+}
+
+/// Returns `word` with the square brackets beside it, as in `[SPAM]` and `[NOT SPAM]`.
+fn add_brackets(text: &str, word: Range<usize>) -> Range<usize> {
+    let start = text[..word.start].strip_suffix(OPENING_BRACKETS).map_or(word.start, str::len);
+    start..text[word.end..].strip_prefix(CLOSING_BRACKETS).map_or(word.end, |rest| text.len() - rest.len())
 }
 
 /// Returns whether the comma at `offset` is that of an amount such as `$1,250`, and not that of a list.
@@ -118,7 +136,7 @@ fn split_range(
 
 /// Returns `range` without the punctuation of its sentence and a possessive ending.
 fn trim_punctuation(text: &str, range: Range<usize>) -> Range<usize> {
-    let is_punctuation = |next| CharacterClass::new(next) == CharacterClass::Punctuation;
+    let is_punctuation = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '*';
     let word = text[range.clone()]
         .trim_start_matches("...")
         .trim_start_matches(|next| is_punctuation(next) && !"-./".contains(next));
@@ -126,10 +144,17 @@ fn trim_punctuation(text: &str, range: Range<usize>) -> Range<usize> {
     start..start + word.trim_end_matches(is_punctuation).trim_end_matches("'s").len()
 }
 
-fn is_literal(analyzer: Analyzer, word: &str, scratch: &mut Scratch) -> bool {
-    let tokens = TokenList::new(analyzer.to_standard(), word, scratch).tokens;
-    word.contains(|next| CharacterClass::new(next) == CharacterClass::Symbol)
-        || word.starts_with(|next| !is_word_character(next))
-        || tokens.iter().any(|token| token.is_identifier)
-        || (word.contains(is_digit) && tokens.iter().any(|token| token.position > 0))
+/// Returns whether `word` has an identifier or a symbol, apart from its asterisks and its text in scripts without spaces.
+pub(super) fn has_identifier(analyzer: Analyzer, word: &str, scratch: &mut Scratch) -> bool {
+    let is_phrase = word.contains(is_unspaced);
+    split_range(word, 0..word.len(), |_, next| next == '*' || is_unspaced(next) || (is_phrase && next == ' ')).any(
+        |range| {
+            let part = &word[trim_punctuation(word, range.clone())];
+            let tokens = TokenList::new(analyzer.to_standard(), part, scratch).tokens;
+            part.contains(|next| CharacterClass::new(next) == CharacterClass::Symbol)
+                || (range.start == 0 && part.starts_with(|next| !is_word_character(next)))
+                || tokens.iter().any(|token| token.is_identifier)
+                || (part.contains(is_digit) && tokens.iter().any(|token| token.position > 0))
+        },
+    )
 }

@@ -10,26 +10,27 @@ mod numbers;
 
 use std::collections::BTreeSet;
 
-use raftsearch_analyzer::{Analyzer, Spelling, list_markup};
+use raftsearch_analyzer::{Analyzer, Scratch, Spelling, list_markup};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
 use raftsearch_runtime::should_stop;
 
-use self::boundaries::FieldText;
+use self::boundaries::{FieldText, is_unspaced};
 use self::candidates::list_necessary_patterns;
-use self::literal::{Literal, find_literals};
+use self::literal::{Literal, find_literals, has_identifier};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
+use crate::tokens::TokenList;
 use crate::{Clause, Role, TextQuery, is_same_field};
 
-/// A literal that a document must have, or must not have.
+/// A literal, and what the text demands of it.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Condition {
     literal: Literal,
     field: Option<String>,
     /// All of an unquoted `name:word`, such as `urn:isbn:0451450523`, which matches in any field.
     literal_with_field: Option<Literal>,
-    is_excluded: bool,
+    role: Role,
 }
 
 impl Condition {
@@ -81,18 +82,22 @@ impl TextSelection {
         }
 
         let items = iterate_items(analyzer, text, options.syntax).take(MAX_QUERY_TERMS + 1);
-        let items: Vec<_> = items.map(|item| (item, Spelling::new(item.text).text)).collect();
+        let items: Vec<_> = items.map(remove_wildcard).map(|item| (item, Spelling::new(item.text).text)).collect();
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
         let (mut word_items, mut candidate_items, mut conditions) = (Vec::new(), Vec::new(), BTreeSet::new());
-        let mut markup = BTreeSet::new();
+        let (mut markup, mut scratch) = (BTreeSet::new(), Scratch::default());
         for (item, spelling) in &items {
             let (pieces, literals) = split_literals(analyzer, *item, spelling, options);
             // The spelling has decoded character references, which can form further markup.
             let sources = [item.text, spelling].into_iter().filter(|_| !item.is_excluded);
             markup.extend(sources.flat_map(list_markup).map(str::to_lowercase));
+            let is_identifier = |found: &Condition| has_identifier(analyzer, &found.literal.text, &mut scratch);
             if item.is_excluded && pieces.is_empty() && literals.is_empty() {
                 return refuse("has an exclusion without a searchable word");
-            } else if operator == Operator::Or && !item.is_excluded && !(literals.is_empty() && markup.is_empty()) {
+            } else if operator == Operator::Or
+                && !item.is_excluded
+                && (literals.iter().any(is_identifier) || !markup.is_empty())
+            {
                 return refuse(
                     "has an identifier, a symbol or markup, whose parts would each match under the `operator` \"or\"; send one deletion for each",
                 );
@@ -111,9 +116,24 @@ impl TextSelection {
             }
         }
 
+        if operator == Operator::Or && conditions.iter().any(|condition| condition.role != Role::Excluded) {
+            // Stop words count only in a text without another word, and the parser does not see the literals.
+            let mut is_searched = |item: &Item<'_>| {
+                let tokens = TokenList::new(analyzer, item.text, &mut scratch).tokens;
+                item.get_role(operator) != Role::Optional
+                    || item.has_wildcard
+                    || tokens.iter().any(|token| token.kind.is_searched())
+            };
+            word_items.retain(&mut is_searched);
+            candidate_items.retain(is_searched);
+        }
+
         let mut candidates = parse(index_analyzer, &candidate_items)?;
-        let required = conditions.iter().filter(|condition| !condition.is_excluded);
-        required.for_each(|condition| require_terms(&mut candidates, index_analyzer, &condition.literal));
+        // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
+        let mut has_all_terms = index_analyzer.get_version() > 1;
+        for condition in conditions.iter().filter(|condition| condition.role != Role::Excluded) {
+            has_all_terms &= add_terms(&mut candidates, index_analyzer, condition) || operator != Operator::Or;
+        }
         candidates.match_every_language(index_analyzer);
         // In version 2, the term of `O'Brien` is only a prefix of that of `O'Brien's`.
         let names = items.iter().flat_map(|(_, spelling)| spelling.split(' ')).filter(|word| word.contains('\''));
@@ -123,9 +143,7 @@ impl TextSelection {
                 pattern.prefix = Some(pattern.term.clone());
             }
         }
-        // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
-        let candidate_query =
-            (index_analyzer.get_version() > 1 && !candidates.clauses.is_empty()).then_some(candidates);
+        let candidate_query = (has_all_terms && !candidates.clauses.is_empty()).then_some(candidates);
         let words = TextQuery { field_weights: hidden_weights, ..parse(analyzer, &word_items)? };
         Ok(Self { analyzer, words, weights, conditions, markup, candidate_query })
     }
@@ -140,9 +158,9 @@ impl TextSelection {
         let mut matcher = FieldMatcher::new(analyzer, &self.words);
         let (exclusions, mut missing_clauses): (Vec<_>, Vec<_>) =
             self.words.clauses.iter().partition(|clause| clause.role == Role::Excluded);
-        let positive_count = missing_clauses.len();
         let (excluded_literals, mut missing_literals): (Vec<_>, Vec<_>) =
-            self.conditions.iter().partition(|condition| condition.is_excluded);
+            self.conditions.iter().partition(|condition| condition.role == Role::Excluded);
+        let positive_count = missing_clauses.len() + missing_literals.len();
         let mut missing_markup = Vec::from_iter(&self.markup);
         let fields = content.text.iter().flat_map(list_fields);
         for (name, text) in fields.filter(|(name, _)| self.words.field_weights.get(*name) != Some(&0.0)) {
@@ -170,11 +188,18 @@ impl TextSelection {
                 }
             }
         }
-        missing_literals.is_empty()
+        missing_literals.iter().all(|condition| condition.role == Role::Optional)
             && missing_markup.is_empty()
             && missing_clauses.iter().all(|clause| clause.role == Role::Optional)
-            && (positive_count == 0 || missing_clauses.len() < positive_count)
+            && (positive_count == 0 || missing_clauses.len() + missing_literals.len() < positive_count)
     }
+}
+
+/// Returns `item` without the wildcard in its text. The asterisks of `*spam*` are emphasis, and no wildcard.
+fn remove_wildcard(item: Item<'_>) -> Item<'_> {
+    let has_wildcard = item.has_wildcard && (item.is_quoted || !item.text.starts_with('*'));
+    let text = item.text.strip_suffix('*').filter(|_| has_wildcard && !item.is_quoted).unwrap_or(item.text);
+    Item { text, has_wildcard, ..item }
 }
 
 /// Splits `item`, whose case-folded text is `spelling`, into its literals and the pieces with words between them.
@@ -187,7 +212,13 @@ fn split_literals<'a>(
     let has_words = |text| !analyzer.analyze_query(text).is_empty();
     let has_prefix = item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded);
     let (mut pieces, mut conditions, mut start) = (Vec::new(), Vec::new(), 0);
-    let mut ranges = find_literals(analyzer, spelling, has_prefix).into_iter().peekable();
+    let ranges = match spelling.trim() {
+        phrase if item.is_quoted && phrase.contains(is_unspaced) => {
+            Vec::from_iter(spelling.find(phrase).map(|start| start..start + phrase.len()))
+        }
+        _ => find_literals(analyzer, spelling, has_prefix),
+    };
+    let mut ranges = ranges.into_iter().peekable();
     while let Some(range) = ranges.next() {
         let text = &spelling[start..range.start];
         pieces.push(Item { text, text_with_field: None, has_wildcard: false, is_unfinished: false, ..item });
@@ -199,7 +230,7 @@ fn split_literals<'a>(
             literal: Literal::new(&spelling[range.clone()], is_prefix),
             field: item.field.map(Into::into),
             literal_with_field: label.map(add_label),
-            is_excluded: item.is_excluded,
+            role: item.get_role(options.operator),
         });
         start = range.end;
     }
@@ -208,12 +239,14 @@ fn split_literals<'a>(
     (pieces, conditions)
 }
 
-/// Adds the clauses that `literal` implies to `query`, as far as its size allows.
-fn require_terms(query: &mut TextQuery, analyzer: Analyzer, literal: &Literal) {
+/// Adds the clauses that `condition` implies to `query`, as far as its size allows. Returns whether it has added any.
+fn add_terms(query: &mut TextQuery, analyzer: Analyzer, condition: &Condition) -> bool {
     const MAX_PATTERNS: usize = 256;
-    for patterns in list_necessary_patterns(analyzer, literal) {
+    let (role, clause_count) = (condition.role, query.clauses.len());
+    let max_count = if role == Role::Optional { 1 } else { usize::MAX };
+    for patterns in list_necessary_patterns(analyzer, &condition.literal).into_iter().take(max_count) {
         if query.patterns.len() >= MAX_PATTERNS {
-            return;
+            break;
         }
         let mut indexes = patterns.into_iter().map(|pattern| {
             query
@@ -224,6 +257,7 @@ fn require_terms(query: &mut TextQuery, analyzer: Analyzer, literal: &Literal) {
         });
         let words = Vec::from_iter(indexes.next().map(|index| (index, 0)));
         let alternatives = indexes.collect();
-        query.clauses.push(Clause { role: Role::Required, words, alternatives });
+        query.clauses.push(Clause { role, words, alternatives });
     }
+    query.clauses.len() > clause_count
 }

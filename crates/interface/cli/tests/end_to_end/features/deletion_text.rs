@@ -314,3 +314,43 @@ fn an_alternative_matches_whole_and_a_slash_separates_only_long_numbers() {
     ];
     check_cases(&["standard"], &json!({}), cases);
 }
+
+#[test]
+fn asterisks_and_square_brackets_belong_to_their_word() {
+    let cases: &[Case] = &[
+        ("***SPAM***", &["Re: ***Spam*** offer"], &["spammer", "my spam folder", "***SPAM***MER"]),
+        ("*** SPAM ***", &["*** SPAM *** offer"], &["my spam folder"]),
+        ("*urgent*", &["it is *urgent*!"], &["urgently", "not urgent"]),
+        ("4111****", &["card 4111****"], &["41112222", "4111"]),
+        ("[SPAM]", &["Re:[EXT][Spam]offer"], &["my spam folder", "[NOT SPAM]"]),
+        ("[PROJ-12]", &["[PROJ-12]", "PROJ-12"], &["[PROJ-123]"]),
+    ];
+    for syntax in ["plain", "simple"] {
+        check_cases(&["english"], &json!({"syntax": syntax}), cases);
+    }
+}
+
+#[test]
+fn a_number_selects_neither_a_regrouped_prefix_nor_one_side_of_a_slash() {
+    let cases: &[Case] = &[
+        ("2024-001*", &["2024-0017", "2024001"], &["202-400-1999"]),
+        ("555.0143*", &["555.01439"], &["555-01439"]),
+        ("1234567", &["1234567/1234568", "/a/1234567/b"], &["1234567/2024-001", "2024-001/1234567", "1234567/20240"]),
+        ("030 7654321", &["0171 1234567/030 7654321"], &[]),
+    ];
+    check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
+}
+
+#[test]
+fn a_script_without_spaces_matches_as_written() {
+    let cases: &[Case] = &[
+        ("ที่3", &["วันที่3"], &["วันที่30", "วัน3"]),
+        ("ที", &["ทันที"], &["วันที่"]),
+        ("๑๒", &["ห้อง๑๒"], &["๑๒๓"]),
+        ("\"ที่3 ok\"", &["วันที่3 OK"], &["ok วันที่3"]),
+        ("\"late refu\"*", &["late refund"], &["refund late"]),
+    ];
+    for operator in ["and", "or"] {
+        check_cases(&["standard"], &json!({"syntax": "simple", "operator": operator}), cases);
+    }
+}
