@@ -13,5 +13,4 @@ kept its closing bracket, but not its opening one.
 
 **Cost.** None.
 
-**Open.** A search for `"3月"` still finds `3个月`, as in b27c869. Its phrases compare only positions. No fix was tried,
-for lack of time. `test_phrase_of_several_scripts_skips_no_character` is an expected failure.
+Searches had [the same fault](bug-phrase-skips-character.md).

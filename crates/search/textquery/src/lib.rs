@@ -64,7 +64,7 @@ pub struct TextQuery {
     pub clauses: Vec<Clause>,
     /// The weights that differ from 1.
     pub field_weights: FieldWeights,
-    /// The patterns that stand for words with their synonyms.
+    /// The patterns that stand for words with their synonyms, or for a `name:word` as text.
     pub synonyms: Vec<SynonymGroup>,
     /// The fields of weight 0 that do not count toward lengths either.
     pub hidden_fields: Vec<String>,

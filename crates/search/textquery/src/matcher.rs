@@ -112,34 +112,20 @@ impl<'a> FieldMatcher<'a> {
 }
 
 impl FieldMatches {
+    /// Returns whether `clause` of `query` matches, or a group among its alternatives.
+    pub fn has_match(&self, query: &TextQuery, clause: &Clause) -> bool {
+        let groups = query.synonyms.iter().filter(|group| clause.alternatives.contains(&group.pattern));
+        groups.flat_map(|group| &group.phrases).chain([clause]).any(|phrase| self.find_ranges(phrase).next().is_some())
+    }
+
     /// Returns the byte range of each match of `clause`, in any order.
     pub fn find_ranges(&self, clause: &Clause) -> impl Iterator<Item = Range<usize>> {
-        self.find_ranges_with_gaps(clause, |_| true)
-    }
-
-    /// Returns whether `clause` matches the field's `text` and skips no character of a script without spaces. Two such
-    /// characters can share a position, so positions alone find `3月` in `3个月`.
-    pub fn has_contiguous_match(&self, clause: &Clause, text: &str) -> bool {
-        let is_unspaced = |next| CharacterClass::new(next) == CharacterClass::Unspaced;
-        let allows_gap =
-            |range| text.get(range).is_none_or(|gap: &str| gap.trim_matches(is_unspaced).len() == gap.len());
-        self.find_ranges_with_gaps(clause, allows_gap).next().is_some()
-    }
-
-    /// `allows_gap` receives the byte range between two consecutive words, which is inverted if they overlap.
-    fn find_ranges_with_gaps(
-        &self,
-        clause: &Clause,
-        allows_gap: impl Fn(Range<usize>) -> bool,
-    ) -> impl Iterator<Item = Range<usize>> {
         let first_tokens = clause.words.first().into_iter().flat_map(|&(pattern, _)| self.iterate_groups(pattern));
         let first_tokens = first_tokens.flatten().take_while(|_| !should_stop(20 * clause.words.len()));
         let ranges = first_tokens.filter_map(move |first| {
             let mut later_words = clause.words[1..].iter();
-            let last = later_words.try_fold(first, |previous, &(pattern, offset)| {
-                let token = self.find_token(pattern, first.position + offset)?;
-                allows_gap(previous.range.end as usize..token.range.start as usize).then_some(token)
-            })?;
+            let last = later_words
+                .try_fold(first, |_, &(pattern, offset)| self.find_token(pattern, first.position + offset))?;
             Some(first.range.start..last.range.end.max(first.range.end))
         });
         let alternatives = clause.alternatives.iter().flat_map(|&pattern| self.iterate_groups(pattern)).flatten();

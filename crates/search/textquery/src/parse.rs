@@ -2,17 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_analyzer::{Analyzer, CharacterClass, STEM_SEPARATOR, Scratch, TokenKind};
+use raftsearch_analyzer::{Analyzer, STEM_SEPARATOR, Scratch, TokenKind};
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextOptions};
 use raftsearch_runtime::should_stop;
 
+use crate::synonyms::GROUP_TERM_PREFIX;
 use crate::syntax::{Item, iterate_items};
-use crate::tokens::{QueryToken, TokenList, iterate_covering, split_connected, split_positions};
-use crate::{Clause, Role, TermPattern, TextQuery};
-
-/// The most words of a `label:value` without spaces whose clauses, which grow quadratically, also match it as text.
-const MAX_LABELLED_WORDS: usize = 16;
+use crate::tokens::{QueryToken, TokenList, is_unspaced, iterate_covering, split_connected, split_positions};
+use crate::{Clause, Role, SynonymGroup, TermPattern, TextQuery};
 
 impl TextQuery {
     /// Parses `text`. `default_weights` apply unless `options` has weights. It fails only past [`MAX_QUERY_TERMS`].
@@ -116,32 +114,9 @@ impl<'a> Parser<'a> {
         if matches!(item.role, Role::Excluded | Role::Mandatory)
             || (self.options.syntax == Syntax::Simple && is_code(source.text))
         {
-            let literal = source.text_with_field.and_then(|text| self.add_literal(text, &item));
-            // No term covers a document's `Order:#48213` or `件名:返金`, so its words in order are the alternative to the field.
-            if let Some(text) = source.text_with_field.filter(|_| literal.is_none() && self.analyzer.get_version() > 1)
-            {
-                let is_unspaced =
-                    |text: &str| text.contains(|next| CharacterClass::new(next) == CharacterClass::Unspaced);
-                let lacks_term = is_unspaced(text) || !source.text.starts_with(char::is_alphanumeric);
-                let words = AnalyzedItem { role: item.role, ..self.analyze_item(Item { text, field: None, ..source }) };
-                if let Some(token) = iterate_covering(tokens).find(|token| lacks_term && self.is_searched(token)) {
-                    let in_field = self.add_token(&item, token, true);
-                    return self.add_phrase(&words, &words.list.tokens, Some(in_field));
-                } else if lacks_term && item.role == Role::Excluded {
-                    self.add_phrase(&words, &words.list.tokens, None)?;
-                } else if is_unspaced(text)
-                    && !text.starts_with(|first: char| first.is_ascii_lowercase())
-                    && split_positions(&words.list.tokens).count() <= MAX_LABELLED_WORDS
-                {
-                    // A clause has only one phrase. So the value must occur anywhere, and each of its terms in the field.
-                    for token in tokens.iter().filter(|token| token.is_word()) {
-                        let in_field = self.add_token(&item, token, false);
-                        self.add_phrase(&words, &words.list.tokens, Some(in_field))?;
-                    }
-                    let value = AnalyzedItem { role: item.role, ..self.analyze_item(Item { field: None, ..source }) };
-                    return self.add_phrase(&value, &value.list.tokens, None);
-                }
-            }
+            let literal = source
+                .text_with_field
+                .and_then(|text| self.add_literal(text, &item).or_else(|| self.add_literal_group(text, source)));
             return self.add_phrase(&item, tokens, literal);
         }
         for tokens in split_connected(tokens, self.is_deletion).take_while(|_| !should_stop(1000)) {
@@ -230,9 +205,7 @@ impl<'a> Parser<'a> {
         }
         let (is_one_word, mut words, mut identifier_end) = (split_positions(tokens).count() == 1, Vec::new(), 0);
         for forms in split_positions(tokens) {
-            // A word has this term whether or not it is written with its accents.
-            let unaccented = forms.iter().find(|token| token.kind == TokenKind::Unaccented && !is_one_word);
-            if let Some(token) = unaccented.or(forms.iter().find(|token| token.is_word())) {
+            if let Some(token) = find_phrase_token(forms, is_one_word) {
                 words.push((self.add_token(item, token, is_one_word), token.position - tokens[0].position));
             }
             if let Some(token) = forms.iter().find(|token| token.is_identifier && token.position >= identifier_end) {
@@ -260,6 +233,28 @@ impl<'a> Parser<'a> {
             TermPattern { term: term.into(), prefix, max_edits: 0, field: None },
             item.role != Role::Excluded,
         ))
+    }
+
+    /// Adds a group with the words of `text` in order, if no term covers that `name:word`, as for `Order:#48213` and `件名:返金`.
+    fn add_literal_group(&mut self, text: &str, source: Item<'_>) -> Option<usize> {
+        let lacks_term = text.contains(is_unspaced) || !source.text.starts_with(char::is_alphanumeric);
+        if !lacks_term || self.analyzer.get_version() == 1 {
+            return None;
+        }
+        // Only the group is scored, so its words are added like those of an exclusion.
+        let item = self.analyze_item(Item { text, field: None, ..source });
+        let (role, item) = (source.get_role(self.options.operator), AnalyzedItem { role: Role::Excluded, ..item });
+        let tokens = split_positions(&item.list.tokens).filter_map(|forms| find_phrase_token(forms, false));
+        let words = tokens.take(MAX_QUERY_TERMS).map(|token| (self.add_token(&item, token, false), token.position));
+        let phrases = vec![Clause { role, words: words.collect(), alternatives: Vec::new() }];
+        if let Some(group) = self.query.synonyms.iter().find(|group| group.phrases == phrases) {
+            return Some(group.pattern);
+        }
+        self.word_count += phrases[0].words.len();
+        let term = format!("{GROUP_TERM_PREFIX}{}", self.query.synonyms.len());
+        let pattern = self.query.push_exact_pattern(term, role != Role::Excluded);
+        self.query.synonyms.push(SynonymGroup { pattern, phrases });
+        Some(pattern)
     }
 
     fn add_searched_tokens<'b>(
@@ -333,6 +328,13 @@ impl<'a> Parser<'a> {
         let term_count = self.query.patterns.len().max(self.word_count + pending_word_count);
         check_limit("the term count of `text`", term_count, MAX_QUERY_TERMS)
     }
+}
+
+/// Returns the one of a position's `forms` that a phrase looks for.
+fn find_phrase_token(forms: &[QueryToken], is_one_word: bool) -> Option<&QueryToken> {
+    // A word has this term whether or not it is written with its accents.
+    let unaccented = forms.iter().find(|token| token.kind == TokenKind::Unaccented && !is_one_word);
+    unaccented.or(forms.iter().find(|token| token.is_word()))
 }
 
 /// Returns whether `word` looks like an e-mail address, a ticket number or an error code, whose parts belong together.

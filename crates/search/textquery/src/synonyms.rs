@@ -206,7 +206,7 @@ impl TextQuery {
         Ok(())
     }
 
-    fn push_exact_pattern(&mut self, term: String, is_scored: bool) -> usize {
+    pub(crate) fn push_exact_pattern(&mut self, term: String, is_scored: bool) -> usize {
         self.push_pattern(TermPattern { term, prefix: None, max_edits: 0, field: None }, is_scored)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use raftsearch_analyzer::{Analyzer, Scratch, TokenKind};
+use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch, TokenKind};
 
 /// A token without its byte range.
 #[derive(Clone, Copy)]
@@ -40,6 +40,10 @@ impl TokenList {
     pub fn new(analyzer: Analyzer, text: &str, scratch: &mut Scratch) -> Self {
         let (mut list, mut word_end) = (Self::default(), None);
         analyzer.tokenize(text, scratch, |token| {
+            // No query looks for the characters of its bigrams, and the last one has a position without a word.
+            if token.kind == TokenKind::Part && token.term.starts_with(is_unspaced) {
+                return;
+            }
             let start = token.range.start;
             let continues_word = word_end.is_some_and(|end| start <= end || text.get(end..start) == Some("-"));
             if matches!(token.kind, TokenKind::Word | TokenKind::StopWord) {
@@ -68,6 +72,10 @@ impl TokenList {
         let later_tokens = &self.tokens[self.tokens.partition_point(|token| token.position < position)..];
         later_tokens.iter().find(|token| token.is_word()).map(|token| self.get_term(token))
     }
+}
+
+pub(crate) fn is_unspaced(character: char) -> bool {
+    CharacterClass::new(character) == CharacterClass::Unspaced
 }
 
 /// Splits `tokens` between each two words that no span connects. With `keeps_written_words`, a word as it is written, such

@@ -10,7 +10,7 @@ use super::spans::{Span, SpanRole, count_digits, is_code};
 use super::{compounds, plain_words};
 use crate::folding::{fold_case, fold_spelling, is_optional_vowel_mark};
 use crate::language::Language;
-use crate::unicode::{is_letter_or_number, is_mark};
+use crate::unicode::is_letter_or_number;
 use crate::{MAX_TERM_BYTES, STEM_SEPARATOR, Token, TokenKind, shorten_term};
 
 /// A longer word is not stemmed, so that it fits into one term together with its stem.
@@ -49,24 +49,17 @@ pub(super) struct TokenWriter<'a, E> {
     buffers: &'a mut TermBuffers,
     pub version: u8,
     position: u32,
-    /// The position after the last run of bigrams, and its last character.
-    run_end: Option<(u32, char)>,
     emit: E,
 }
 
 impl<'a, E: FnMut(Token<'_>)> TokenWriter<'a, E> {
     pub fn new(language: Option<Language>, version: u8, buffers: &'a mut TermBuffers, emit: E) -> Self {
-        Self { language, buffers, version, position: 0, run_end: None, emit }
+        Self { language, buffers, version, position: 0, emit }
     }
 
-    /// Skips a position if the bigrams of `run` would seem to overlap the previous ones, as in 東京、京都.
-    pub fn begin_run(&mut self, run: &str) {
-        let overlaps = self.run_end.is_some_and(|(position, last)| position == self.position && run.starts_with(last));
-        self.position += u32::from(overlaps && self.version >= 3);
-    }
-
-    pub fn end_run(&mut self, run: &str) {
-        self.run_end = run.chars().rfind(|&last| !is_mark(last)).map(|last| (self.position, last));
+    /// Ends a position that has no word.
+    pub fn skip_position(&mut self) {
+        self.position += 1;
     }
 
     /// Writes a `word` of lowercase ASCII letters.

@@ -111,23 +111,31 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
         self.words.clear();
     }
 
+    /// From version 3 on, each character has a position. In version 2 the last one shares that of its bigram, so a phrase
+    /// can skip or repeat a character at the end of a run: `3月` matches `3个月`, and `東京都` matches `東京、京都`.
     fn write_bigrams(&mut self, run: Range<usize>, has_unigrams: bool) {
-        self.writer.begin_run(&self.text[run.clone()]);
         split_bigrams(&self.text[run.clone()], |range| {
             let (start, end) = (run.start + range.start, run.start + range.end);
             if should_stop(200) {
                 return;
             }
             let second = self.text[start..end].char_indices().filter(|&(_, character)| !is_mark(character)).nth(1);
-            if let Some((offset, _)) = second.filter(|_| has_unigrams) {
-                let last = (end == run.end).then_some(start + offset..end);
-                for unigram in std::iter::once(start..start + offset).chain(last) {
-                    self.writer.write_form(TokenKind::Part, &self.text[unigram.clone()], self.map_to_source(unigram));
-                }
-            }
+            let first = second.map(|(offset, _)| start..start + offset);
+            let mut last = second.filter(|_| end == run.end).map(|(offset, _)| start + offset..end);
+            let unigrams = first.into_iter().chain(last.take_if(|_| self.writer.version < 3));
+            unigrams.filter(|_| has_unigrams).for_each(|unigram| self.write_unigram(unigram));
             self.writer.write_word(&self.text[start..end], self.map_to_source(start..end));
+            if let Some(last) = last {
+                if has_unigrams {
+                    self.write_unigram(last);
+                }
+                self.writer.skip_position();
+            }
         });
-        self.writer.end_run(&self.text[run]);
+    }
+
+    fn write_unigram(&mut self, range: Range<usize>) {
+        self.writer.write_form(TokenKind::Part, &self.text[range.clone()], self.map_to_source(range));
     }
 }
 

@@ -8,6 +8,7 @@ use super::numbers::{
     MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, is_grouped_number,
     list_numbers, starts_extension,
 };
+use crate::tokens::is_unspaced;
 
 /// The most characters on one side of a range that decide.
 const CONTEXT_LENGTH: usize = 64;
@@ -72,10 +73,6 @@ impl Side {
 
 pub(super) fn is_word_character(character: char) -> bool {
     CharacterClass::new(character).is_word()
-}
-
-pub(super) fn is_unspaced(character: char) -> bool {
-    CharacterClass::new(character) == CharacterClass::Unspaced
 }
 
 impl FieldText {

@@ -2,11 +2,10 @@
 
 use raftsearch_analyzer::{Analyzer, Scratch, TokenKind};
 
-use super::boundaries::is_unspaced;
 use super::literal::Literal;
 use super::numbers::is_digit;
 use crate::TermPattern;
-use crate::tokens::TokenList;
+use crate::tokens::{TokenList, is_unspaced};
 
 /// A comma joins a number with the next one if that has at most this many digits, as in `7,202-555-0143`.
 const MAX_JOINED_DIGITS: usize = 3;

@@ -5,11 +5,11 @@ use std::ops::Range;
 use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch};
 use raftsearch_runtime::should_stop;
 
-use super::boundaries::{CLOSING_BRACKETS, FieldText, OPENING_BRACKETS, is_unspaced, is_word_character};
+use super::boundaries::{CLOSING_BRACKETS, FieldText, OPENING_BRACKETS, is_word_character};
 use super::numbers::{
     PHONE_DIGITS, collect_digits, find_enclosing_number, is_digit, is_group_separator, is_grouped_number, list_numbers,
 };
-use crate::tokens::TokenList;
+use crate::tokens::{TokenList, is_unspaced};
 
 /// More than a phone number has, with its punctuation.
 const MAX_PHONE_BYTES: usize = 48;

@@ -15,12 +15,12 @@ use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
 use raftsearch_runtime::should_stop;
 
-use self::boundaries::{FieldText, is_unspaced};
+use self::boundaries::FieldText;
 use self::candidates::list_necessary_patterns;
 use self::literal::{Literal, find_literals, has_identifier};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
-use crate::tokens::TokenList;
+use crate::tokens::{TokenList, is_unspaced};
 use crate::{Clause, Role, TextQuery, is_same_field};
 
 /// A literal, and what the text demands of it.
@@ -166,14 +166,14 @@ impl TextSelection {
         for (name, text) in fields.filter(|(name, _)| self.words.field_weights.get(*name) != Some(&0.0)) {
             if !exclusions.is_empty() {
                 let matches = matcher.match_field(name, text);
-                if exclusions.iter().any(|clause| matches.find_ranges(clause).next().is_some()) {
+                if exclusions.iter().any(|clause| matches.has_match(&self.words, clause)) {
                     return false;
                 }
             }
             let is_searched = self.weights.get(name) != Some(&0.0);
             if is_searched && !missing_clauses.is_empty() {
                 let matches = matcher.match_whole_words(name, text);
-                missing_clauses.retain(|clause| !matches.has_contiguous_match(clause, text));
+                missing_clauses.retain(|clause| !matches.has_match(&self.words, clause));
             }
             if !self.conditions.is_empty() {
                 let text = FieldText::new(text);

@@ -134,3 +134,40 @@ fn a_synonym_with_a_leading_symbol_matches_after_brackets_and_quotes() {
     collection.put("/synonyms", json!({"rules": [{"terms": ["dotnet", ".net"]}]})).expect_success();
     check_ids(&collection, json!({}), &[("dotnet", "1 2 3 4 5")]);
 }
+
+#[test]
+fn a_phrase_skips_no_character_at_the_end_of_a_run() {
+    let texts = ["3个月", "3月份", "在3月5日", "第一3", "请看第3章", "3개월", "3号楼2层", "เลขที่3 ห้อง"];
+    let cases = [
+        ("\"3月\"", "2 3"),
+        ("月 -3月", "1"),
+        ("\"3个月\"", "1"),
+        ("\"3月5日\"", "3"),
+        ("\"第3\"", "5"),
+        ("\"3월\"", ""),
+        ("\"号楼2\"", "7"),
+        ("\"3号楼\"*", "7"),
+        ("\"เลขที่3 ห้อง\"", "8"),
+    ];
+    let cluster = TestCluster::get_shared();
+    check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+}
+
+#[test]
+fn a_labelled_value_is_a_phrase_in_its_field_or_after_its_label() {
+    for version in [2, 3] {
+        let arguments = vec![format!("--hold-cluster-version={version}")];
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        let collection = cluster.create_collection(json!({"dimensions": 1})).remove(0);
+        collection.load([
+            json!({"id": "1", "text": {"Name": "王小红和李小明", "body": "王小明"}}),
+            json!({"id": "2", "text": {"Name": "是王小明", "body": "Name:李四"}}),
+            json!({"id": "3", "text": {"note": "Name:王小明"}}),
+        ]);
+        let cases = [("Name:王小明", "2 3"), ("name:王小明*", "2 3"), ("王小 -Name:王小明", "1"), ("Name:李四", "2")];
+        check_ids(&collection, json!({"syntax": "simple"}), &cases);
+        check_ids(&collection, json!({"syntax": "simple", "field_weights": {"note": 0}}), &[("Name:王小明", "2")]);
+        let response = search_text(&collection, "Name:王小明 -是", json!({"syntax": "simple", "highlight": true}));
+        assert_eq!(response["hits"][0]["highlights"], json!({"note": ["<em>Name:王小明</em>"]}));
+    }
+}
