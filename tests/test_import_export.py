@@ -314,3 +314,22 @@ def test_export_without_the_feed_and_the_aliases_fails_when_its_alias_moves(vers
         assert moved.returncode != 0
         assert {json.loads(line)["text"] for line in moved.stdout.splitlines()} == {"old"}
         assert [json.loads(line)["text"] for line in repeated.stdout.splitlines()] == ["new"] * 60
+
+
+@pytest.mark.parametrize("limits", [(1400, 1800), (1800, 1400), (9000, 1400, 9000), (1200, 1400)])
+def test_last_row_wins_if_the_body_limit_changes_between_runs(importer, limits):
+    texts = ["a" * 1200, "b" * 300, "c" * 1000, "d" * 1000]
+    importer.write_rows(*({"id": 1, "text": text} for text in texts))
+    # The first run loses the response to the last row, and the second of three runs that to the first row.
+    for limit, last_text in zip(limits, [*[b"ddd", b"aaa"][: len(limits) - 1], None], strict=True):
+
+        def limit_request(request, forward, limit=limit, last_text=last_text):
+            if len(request.body) > limit:
+                return ProxyResponse(413)
+            response = forward(request)
+            return None if last_text and last_text in request.body else response
+
+        importer.proxy.handle = limit_request
+        result = importer.run_import("--checkpoint", "checkpoint")
+        assert ("resumes it" in result.stderr) == bool(last_text)
+    assert importer.read_texts() == texts[-1:]

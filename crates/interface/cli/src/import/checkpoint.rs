@@ -36,7 +36,7 @@ pub struct Checkpoint {
     pub token: Option<Token>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
-    /// The requests of those batches, by idempotency key.
+    /// The requests of those batches, and the split ones of all unfinished batches, by idempotency key.
     #[serde(default)]
     pub append_parts: BTreeMap<u64, BTreeMap<String, PartState>>,
 }
@@ -46,7 +46,7 @@ pub struct Checkpoint {
 pub enum PartState {
     /// It may have been applied.
     Sent,
-    /// It was not applied, and its halves may have been.
+    /// It was not applied, and its halves may have been. A single row stays rejected, since later rows may have applied.
     Split,
 }
 

@@ -75,9 +75,9 @@ impl Report {
         self.save_progress(self.checkpoint.counts, "")
     }
 
-    /// Records the `state` of the request `key`, if the batch from `first_row_index` has appends.
+    /// Records the `state` of the request `key`. Unless the batch from `first_row_index` has appends, only a split counts.
     pub fn record_part(&mut self, first_row_index: u64, key: &str, state: PartState) -> Result<()> {
-        if !self.checkpoint.append_times.contains_key(&first_row_index) {
+        if state == PartState::Sent && !self.checkpoint.append_times.contains_key(&first_row_index) {
             return Ok(());
         }
         self.checkpoint.append_parts.entry(first_row_index).or_default().insert(key.to_owned(), state);

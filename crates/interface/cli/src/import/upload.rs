@@ -13,7 +13,7 @@ use raftsearch_client::{ClientError, Collection};
 use raftsearch_model::{Error, ErrorCode, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
 use super::checkpoint::{KEY_RETENTION, PartState};
@@ -67,7 +67,8 @@ pub async fn upload_batches(
 }
 
 /// Writes `lines` in order, and halves a part whose size a proxy refuses. `report` records the parts, so that a resumed
-/// import sends the same ones under the same idempotency keys, whatever the proxy's limit is by then.
+/// import sends the same ones under the same idempotency keys. Only a lowered limit splits them further, if they have no
+/// appends. Each key covers the earlier parts too, so that all parts after a repeated one apply again.
 async fn write_lines(
     collection: Collection,
     lines: Bytes,
@@ -78,10 +79,12 @@ async fn write_lines(
     let (mut outcomes, start) = (Vec::new(), Instant::now());
     let import_id = report.lock().checkpoint.import_id;
     let first_send_time = report.lock().checkpoint.append_times.get(&first_row_index).copied();
-    let mut parts = vec![lines];
+    let (mut parts, mut previous_hash) = (vec![lines], 0);
     while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
         let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
-        let key = format!("import-{import_id:x}-{first_row_index}-{}-{:x}", outcomes.len(), xxh3_64(&part));
+        let hash = xxh3_64_with_seed(&part, previous_hash);
+        let key = format!("import-{import_id:x}-{first_row_index}-{}-{hash:x}", outcomes.len());
+        let mut refusal = Error::new(ErrorCode::TooLarge, "the row was too large for the interrupted import");
         let earlier_state = report.lock().get_part_state(first_row_index, &key);
         let may_fit = middle.is_none() || part.len() <= max_body_bytes.load(Ordering::Relaxed);
         if earlier_state.map_or(may_fit, |state| state == PartState::Sent) {
@@ -94,11 +97,13 @@ async fn write_lines(
             match write.await.ok().context("the idempotency key of the interrupted request has expired")? {
                 Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
                     max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);
-                    if earlier_state.is_some() || middle.is_none() {
-                        let error = earlier_state.map_or(error, |_| Error::new(ErrorCode::TooLarge, UNREPEATABLE_PART));
+                    if earlier_state.is_some() {
+                        let error = Error::new(ErrorCode::TooLarge, UNREPEATABLE_PART);
                         outcomes.extend(memchr_iter(b'\n', &part).map(|_| Err(error.clone())));
+                        previous_hash = hash;
                         continue;
                     }
+                    refusal = error;
                 }
                 result => {
                     let part_outcomes = result?;
@@ -108,12 +113,18 @@ async fn write_lines(
                         parts.clear();
                     }
                     outcomes.extend(part_outcomes);
+                    previous_hash = hash;
                     continue;
                 }
             }
         }
         report.lock().record_part(first_row_index, &key, PartState::Split)?;
-        parts.extend(middle.into_iter().flat_map(|middle| [part.slice(middle + 1..), part.slice(..=middle)]));
+        if let Some(middle) = middle {
+            parts.extend([part.slice(middle + 1..), part.slice(..=middle)]);
+        } else {
+            outcomes.push(Err(refusal));
+            previous_hash = hash;
+        }
     }
     Ok((outcomes, start.elapsed()))
 }
