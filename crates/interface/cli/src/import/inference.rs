@@ -22,7 +22,8 @@ static LOCALIZED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(r"^[(−+-]?([$€£¥]\s?-?)?((\d{1,3}([,.'’\s]\d{3})+|\d+)([.,]\d+)?|\.\d+)\s?[)$€£¥-]?$")
 });
 /// Digits that a number would not keep: a leading zero, a phone number, a serial number, or a code such as `12E3`.
-static NUMERIC_CODE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^(0\d+|\+\d{7,}|\d{20,}|\d+[eE]\d+)$"));
+static NUMERIC_CODE: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"^(0\d+(\.\d+)?|\+\d{7,}|\+\d{1,3}\.\d{9,}|\d{20,}|\d+[eE]\d+)$"));
 static DATE_NAME: LazyLock<Regex> = LazyLock::new(|| compile_name_pattern("date|created|updated|modified|due|at$"));
 static CODE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_name_pattern(r"\pL*version|ver|release|build|firmware|revision|os|code|sku|section|phone|mobile|fax|ip|id")

@@ -1,6 +1,7 @@
 //! Reads JSON Lines, arrays of rows, and objects that wrap such an array, one row at a time.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, BufRead, Read};
@@ -35,10 +36,10 @@ impl JsonLayout {
         if rows_key.is_some() || elements.is_some_and(|elements| elements.starts_with(b"{")) {
             return Ok(Self::Arrays(rows_key.unwrap_or_default().to_owned()));
         }
-        let mut probe = Probe::new(mapping);
         let position = Position::default();
+        let mut probe = Probe::new(mapping, &position);
         let mut deserializer = create_deserializer(input.open_text(false)?, &position);
-        // A value past the size of a row is a wrapper. Any other error recurs when the rows are read.
+        // An error recurs when the rows are read.
         let result = Walk { path: "", handler: &mut probe }.deserialize(&mut deserializer);
         let mut lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
         let first_line = lines.next().unwrap_or_default();
@@ -57,7 +58,7 @@ impl JsonLayout {
         let spans_lines = result.is_ok() && !is_on_first_line();
         let mut probe_next_value = || {
             position.row_byte_count.set(0);
-            let mut probe = Probe::new(mapping);
+            let mut probe = Probe::new(mapping, &position);
             result.as_ref().ok()?;
             Walk { path: "", handler: &mut probe }.deserialize(&mut deserializer).ok().map(|()| probe)
         };
@@ -68,13 +69,13 @@ impl JsonLayout {
             probe.check_only_value()?;
         }
         let later_values = std::iter::successors(second_value, |_| probe_next_value());
-        if probe.is_row() || probe.candidates.is_empty() || !are_wrappers(later_values)? {
+        if probe.is_row() || probe.candidates.is_empty() || !are_wrappers(&mut probe, later_values)? {
             let has_lines = !(is_indented || spans_lines || shares_line || first_line.contains(&b'\r'));
             return Ok(if has_lines { Self::Lines } else { Self::Objects });
         }
-        let best_rank = probe.candidates.iter().map(|(rank, _)| *rank).max();
-        probe.candidates.retain(|(rank, _)| Some(*rank) == best_rank);
-        let mut paths = Vec::from_iter(probe.candidates.into_iter().map(|(_, path)| path));
+        let best_rank = probe.candidates.values().copied().max();
+        probe.candidates.retain(|_, rank| Some(*rank) == best_rank);
+        let mut paths = Vec::from_iter(probe.candidates.into_keys());
         ensure!(paths.len() == 1, "the rows may be in any of the arrays {paths:?}; pass --rows-key");
         eprintln!("The rows are read from the array {:?}.", paths[0]);
         Ok(Self::Arrays(paths.remove(0)))
@@ -112,7 +113,8 @@ impl JsonLayout {
 }
 
 /// Returns whether a file whose first value seems to wrap rows does so, or else has rows of which some lack a column.
-fn are_wrappers<'a>(later_values: impl Iterator<Item = Probe<'a>>) -> Result<bool> {
+/// Adds the candidates of `later_values` to those of `first`.
+fn are_wrappers<'a>(first: &mut Probe, later_values: impl Iterator<Item = Probe<'a>>) -> Result<bool> {
     let (mut row_count, mut wrapper_count) = (0_u64, 1);
     for value in later_values {
         let has_array = !value.candidates.is_empty();
@@ -121,6 +123,7 @@ fn are_wrappers<'a>(later_values: impl Iterator<Item = Probe<'a>>) -> Result<boo
         if value.is_row() && (has_array || row_count > wrapper_count) {
             return Ok(false);
         }
+        value.candidates.iter().for_each(|(path, &rank)| first.add_candidate(path, rank));
     }
     ensure!(
         row_count == 0,
@@ -229,25 +232,34 @@ trait Handler {
 /// Finds out whether a value is a row, and else which of its arrays may hold the rows.
 struct Probe<'a> {
     mapping: &'a Mapping,
+    position: &'a Position,
     has_content: bool,
     has_id: bool,
     /// Whether a column holds an object with numbers as keys, as in the default layout of a pandas data frame.
     has_row_numbers: bool,
-    /// Each top-level key, and a hash of the keys of its value if that has any.
+    /// Each top-level key, and a hash of its value's keys, or of its length if it is a list of several values.
     columns: Vec<(String, Option<DefaultHasher>)>,
     /// The paths of arrays, each with whether any of its objects has a content column, and an id column.
-    candidates: Vec<((bool, bool), String)>,
+    candidates: BTreeMap<String, (bool, bool)>,
 }
 
 impl<'a> Probe<'a> {
-    fn new(mapping: &'a Mapping) -> Self {
+    fn new(mapping: &'a Mapping, position: &'a Position) -> Self {
         Self {
             mapping,
+            position,
             has_content: false,
             has_id: false,
             has_row_numbers: false,
             columns: Vec::new(),
-            candidates: Vec::new(),
+            candidates: BTreeMap::new(),
+        }
+    }
+
+    fn add_candidate(&mut self, path: &str, (has_content, has_id): (bool, bool)) {
+        if has_content || has_id {
+            let rank = self.candidates.entry(path.to_owned()).or_default();
+            *rank = (rank.0 || has_content, rank.1 || has_id);
         }
     }
 
@@ -256,7 +268,7 @@ impl<'a> Probe<'a> {
     }
 
     /// Returns whether the value has the default layout of a pandas data frame, in which each column is an object with
-    /// the same keys. A row that has only a text with named fields has that layout too.
+    /// the same keys, or has lists of one length. A row with only a text of named fields or paragraphs has that layout too.
     fn is_data_frame(&self) -> bool {
         let is_content = |name| self.mapping.iter_content_columns().any(|column| is_same_name(column, name));
         let mut hashes = self.columns.iter().map(|(_, hasher)| hasher.as_ref().map(Hasher::finish));
@@ -267,8 +279,8 @@ impl<'a> Probe<'a> {
     /// Fails if the file's only value has a column of a row, but may also hold many rows.
     fn check_only_value(&self) -> Result<()> {
         ensure!(!self.has_row_numbers && !self.is_data_frame(), describe_data_frame());
-        match self.candidates.iter().find(|(rank, _)| *rank == (true, true) && self.has_content != self.has_id) {
-            Some((_, path)) => bail!("the object seems to wrap the rows in {path:?}; pass --rows-key, {ONE_ROW}"),
+        match self.candidates.iter().find(|(_, rank)| **rank == (true, true) && self.has_content != self.has_id) {
+            Some((path, _)) => bail!("the object seems to wrap the rows in {path:?}; pass --rows-key, {ONE_ROW}"),
             None => Ok(()),
         }
     }
@@ -298,19 +310,28 @@ impl Handler for Probe<'_> {
         let Some(first_element) = elements.next_element::<Box<RawValue>>()? else { return Ok(()) };
         let mut parents = self.mapping.iter_content_columns().filter_map(|column| column.rsplit_once('.'));
         self.has_content |= parents.any(|(parent, _)| is_same_name(parent, path));
-        let (mut has_content, mut has_id, candidate_count) = (false, false, self.candidates.len());
+        let (mut rank, mut has_only_objects, mut length) = ((false, false), true, 0_u64);
         let mut next_element = Some(first_element);
         while let Some(element) = next_element {
-            let Ok(mut object) = Object::parse(element.get()) else { return IgnoredAny.visit_seq(elements).map(drop) };
-            has_content |= self.mapping.iter_content_columns().any(|column| object.contains(column));
-            has_id |= self.mapping.get_id_column().is_some_and(|column| object.contains(column));
-            // The candidate is recorded before the next read, which fails in an array that exceeds the size of a row.
-            self.candidates.truncate(candidate_count);
-            self.candidates.extend((has_content || has_id).then(|| ((has_content, has_id), path.to_owned())));
-            if has_content && has_id {
-                return IgnoredAny.visit_seq(elements).map(drop);
+            if has_only_objects && rank != (true, true) {
+                if let Ok(mut object) = Object::parse(element.get()) {
+                    rank.0 |= self.mapping.iter_content_columns().any(|column| object.contains(column));
+                    rank.1 |= self.mapping.get_id_column().is_some_and(|column| object.contains(column));
+                    // The candidate is recorded before the next read, which fails in a truncated file.
+                    self.add_candidate(path, rank);
+                } else {
+                    has_only_objects = false;
+                }
             }
+            length += 1;
+            self.position.row_byte_count.set(0);
             next_element = elements.next_element()?;
+        }
+        if let Some((_, hasher)) = self.columns.last_mut().filter(|(name, _)| name == path)
+            && length > 1
+            && !has_only_objects
+        {
+            length.hash(hasher.get_or_insert_default());
         }
         Ok(())
     }

@@ -190,11 +190,12 @@ impl Mapping {
         }
         let mut columns = self.prepare_columns(&row.json)?;
         let id = match self.get_id_column() {
-            Some(name) => remove_identifier(&mut columns, name)?
+            Some(name) => self
+                .take_identifier(&mut columns, name)?
                 .with_context(|| format!("the row has no `{name}`; see --id-column"))?,
             None => format!("{:032x}", xxh3_128_with_seed(row.json.as_bytes(), row_index)),
         };
-        let row_tenant = remove_identifier(&mut columns, self.get_tenant_column())?;
+        let row_tenant = self.take_identifier(&mut columns, self.get_tenant_column())?;
         if let Some((row_tenant, tenant)) = row_tenant.as_ref().zip(self.tenant.as_ref()) {
             ensure!(row_tenant == tenant, "the row's tenant is {row_tenant:?}, but --tenant is {tenant:?}");
         }
@@ -243,6 +244,14 @@ impl Mapping {
             result.with_context(|| format!("column `{name}` is invalid; see --type"))?;
         }
         Ok(columns)
+    }
+
+    /// Returns the id or tenant in the column `name`, and removes it unless it is also a text column.
+    fn take_identifier(&self, columns: &mut Object, name: &str) -> Result<Option<String>> {
+        match self.text_columns.iter().any(|column| is_same_name(column, name)) {
+            true => remove_identifier(&mut Object(columns.0.clone()), name),
+            false => remove_identifier(columns, name),
+        }
     }
 
     /// Removes the bulk line's field `name`, unless an option gives that column another role. Null is no value.

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
+use raftsearch_model::limits::MAX_FIELD_NAME_BYTES;
 
 use super::cell::ColumnType;
 use super::dialect::Dialect;
@@ -52,6 +53,11 @@ impl Table {
         let mut quoting = QuotingEvidence::default();
         while let Some(record) = records.read_record()? {
             let is_rejected = record.has_misplaced_quote()? || table.check_cell_count(record.cells).is_err();
+            ensure!(
+                !table.is_header(record.cells, &names),
+                "line {} is a header with other columns; import each file by itself",
+                record.line_number
+            );
             if !trusts_quotes {
                 record.check_single_row(names.len(), id_index)?;
                 quoting.add_record(&record, names.len(), id_index);
@@ -117,6 +123,22 @@ impl Table {
             cells.len()
         );
         Ok(())
+    }
+
+    /// Returns whether `cells` has several of the header's `names`, one of them as its id, or without ids as its text.
+    fn is_header(&self, cells: &ByteRecord, names: &[String]) -> bool {
+        let is_name = |cell: &[u8], name: &str| {
+            !name.is_empty() && is_same_name(String::from_utf8_lossy(cell).trim_matches(['\u{feff}', '"']), name)
+        };
+        let find_column = |role| self.columns.iter().find(|column| column.role == role);
+        let cell = find_column(Role::Id).or(find_column(Role::Text)).and_then(|column| cells.get(column.indexes[0]));
+        cell.is_some_and(|cell| cell.len() <= MAX_FIELD_NAME_BYTES && names.iter().any(|name| is_name(cell, name)))
+            && self
+                .columns
+                .iter()
+                .filter(|column| cells.iter().any(|cell| is_name(cell, &column.name)))
+                .nth(1)
+                .is_some()
     }
 
     fn is_summary(&self, cells: &ByteRecord) -> bool {

@@ -243,6 +243,7 @@ fn other_quoted_cells_do_not_hide_stray_quotes() {
 fn a_data_frame_is_not_taken_for_one_row() {
     for frame in [
         r#"{"text": {"alpha": "a", "be": "b"}}"#,
+        r#"{"text": ["a", "b"], "status": ["open", "new"]}"#,
         r#"{"status": {"jo@x.example": "open", "be": null}, "Text": {"jo@x.example": "a", "be": "b"}}"#,
         r#"{"id": {"alpha": 1, "be": 2}, "text": {"alpha": "a", "be": "b"}}"#,
         r#"{"text": {"0": "a", "1": "b"}}{"text": {"0": "c"}}"#,
@@ -258,4 +259,39 @@ fn a_data_frame_is_not_taken_for_one_row() {
     ] {
         assert_eq!(select_values(file, &[], "/text/body"), json!(vec!["b"; row_count]));
     }
+}
+
+#[test]
+fn every_array_of_a_file_may_hold_the_rows() {
+    let row = json!({"id": 1, "text": "a"});
+    let pages = [json!({"tickets": [], "comments": [row]}), json!({"tickets": [row], "comments": []})];
+    expect_refusal(&format_lines(pages), "", "pass --rows-key");
+    let large_rows = vec![json!({"id": 1, "text": "a".repeat(1 << 20)}); 33];
+    let result = convert_text(&json!({"first": large_rows, "second": [row]}).to_string(), "");
+    assert!(result.is_err_and(|error| error.contains("pass --rows-key")));
+}
+
+#[test]
+fn an_id_or_tenant_may_also_be_a_text_column() {
+    let options = ["--id-column=key", "--tenant-column=company", "--text-column=key,company,body"];
+    let expected = json!([{"key": "SUP-7", "company": "acme", "body": "a"}]);
+    for file in ["key,company,body\nSUP-7,acme,a\n".to_owned(), expected.to_string()] {
+        assert_eq!(select_values(file, &options, "/text"), expected);
+    }
+}
+
+#[test]
+fn a_code_with_a_point_keeps_its_digits() {
+    for cell in ["01.10", "+1.2025550140"] {
+        let table = format!("id,text,c\n1,a,{cell}\n2,b,47.10\n");
+        assert_eq!(select_values(table, &[], "/metadata/c"), json!([cell, "47.10"]));
+    }
+}
+
+#[test]
+fn a_second_header_with_other_columns_is_refused() {
+    for header in ["id,text,status", "\u{feff}ID,Text", "text,status,id,owner"] {
+        expect_refusal(&format!("id,text,owner\n1,a,kim\n{header}\n2,b,closed\n"), "", "line 3 is a header");
+    }
+    assert_eq!(select_values("id,text,vip\nid,a,\n2,text,vip\n", &[], "/id"), json!(["id", "2"]));
 }
