@@ -181,7 +181,10 @@ impl Calendar {
         let offset = self.zone.to_offset(time);
         let round_down = |length_ms: i64| {
             let time_ms = time.as_millisecond();
-            time_ms - (time_ms + i64::from(offset.seconds()) * 1000).rem_euclid(length_ms)
+            let start = convert_time(time_ms - (time_ms + i64::from(offset.seconds()) * 1000).rem_euclid(length_ms));
+            // A change of the offset by a part of the interval starts a new one.
+            let transition = (self.zone.to_offset(start) != offset).then(|| self.zone.following(start).next());
+            transition.flatten().map_or(start, |transition| transition.timestamp()).as_millisecond()
         };
         let date = offset.to_datetime(time).date();
         let first_date = match self.interval {
@@ -227,6 +230,8 @@ mod tests {
             (Interval::Hour, "Europe/Berlin", "2024-10-27T00:30:00Z", "2024-10-27T02:00:00+02:00"),
             (Interval::Hour, "Europe/Berlin", "2024-10-27T01:30:00Z", "2024-10-27T02:00:00+01:00"),
             (Interval::Day, "America/Sao_Paulo", "2018-11-04T12:00:00Z", "2018-11-04T01:00:00-02:00"),
+            (Interval::Hour, "Australia/Lord_Howe", "2024-10-05T15:45:00Z", "2024-10-06T02:30:00+11:00"),
+            (Interval::Hour, "Australia/Lord_Howe", "2024-04-06T15:15:00Z", "2024-04-07T01:30:00+10:30"),
             (Interval::Hour, "+05:30", "2024-01-01T00:00:00Z", "2024-01-01T05:00:00+05:30"),
             (Interval::Week, "UTC", "2023-01-01T23:00:00Z", "2022-12-26T00:00:00Z"),
             (Interval::Quarter, "UTC", "1969-12-31T23:59:59Z", "1969-10-01T00:00:00Z"),
