@@ -22,9 +22,9 @@ def test_offset_page_keeps_its_hits_across_a_merge():
             cluster.write_bulk(collection, [{"id": id, "vector": vectors[id]} for id in range(start, start + 5000)])
         cluster.send_checked(1, "DELETE", f"{collection}/documents/0")
 
-        def read_second_pages():
-            return [search_ids(cluster, collection, vector=vector, offset=10) for vector in vectors[:100]]
+        def read_fifth_pages():
+            return [search_ids(cluster, collection, vector=vector, offset=40) for vector in vectors[:100]]
 
-        expected = read_second_pages()
+        expected = read_fifth_pages()
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
-        assert read_second_pages() == expected
+        assert read_fifth_pages() == expected

@@ -146,7 +146,17 @@ impl SearchRequest {
         self.text.is_some() && self.has_vector_ranking()
     }
 
-    /// Returns the window that a hybrid search fuses next when its page ends past the documents of `window`.
+    /// Returns the first window of a search whose order depends on its windows. It is the same for every `offset`.
+    pub fn get_first_window(&self) -> Option<usize> {
+        if self.is_hybrid() {
+            return Some(self.rank_window);
+        }
+        // A cursor lists the earlier hits, so its page does not depend on their order.
+        (self.has_vector_ranking() && !self.exact && self.search_after.is_none())
+            .then(|| self.rank_window.max(self.limit))
+    }
+
+    /// Returns the window that a search ranks next when its page ends past the documents of `window`.
     pub fn widen_window(window: usize) -> usize {
         (4 * window).min(crate::limits::MAX_RESULT_WINDOW)
     }

@@ -1,4 +1,4 @@
-//! Makes the pages of a hybrid search use the same replicas, grouped in the same way, through any node.
+//! Makes the pages of a search with a vector use the same replicas, grouped in the same way, through any node.
 //!
 //! A node's approximate vector ranking depends on the shards that it searches together. So a coordinator records each
 //! search's grouping, and a search with an `offset` asks all nodes for the latest one. Every grouping gives a right
@@ -78,7 +78,7 @@ pub(crate) fn hash_paged_search(
     request: &SearchRequest,
     version: FormatVersion,
 ) -> Option<u64> {
-    (request.is_hybrid() && !request.exact && !request.is_sorted()).then(|| {
+    (request.has_vector_ranking() && !request.exact && !request.is_sorted()).then(|| {
         let inputs = [
             request.tenant.as_bytes(),
             request.text.as_deref().unwrap_or_default().as_bytes(),

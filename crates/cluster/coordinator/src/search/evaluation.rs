@@ -46,6 +46,9 @@ pub(super) fn evaluate_parts(
         Selection::Page(page) => page,
         Selection::Window(window) => return Ok(Evaluation::Window(window)),
     };
+    if !request.is_hybrid() {
+        rankings.vector.truncate(request.rank_window.max(request.get_page_end()));
+    }
     let total_hits = request.track_total_hits.then(|| summary::count_documents(parts, &rankings));
     let facets = summary::count_facets(parts, &rankings, request)?;
     let cursor = request.create_next_cursor(page.iter().map(|entry| entry.get_identity().compute_hash()));

@@ -1,7 +1,7 @@
-//! Selects the page of a ranked search, which for a hybrid search may lie past the windows of its rankings.
+//! Selects the page of a ranked search, which with a vector may lie past the windows of its rankings.
 //!
-//! Fusing wider windows changes the order of the first hits. So the order is that of `rank_window`, followed by the
-//! documents that each wider window of a fixed series adds. It depends on neither `offset` nor `limit`.
+//! A wider window changes the first hits, through the fusion and through the approximate vector ranking. So the order is
+//! that of the first window, followed by the documents that each wider window of a fixed series adds, for every `offset`.
 
 use raftsearch_index::{HitIdentity, RowAddress};
 use raftsearch_model::{LogIndex, SearchRequest, ShardId};
@@ -37,20 +37,20 @@ impl Pager {
         let page_end = request.get_page_end();
         let returned_hits: HashSet<_> = request.get_returned_hits().iter().collect();
         let is_returned = |hit: HitIdentity| !returned_hits.is_empty() && returned_hits.contains(&hit.compute_hash());
-        if !request.is_hybrid() || page_end <= request.rank_window {
+        let Some(first_window) = request.get_first_window().filter(|&window| window < page_end) else {
             let ranks = request.offset..request.offset + request.limit;
             return Selection::Page(fuse_rankings(parts, rankings, request, ranks, is_returned));
-        }
+        };
         let positions = list_positions(parts);
-        if window > request.rank_window && positions != self.positions {
+        if window > first_window && positions != self.positions {
             *self = Self::default();
-            return Selection::Window(request.rank_window);
+            return Selection::Window(first_window);
         }
         self.positions = positions;
         let listed_hits: HashSet<_> = self.entries.iter().map(PageEntry::get_identity).collect();
         let missing_count = page_end - self.entries.len();
         let mut added = fuse_rankings(parts, rankings, request, 0..missing_count, |hit| listed_hits.contains(&hit));
-        if let Some(last) = self.entries.last() {
+        if let Some(last) = self.entries.last().filter(|_| request.is_hybrid()) {
             for (rank, entry) in (self.entries.len() + 1..).zip(&mut added) {
                 entry.score = last.score * self.entries.len() as f64 / rank as f64;
             }
@@ -65,7 +65,13 @@ impl Pager {
         page.drain(..request.offset.min(page.len()));
         page.retain(|entry| !is_returned(entry.get_identity()));
         page.truncate(request.limit);
-        if window > request.rank_window {
+        if !request.is_hybrid() {
+            // A wider window may add a neighbor that is nearer than the last hits of the narrower one.
+            page.sort_by(|left, right| {
+                (right.score + 0.0).total_cmp(&(left.score + 0.0)).then_with(|| left.id.cmp(&right.id))
+            });
+        }
+        if window > first_window {
             // Another replica may have answered for a wider window, and its rows differ.
             for entry in &mut page {
                 (entry.part_index, entry.row) = (locate_shard(parts, entry.shard).0, RowAddress::UNKNOWN);

@@ -109,10 +109,11 @@ impl QueryBuilder {
         check_sort(request, version)?;
         let page_end = request.get_page_end();
         let is_sorted = request.is_sorted();
-        let window = match (request.has_vector_ranking(), request.has_aggregations()) {
-            (true, _) if request.is_hybrid() || is_sorted => request.rank_window,
-            (true, true) => request.rank_window.max(page_end),
-            _ => page_end,
+        let window = match request.get_first_window() {
+            _ if request.has_vector_ranking() && is_sorted => request.rank_window,
+            Some(window) => window,
+            None if request.has_vector_ranking() && request.has_aggregations() => request.rank_window.max(page_end),
+            None => page_end,
         };
         let resolver = TimeResolver::new(coordinator, version);
         let facet_buckets = resolver.resolve_buckets(&request.facets)?;
@@ -177,7 +178,7 @@ impl QueryBuilder {
         is_changed
     }
 
-    /// Changes how many hits each ranking of a hybrid search must get right.
+    /// Changes how many hits each ranking must get right.
     pub fn set_window(&mut self, window: usize) {
         let query = Arc::make_mut(&mut self.full_query);
         if let Some(keyword) = &mut query.keyword {
