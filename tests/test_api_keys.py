@@ -149,3 +149,29 @@ def test_response_limit_of_mget_counts_nothing_hidden():
             body = {"ids": [id] * 300, "timeout_ms": 50_000}
             documents = cluster.send_checked(1, "POST", f"{collection}/mget", body, api_key=api_key)["documents"]
             assert [document and document["text"] for document in documents] == [expected] * 300
+
+
+STORES_INVERTIBLE_HASHES = pytest.mark.xfail(raises=AssertionError, reason="segments of version 2 store XXH3 hashes")
+
+
+@pytest.mark.parametrize("version", [pytest.param("2", marks=STORES_INVERTIBLE_HASHES), "3"])
+def test_path_with_the_hash_of_a_hidden_key_reads_nothing(version):
+    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
+        collection = cluster.create_collection(shards=1)
+        cluster.write_bulk(
+            collection, [{"id": "1", "text": "a"}, {"id": "2", "metadata": {"customer_email": "jo@example.com"}}]
+        )
+        grant = {"actions": ["search"], "hidden_fields": ["metadata.customer_email"]}
+        api_key = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
+        path = "x97877.6eXRBx1r"  # It has the same XXH3 hash as the hidden key.
+        for _ in range(2):
+            response = cluster.send_checked(
+                1,
+                "POST",
+                f"{collection}/search",
+                {"filter": {"$id": "2"}, "facets": [path], "limit": 0, "consistency": "linearizable"},
+                api_key=api_key,
+            )
+            assert response["facets"] == {path: []}
+            cluster.send_checked(1, "DELETE", f"{collection}/documents/1")
+            cluster.send_checked(1, "POST", f"{collection}/purge")  # It moves the document to a segment.

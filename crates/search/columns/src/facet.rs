@@ -44,7 +44,7 @@ impl FacetCounts {
             return;
         }
         let mut values: SmallVec<[&[u8]; 4]> =
-            row.iterate_entries().filter(|&(column, _)| column == key.0).map(|(_, value)| value).collect();
+            row.iterate_entries().filter(|&(column, _)| column == key.0.hash).map(|(_, value)| value).collect();
         values.sort_unstable();
         values.dedup();
         values.into_iter().take_while(|_| !should_stop(VALUE_COST_NS)).for_each(|value| self.add_value(value, 1));

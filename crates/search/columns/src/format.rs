@@ -11,6 +11,7 @@
 //! A long dense column with few values also has a bitmap of the rows of each value, so a filter reads one bit per row.
 //!
 //! Version 2 has the layout and the columns of version 1, and also the instants of timestamps that are not in RFC 3339.
+//! Version 3 identifies a column by another hash of its path.
 
 use bytemuck::{Pod, Zeroable};
 

@@ -25,7 +25,7 @@ impl GroupKey {
     /// Returns the group of `row`.
     pub fn find_parsed_group(self, row: &ParsedRow) -> Option<&[u8]> {
         row.iterate_entries()
-            .filter(|&(column, value)| column == self.0 && is_group(value))
+            .filter(|&(column, value)| column == self.0.hash && is_group(value))
             .map(|(_, value)| value)
             .min()
     }

@@ -150,15 +150,16 @@ impl ColumnsReader {
     }
 
     pub(crate) fn find_column(&self, key: ColumnKey) -> Result<Option<Column<'_>>, Corruption> {
+        let hash = key.get_stored_hash(self.version);
         let locate = |index: u32| size_of::<Header>() + index as usize * size_of::<ColumnDescriptor>();
         let index = find_partition_point(0..self.column_count, |index| {
-            Ok(self.section.read_value::<u64>(locate(index))? < key.0)
+            Ok(self.section.read_value::<u64>(locate(index))? < hash)
         })?;
         if index == self.column_count {
             return Ok(None);
         }
         let descriptor: ColumnDescriptor = self.section.read_value(locate(index))?;
-        (descriptor.key == key.0).then(|| Column::open(&self.section, descriptor, self.row_count)).transpose()
+        (descriptor.key == hash).then(|| Column::open(&self.section, descriptor, self.row_count)).transpose()
     }
 }
 

@@ -38,7 +38,7 @@ impl ParsedRow {
         let mut entries = SmallVec::<[u8; 256]>::new();
         flatten_json(root, json, FormatVersion::LATEST, &mut Vec::with_capacity(64), |column, value| {
             signature |= compute_signature(column, value);
-            entries.extend_from_slice(&column.0.to_le_bytes());
+            entries.extend_from_slice(&column.hash.to_le_bytes());
             if value.len() < usize::from(LONG_LENGTH) {
                 entries.push(value.len() as u8);
             } else {
@@ -76,7 +76,7 @@ impl ParsedRow {
     }
 
     fn has_value(&self, column: ColumnKey, values: &ValueSet) -> bool {
-        self.iterate_entries().any(|(key, value)| key == column && values.contains(value))
+        self.iterate_entries().any(|(hash, value)| hash == column.hash && values.contains(value))
     }
 
     #[inline(never)]
@@ -88,18 +88,20 @@ impl ParsedRow {
             Node::Not(node) => !self.matches_node(node),
             Node::Condition { column, values } => self.has_value(*column, values),
             Node::Instants { instant_columns, values, .. } => {
-                self.iterate_entries().any(|(key, value)| instant_columns.contains(&key) && values.contains(value))
+                let hashes = instant_columns.map(|column| column.hash);
+                self.iterate_entries().any(|(hash, value)| hashes.contains(&hash) && values.contains(value))
             }
             Node::Periods { column, days } => {
-                self.iterate_entries().any(|(key, value)| key == *column && is_period_within(value, days))
+                self.iterate_entries().any(|(hash, value)| hash == column.hash && is_period_within(value, days))
             }
-            Node::Strings { column, values } => self
-                .iterate_entries()
-                .any(|(key, value)| key == *column && values.contains(value) && convert_to_instant(value).is_none()),
+            Node::Strings { column, values } => self.iterate_entries().any(|(hash, value)| {
+                hash == column.hash && values.contains(value) && convert_to_instant(value).is_none()
+            }),
         }
     }
 
-    pub(crate) fn iterate_entries(&self) -> impl Iterator<Item = (ColumnKey, &[u8])> {
+    /// Returns each value with its column's [`ColumnKey::hash`].
+    pub(crate) fn iterate_entries(&self) -> impl Iterator<Item = (u64, &[u8])> {
         let mut remaining = &self.entries[..];
         from_fn(move || {
             let (key, rest) = remaining.split_first_chunk()?;
@@ -111,13 +113,13 @@ impl ParsedRow {
             };
             let (value, rest) = rest.split_at(length as usize);
             remaining = rest;
-            Some((ColumnKey(u64::from_le_bytes(*key)), value))
+            Some((u64::from_le_bytes(*key), value))
         })
     }
 }
 
 /// Returns the bits that `value` of `column` sets in a row's signature.
 pub(crate) fn compute_signature(column: ColumnKey, value: &[u8]) -> u64 {
-    let hash = xxh3_64_with_seed(value, column.0);
+    let hash = xxh3_64_with_seed(value, column.hash);
     1 << (hash % 64) | 1 << (hash / 64 % 64) | 1 << (hash / 4096 % 64)
 }

@@ -71,7 +71,8 @@ impl SortOrder {
     pub fn compute_key(&self, row: &ParsedRow, inputs: SortInputs<'_>, key: &mut Vec<u8>) {
         key.clear();
         for field in self.fields.iter().take_while(|_| !should_stop(row.get_heap_bytes())) {
-            let entries = row.iterate_entries().filter(|(column, _)| field.get_columns().contains(column));
+            let entries =
+                row.iterate_entries().filter(|&(hash, _)| field.get_columns().iter().any(|column| column.hash == hash));
             field.append_field(entries.fold(None, |best, (_, value)| field.choose_value(best, value)), inputs, key);
         }
         key.push(END);

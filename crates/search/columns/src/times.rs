@@ -58,7 +58,7 @@ impl TimeKey {
 
     /// Iterates over the times of `row`. One may be repeated.
     pub fn iterate_parsed_times(&self, row: &ParsedRow) -> impl Iterator<Item = i64> {
-        let entries = row.iterate_entries().filter(|(column, _)| self.0.contains(column));
+        let entries = row.iterate_entries().filter(|&(hash, _)| self.0.iter().any(|column| column.hash == hash));
         entries
             .filter(|(_, value)| value.first() != Some(&(Tag::String as u8)))
             .filter_map(|(_, value)| decode_time(value))

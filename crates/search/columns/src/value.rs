@@ -1,28 +1,47 @@
 //! Column keys, and an encoding of values whose bytewise order is the order of the values.
 
-use raftsearch_model::{Scalar, Timestamp};
+use raftsearch_model::{FormatVersion, Scalar, Timestamp};
+use ring::digest;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Adjacent floats below 2^127 are at most 2^74 apart.
 const MAX_REMAINDER_BYTES: usize = 10;
 
-/// The hash of a dotted path. Storing hashes keeps the size linear even if many keys share a long path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ColumnKey(pub(crate) u64);
+/// The hashes of a dotted path. Storing hashes keeps the size linear even if many keys share a long path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ColumnKey {
+    /// Resists preimages, so that no other path can be made to name the column of a hidden key.
+    pub(crate) hash: u64,
+    /// What sections of versions 1 and 2 store instead.
+    legacy_hash: u64,
+}
 
 impl ColumnKey {
     /// The path of the metadata object itself.
-    pub(crate) const ROOT: Self = Self(0);
+    pub(crate) const ROOT: Self = Self { hash: 0, legacy_hash: 0 };
 
     /// Appends the dotted `path`, so that `{"a.b": 1}` and `{"a": {"b": 1}}` fill the same column.
     pub(crate) fn join_path(self, path: &str) -> Self {
-        Self(path.as_bytes().split(|&byte| byte == b'.').fold(self.0, |seed, name| xxh3_64_with_seed(name, seed)))
+        path.as_bytes().split(|&byte| byte == b'.').fold(self, Self::join_name)
+    }
+
+    fn join_name(self, name: &[u8]) -> Self {
+        let mut context = digest::Context::new(&digest::SHA256);
+        context.update(&self.hash.to_le_bytes());
+        context.update(name);
+        let hash = u64::from_le_bytes(*context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
+        Self { hash, legacy_hash: xxh3_64_with_seed(name, self.legacy_hash) }
+    }
+
+    /// Returns the hash that identifies the column in a section of `version`.
+    pub(crate) fn get_stored_hash(self, version: FormatVersion) -> u64 {
+        if version >= FormatVersion::V3 { self.hash } else { self.legacy_hash }
     }
 
     /// Returns the column that holds the instants of this column's RFC 3339 timestamps, or that of its other
     /// timestamps, which a section of version 1 lacks. No path has a component with a `.`.
     pub(crate) fn to_instant_column(self, is_rfc3339: bool) -> Self {
-        Self(xxh3_64_with_seed(if is_rfc3339 { b"." } else { b".." }, self.0))
+        self.join_name(if is_rfc3339 { b"." } else { b".." })
     }
 
     /// Returns both instant columns, that of RFC 3339 first.

@@ -16,7 +16,8 @@ use crate::value::ColumnKey;
 pub struct ColumnsWriter {
     version: FormatVersion,
     row_count: u32,
-    columns: HashMap<ColumnKey, ColumnBuilder, foldhash::fast::FixedState>,
+    /// By [`ColumnKey::get_stored_hash`].
+    columns: HashMap<u64, ColumnBuilder, foldhash::fast::FixedState>,
     buffer: Vec<u8>,
 }
 
@@ -53,7 +54,11 @@ impl ColumnsWriter {
             |column, value: &[u8]| self.columns.entry(column).or_default().push_value(self.row_count, value);
         match parsed.filter(|_| self.version == FormatVersion::LATEST) {
             Some(parsed) => parsed.iterate_entries().for_each(|(column, value)| push_value(column, value)),
-            None => flatten_json(ColumnKey::ROOT, metadata.as_json(), self.version, &mut self.buffer, push_value),
+            None => {
+                flatten_json(ColumnKey::ROOT, metadata.as_json(), self.version, &mut self.buffer, |column, value| {
+                    push_value(column.get_stored_hash(self.version), value)
+                })
+            }
         }
         self.row_count += 1;
     }
@@ -106,14 +111,14 @@ impl ColumnBuilder {
 
 impl SortedColumn<'_> {
     /// Chooses the dense layout if no row has two values and it is not larger than the sparse one.
-    fn create_descriptor(&self, key: ColumnKey, offset: usize, row_count: u32) -> io::Result<ColumnDescriptor> {
+    fn create_descriptor(&self, key: u64, offset: usize, row_count: u32) -> io::Result<ColumnDescriptor> {
         let entry_count = u32::try_from(self.entries.len())
             .map_err(|_| io::Error::other(format!("a column has {} values, more than 2^32 - 1", self.entries.len())))?;
         let ordinal_width = compute_width(self.values.len() as u64);
         let is_dense = row_count as usize * ordinal_width <= self.entries.len() * (size_of::<u32>() + ordinal_width)
             && self.entries.windows(2).all(|pair| pair[0].0 != pair[1].0);
         Ok(ColumnDescriptor {
-            key: key.0,
+            key,
             offset: offset as u64,
             dictionary_bytes: self.values.iter().map(|value| value.len() as u64).sum(),
             value_count: self.values.len() as u32,

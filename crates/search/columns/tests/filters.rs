@@ -9,7 +9,7 @@ use raftsearch_columns::{
     ColumnsReader, ColumnsWriter, CompiledFilter, DocumentFilter, FacetCounts, FacetKey, ParsedRow, SortInputs,
     SortOrder,
 };
-use raftsearch_model::FormatVersion::{self, V1, V2};
+use raftsearch_model::FormatVersion::{self, V1, V2, V3};
 use raftsearch_model::json::decode_metadata;
 use raftsearch_model::{Direction, Filter, Metadata, Predicate, Scalar, SortField};
 use raftsearch_oracle::{SortedDocument, compare_documents, matches_filter};
@@ -157,8 +157,8 @@ fn write_section(rows: &[Value], version: FormatVersion) -> Vec<u8> {
     bytes
 }
 
-fn open_sections(rows: &[Value]) -> [ColumnsReader; 2] {
-    [V1, V2].map(|version| ColumnsReader::open(Section::from_bytes(write_section(rows, version))).unwrap())
+fn open_sections(rows: &[Value]) -> [ColumnsReader; 3] {
+    [V1, V2, V3].map(|version| ColumnsReader::open(Section::from_bytes(write_section(rows, version))).unwrap())
 }
 
 fn compile_filter(filter: &Filter, rules: FormatVersion) -> CompiledFilter {
