@@ -29,3 +29,24 @@ def test_acknowledged_writes_survive_power_loss_of_all_nodes():
             cluster.start_node(node)
         cluster.wait_until_green()
         assert len(cluster.scroll_documents(collection)) == 100
+
+
+@pytest.mark.parametrize(
+    ("method", "route", "body", "text"),
+    [
+        ("PUT", "/synonyms", {"rules": [{"terms": ["refund", "repayment"]}]}, "repayment"),
+        ("PATCH", "", {"field_weights": {"notes": 1}}, "parcel"),
+    ],
+)
+def test_node_keeps_the_search_settings_that_it_acknowledged_before_a_crash(method, route, body, text):
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=1, replicas=1, field_weights={"notes": 0})
+        cluster.write_bulk(collection, [{"id": "1", "text": {"body": "refund", "notes": "parcel"}}])
+        node = cluster.list_shards(collection)[0]["leader"]
+        cluster.send_checked(node, method, collection + route, body)
+        for stopped_node in sorted(cluster.nodes, key=lambda other: other != node):
+            cluster.stop_node(stopped_node)
+        cluster.start_node(node)
+        search = (node, "POST", f"{collection}/search", {"text": text, "consistency": "linearizable"})
+        wait_until(lambda: cluster.send(*search).status == 200, 20)
+        assert len(cluster.send_checked(*search)["hits"]) == 1

@@ -28,3 +28,11 @@ def test_reindex_of_many_shards_holds_few_pages():
             return cluster.read_json(collection).get("shards") == 8
 
         wait_until(has_finished, 240)
+
+
+def test_first_elections_of_new_shards_are_no_failovers():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(shards=1)
+        cluster.send_checked(1, "POST", f"{collection}/reindex", {"shards": 4})
+        wait_until(lambda: cluster.read_json(collection).get("shards") == 4)
+        assert cluster.read_metric(1, "raftsearch_raft_failovers_total") == 0

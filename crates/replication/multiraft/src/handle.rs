@@ -325,6 +325,13 @@ impl ReplicaHandle {
         async move { receiver.await.unwrap_or(Err(ReadError::NotLeader { hint: None })) }
     }
 
+    /// Returns once a restart would apply every entry that this replica has applied, without hearing from a leader.
+    pub async fn persist_commit_index(&self) -> Result<(), ClosedError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::PersistCommitIndex(self.group, sender));
+        receiver.await.map_err(|_| ClosedError)
+    }
+
     /// Like [`Self::report_corruption`], for a state that only a peer's may replace.
     pub fn discard_state(&self) {
         self.requires_snapshot.store(true, Relaxed);

@@ -23,6 +23,7 @@ use raftsearch_admission::{Access, Permit};
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, Result};
+use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
 pub use self::progress::RequestProgress;
@@ -102,6 +103,24 @@ impl<'a> Context<'a> {
     async fn sync_catalog(&self) -> Result<()> {
         let is_synced = self.member.sync_catalog(self.deadline).await;
         is_synced.then_some(()).ok_or_else(|| self.create_metadata_error())
+    }
+
+    /// Waits until a restart of this node would keep the current catalog, whose synonyms and field weights searches use
+    /// without asking the metadata group.
+    async fn persist_catalog(&self) -> Result<()> {
+        let Self { member, deadline, .. } = *self;
+        let persist = async {
+            loop {
+                match member.multiraft.get_replica(GroupId::METADATA) {
+                    Some(replica) if replica.persist_commit_index().await.is_ok() => return,
+                    // A snapshot is replacing the replica.
+                    _ => member.runtime.sleep(FENCE_BACKOFF).await,
+                }
+            }
+        };
+        let code = if matches!(self.access, Access::Write) { ErrorCode::OutcomeUnknown } else { ErrorCode::Overloaded };
+        let result = member.runtime.timeout_at(deadline, persist).await;
+        result.map_err(|_| Error::new(code, "the node's disk has not stored the committed metadata by the deadline"))
     }
 
     /// Brings the catalog up to date if that is quick. Returns whether it was.

@@ -102,7 +102,11 @@ impl Node {
                 Command::UpdateSettings { collection: current.id, update: update.clone(), base_index: state.index };
             Ok((settings != current.settings).then_some(command))
         };
-        context.change_collection(name, "a change of the settings", plan).await
+        let description = context.change_collection(name, "a change of the settings", plan).await?;
+        if update.field_weights.is_some() {
+            context.persist_catalog().await?;
+        }
+        Ok(description)
     }
 
     /// Returns tokens of the current shards of `name` that stand for `tokens`. If `name` is an alias, the tokens of other

@@ -17,6 +17,7 @@ impl Node {
         context.sync_catalog().await?;
         let entry = context.find_tenant_collection(collection, tenant)?;
         let state = context.member.catalog.get_state();
+        context.persist_catalog().await?;
         Ok(state.extension.synonyms.find_set(&entry.routes.name, tenant).cloned().unwrap_or_default())
     }
 
@@ -53,7 +54,8 @@ impl Node {
             member.coordinator.check_synonyms(&entry.routes, set.clone()).await.map(|()| entry.routes.id)
         };
         let id = check_request.await;
-        context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await
+        context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await?;
+        context.persist_catalog().await
     }
 }
 

@@ -44,6 +44,7 @@ pub(crate) struct WalRead {
 
 pub(crate) enum Command {
     ReadIndex(GroupId, ReadSender),
+    PersistCommitIndex(GroupId, oneshot::Sender<()>),
     ReceiveFrame {
         node: NodeId,
         frame: Bytes,

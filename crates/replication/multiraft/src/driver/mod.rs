@@ -212,6 +212,10 @@ impl Driver {
                 group.enqueue_read(sender);
                 true
             }),
+            Command::PersistCommitIndex(id, sender) => self.update_group(id, |group, context| {
+                group.persist_commit_index(context, sender);
+                true
+            }),
             Command::ReceiveFrame { node, frame, .. } => {
                 if let Err(error) = self.receive_frame(node, &frame) {
                     tracing::warn!(node, "a Raft frame is invalid: {error:#}");

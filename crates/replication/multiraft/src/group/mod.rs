@@ -241,6 +241,7 @@ impl Group {
         self.active_tick = context.tick;
         self.acknowledge_durable_entries();
         self.publish_durable_vote(context);
+        self.notify_commit_waiters(context);
         self.cast_lost_votes(context);
         self.observe_role(context);
         self.append_proposals(context);
@@ -297,8 +298,10 @@ impl Group {
         if is_leader && self.leadership.is_none() {
             tracing::debug!(group = %self.id, term, "became the leader");
             context.metrics.elections_won.increment(1);
-            context.metrics.failovers.increment(u64::from(term > 1 && self.election.has_campaigned()));
             let first = Position { index: self.raft.raft_log.last_index(), term };
+            // A log that begins above index 0 has its initial configuration in term 1.
+            let is_first_leader = term == 1 || (term == 2 && first.index == self.configuration.index + 1);
+            context.metrics.failovers.increment(u64::from(!is_first_leader && self.election.has_campaigned()));
             self.leadership = Some(Leadership::new(first, &self.configuration, self.raft.id, context.tick));
         }
         self.update_campaign_time(context);

@@ -1,6 +1,7 @@
 //! What a group writes to the WAL, and what it does once that is durable.
 
 use raftsearch_wal::RecordLocation;
+use tokio::sync::oneshot;
 
 use super::{Action, Context, Group};
 use crate::log::LogEntry;
@@ -27,6 +28,10 @@ pub(super) struct Durability {
     is_vote_published: bool,
     /// The commit index at the previous tick.
     idle_commit_index: u64,
+    /// The last batch with a hard state.
+    hard_state_batch: BatchNumber,
+    /// The callers of [`Group::persist_commit_index`], each with the batch that it waits for.
+    commit_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
 }
 
 impl Durability {
@@ -41,6 +46,8 @@ impl Durability {
             durable_entry: None,
             is_vote_published: false,
             idle_commit_index: 0,
+            hard_state_batch: 0,
+            commit_waiters: Vec::new(),
         }
     }
 }
@@ -93,7 +100,7 @@ impl Group {
         let state =
             HardState { term: self.raft.term, vote: self.raft.vote, commit_index: self.raft.raft_log.committed };
         let batch = context.writer.write(&WalRecord::HardState(self.id, state));
-        self.durability.written = state;
+        (self.durability.written, self.durability.hard_state_batch) = (state, batch);
         if (state.term, state.vote) != (previous.term, previous.vote) {
             (self.durability.vote_batch, self.durability.entry_batch) = (batch, batch);
             self.durability.is_vote_published = false;
@@ -141,6 +148,22 @@ impl Group {
             self.write_changes(context);
             self.write_hard_state(context);
         }
+    }
+
+    /// Completes `sender` once the current commit index is durable.
+    pub fn persist_commit_index(&mut self, context: &mut Context, sender: oneshot::Sender<()>) {
+        self.write_changes(context);
+        if self.raft.raft_log.committed > self.durability.written.commit_index {
+            self.write_hard_state(context);
+        }
+        let Durability { commit_waiters, hard_state_batch, entry_batch, .. } = &mut self.durability;
+        commit_waiters.retain(|(_, sender)| !sender.is_closed());
+        commit_waiters.push((*hard_state_batch.max(entry_batch), sender));
+    }
+
+    pub(super) fn notify_commit_waiters(&mut self, context: &Context) {
+        let waiters = self.durability.commit_waiters.extract_if(.., |(batch, _)| context.writer.is_durable(*batch));
+        waiters.for_each(|(_, sender)| _ = sender.send(()));
     }
 
     /// Notes one record of the batch that has just become durable.

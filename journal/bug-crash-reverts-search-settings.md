@@ -1,0 +1,16 @@
+# After a crash, a node searched with the synonyms or weights that it had replaced
+
+**Found by** a model that checked a history against the promises, and wrote none of the code.
+
+**Symptom.** A node acknowledged new synonyms or field weights, all nodes were killed, and its first search after the restart used the previous ones,
+in 11 of 12 rounds.
+
+**Cause.** The commit index is stored lazily. A restarted node applies the metadata only that far until it hears from a leader, and searches do not
+ask the metadata group.
+
+**Fix.** A `PUT` or `GET` of synonyms, and a change of field weights, wait until the node has stored that commit index. A restarted node that waits
+for the metadata group was not built, since shards must serve without it.
+
+**Test.** `test_node_keeps_the_search_settings_that_it_acknowledged_before_a_crash`, which failed before. The finder's script passes 12 of 12 rounds.
+
+**Cost.** One more sync in those requests. They fail at their deadline on a node whose disk hangs.
