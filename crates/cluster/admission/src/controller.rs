@@ -166,6 +166,12 @@ impl AdmissionController {
         }
     }
 
+    /// Returns whether the tenant of `flow` has sent more than an eighth of the recent requests.
+    pub fn is_dominant_tenant(&self, flow: Flow) -> bool {
+        let get_count = |index: usize| self.flows[index].arrivals.get_count(self.get_epoch());
+        get_count(flow.0) + get_count(flow.0 ^ 1) > self.arrivals.get_count(self.get_epoch()) / 8
+    }
+
     fn get_epoch(&self) -> u32 {
         (self.now.as_nanos() / EPOCH.as_nanos() as u64) as u32
     }

@@ -8,6 +8,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::controller::{AdmissionController, Class, Flow};
 use crate::tuning::requests::*;
+use crate::tuning::write_limiter::RESERVED_CREDITS;
 use crate::write_limiter::WriteLimiter;
 use crate::{Access, Throttle, ThrottlePermit};
 
@@ -56,7 +57,7 @@ impl Admission {
     /// Refuses a request that [`Admission::admit_request`] would refuse at once.
     pub fn check_request(&self, collection: &str, tenant: &str, access: Access) -> Result<()> {
         let (flow, now) = (Flow::new(collection, tenant, access), self.runtime.now());
-        if matches!(access, Access::Write) && self.write_limiter.refuses_write(now) {
+        if matches!(access, Access::Write) && self.write_limiter.refuses_write(self.get_reserved_credits(flow), now) {
             return Err(self.refuse_write());
         }
         let class = self.controller.lock().check_request(flow, now);
@@ -73,9 +74,11 @@ impl Admission {
         deadline: Instant,
     ) -> Result<Permit<'_>> {
         let (flow, mut start) = (Flow::new(collection, tenant, access), self.runtime.now());
-        if matches!(access, Access::Write) && !self.write_limiter.try_start_write(start) {
+        if matches!(access, Access::Write)
+            && !self.write_limiter.try_start_write(self.get_reserved_credits(flow), start)
+        {
             self.throttled_requests.increment(1);
-            if !Box::pin(self.write_limiter.wait_for_start(deadline)).await {
+            if !Box::pin(self.write_limiter.wait_for_start(self.get_reserved_credits(flow), deadline)).await {
                 return Err(self.refuse_write());
             }
             start = self.runtime.now();
@@ -103,6 +106,11 @@ impl Admission {
             self.bulk_refusals.increment(1);
             Error::new(ErrorCode::Overloaded, format!("the node has {MAX_BULK_REQUESTS} bulk requests in progress"))
         })
+    }
+
+    /// Returns the write credits that `flow` must leave to other tenants.
+    fn get_reserved_credits(&self, flow: Flow) -> i64 {
+        if self.controller.lock().is_dominant_tenant(flow) { RESERVED_CREDITS } else { 0 }
     }
 
     fn refuse_write(&self) -> Error {
@@ -147,5 +155,33 @@ impl Drop for Permit<'_> {
             controller.end_wait();
         }
         controller.end_request(self.flow, self.class);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::join_all;
+    use raftsearch_simulation::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn writes_of_an_overloading_tenant_get_no_other_write_refused() {
+        let simulation = Simulation::new(1);
+        let runtime = simulation.add_host("node").start();
+        let clock = runtime.clone();
+        let admission = Admission::new(runtime.clone(), move || Some(clock.now()));
+        let send_request = async |number: u64| {
+            runtime.sleep(Duration::from_micros(number * 200)).await;
+            let tenant = if number % 150 == 149 { "quiet" } else { "busy" };
+            let access = if number.is_multiple_of(2) { Access::Read } else { Access::Write };
+            let deadline = runtime.now() + Duration::from_secs(5);
+            admission.admit_request("tickets", tenant, access, deadline).await.is_err().then_some(tenant)
+        };
+        let refused_tenants = simulation.block_on(join_all((0..10_000).map(send_request)));
+        assert!(refused_tenants.contains(&Some("busy")));
+        assert!(!refused_tenants.contains(&Some("quiet")));
     }
 }

@@ -50,7 +50,9 @@ pub(crate) mod write_limiter {
     pub const BACKLOG_MEMORY_TIME: Duration = Duration::from_millis(20);
     /// Each read earns one credit, and a write that pays this many is never limited.
     pub const WRITE_COST: i64 = 2;
-    pub const MAX_CREDITS: i64 = 64 * WRITE_COST;
+    pub const MAX_CREDITS: i64 = 64 * WRITE_COST + RESERVED_CREDITS;
+    /// The credits that a tenant with much of the load leaves to the others.
+    pub const RESERVED_CREDITS: i64 = 32 * WRITE_COST;
     /// The first waiting write starts after this time even without credits.
     pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
     /// The longest wait, and the most writes that wait.

@@ -50,16 +50,17 @@ impl WriteLimiter {
         self.credits.deposit(1);
     }
 
-    /// Returns whether a write may start without waiting, and charges it.
-    pub fn try_start_write(&self, now: Instant) -> bool {
-        self.credits.try_withdraw(WRITE_COST) || !self.has_search_backlog(now)
+    /// Returns whether a write may start without waiting, and charges it. It leaves `reserved_credits` to others.
+    pub fn try_start_write(&self, reserved_credits: i64, now: Instant) -> bool {
+        (self.credits.can_withdraw(WRITE_COST + reserved_credits) && self.credits.try_withdraw(WRITE_COST))
+            || !self.has_search_backlog(now)
     }
 
     /// Returns whether a write would be neither started nor queued at `now`, and counts that as a refusal.
-    pub fn refuses_write(&self, now: Instant) -> bool {
+    pub fn refuses_write(&self, reserved_credits: i64, now: Instant) -> bool {
         let max_waiter_count = if now.as_nanos() < self.overflow_end.load(Relaxed) { 1 } else { MAX_WAITERS };
         let is_refused = self.waiter_count.load(Relaxed) >= max_waiter_count
-            && !self.credits.can_withdraw(WRITE_COST)
+            && !self.credits.can_withdraw(WRITE_COST + reserved_credits)
             && self.has_search_backlog(now);
         if is_refused {
             self.record_refusal(now);
@@ -68,16 +69,16 @@ impl WriteLimiter {
     }
 
     /// Waits behind earlier writes, for a part of the time until `deadline`. Returns whether the write may start.
-    pub async fn wait_for_start(&self, deadline: Instant) -> bool {
+    pub async fn wait_for_start(&self, reserved_credits: i64, deadline: Instant) -> bool {
         let now = self.runtime.now();
-        if self.refuses_write(now) {
+        if self.refuses_write(reserved_credits, now) {
             return false;
         }
         self.waiter_count.fetch_add(1, Relaxed);
         let _waiter = Waiter(&self.waiter_count);
         let wait = async {
             let _head = self.queue.lock().await;
-            if !self.try_start_write(self.runtime.now()) {
+            if !self.try_start_write(reserved_credits, self.runtime.now()) {
                 self.runtime.sleep(WRITE_INTERVAL).await;
             }
         };
@@ -115,7 +116,7 @@ mod tests {
             (0..if number.is_multiple_of(write_count) { read_count } else { 0 }).for_each(|_| limiter.record_read());
             let start = runtime.now();
             let is_admitted =
-                limiter.try_start_write(start) || limiter.wait_for_start(start + Duration::from_secs(5)).await;
+                limiter.try_start_write(0, start) || limiter.wait_for_start(0, start + Duration::from_secs(5)).await;
             (u64::from(is_admitted), runtime.now() - start)
         };
         let outcomes = simulation.block_on(join_all((0..2000 * write_count).map(offer_write)));
