@@ -105,8 +105,15 @@ impl Topology {
         (1..replica_count).find(fits).unwrap_or(replica_count)
     }
 
-    /// Returns whether `node` may hold a replica beside `others`, with at most `domain_limit` in its domain.
+    /// Returns whether `node` may hold a shard's replica beside `others`. No domain gets a second while another has none.
     pub(crate) fn is_allowed(&self, node: NodeId, others: &[NodeId], domain_limit: usize) -> bool {
+        let has_replica = |domain| others.iter().any(|&other| self.get_domain(other) == Some(domain));
+        self.is_within_limit(node, others, domain_limit)
+            && (!self.get_domain(node).is_some_and(has_replica) || (0..self.domain_sizes.len()).all(has_replica))
+    }
+
+    /// Returns whether `node` may hold a replica beside `others`, with at most `domain_limit` in its domain.
+    pub(crate) fn is_within_limit(&self, node: NodeId, others: &[NodeId], domain_limit: usize) -> bool {
         let domain = self.get_domain(node);
         domain.is_some()
             && !others.contains(&node)

@@ -28,7 +28,7 @@ pub fn plan_metadata_voters(state: &ClusterState, liveness: &Liveness) -> Vec<No
     });
     let mut voters = Vec::new();
     for node in candidates {
-        if voters.len() < voter_count && topology.is_allowed(node, &voters, domain_limit) {
+        if voters.len() < voter_count && topology.is_within_limit(node, &voters, domain_limit) {
             voters.push(node);
         }
     }

@@ -129,6 +129,17 @@ fn down_node_keeps_its_replicas_until_it_is_dead() {
 }
 
 #[test]
+fn each_zone_keeps_a_full_copy_with_more_replicas_than_zones() {
+    let mut state = create_cluster(6, 3);
+    create_collection(&mut state, Some(24), Some(4)).unwrap();
+    for node in 7..=9 {
+        register_node(&mut state, node, get_zone(node, 3));
+        settle(&mut state, &Liveness::default());
+        assert_domains_apart(&state);
+    }
+}
+
+#[test]
 fn dead_node_loses_its_metadata_vote_even_if_it_is_alone_in_its_zone() {
     let state = create_cluster(4, 3);
     for dead_node in 1..=4 {
