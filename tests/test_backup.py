@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import tempfile
+import time
 
 import pytest
 
@@ -493,3 +494,35 @@ def test_backup_key_suffices_after_an_unfinished_restore_to_another_cluster(clus
         back_up(source, tmp_path, environment=environment)
         run_refused_restore(cluster, tmp_path)
         back_up(source, tmp_path, environment=environment)
+
+
+def test_restore_succeeds_from_a_full_s3_server(cluster):
+    collection, is_full = create_tickets(cluster), False
+
+    def fail_uploads(request, forward):
+        return ProxyResponse(500) if is_full and request.method == "PUT" else forward(request)
+
+    with MockS3(fail_uploads) as s3:
+        back_up(cluster, "s3://backups/series", environment=s3.environment)
+        is_full = True
+        drop_and_restore(cluster, "s3://backups/series", environment=s3.environment, timeout=60)
+    assert len(read_contents(cluster, collection)) == 20
+
+
+def test_backup_succeeds_if_concurrent_exports_end_each_other(cluster, tmp_path):
+    collection, running_paths = create_tickets(cluster, shards=4), []
+
+    def end_concurrent_exports(request, forward):
+        if "/shards/" not in request.path:
+            return forward(request)
+        running_paths.append(request.path)
+        time.sleep(0.2)
+        is_alone = len(running_paths) == 1
+        time.sleep(0.2)
+        running_paths.remove(request.path)
+        return forward(request) if is_alone else create_error(404, "not_found")
+
+    with Proxy(cluster.get_port(1), end_concurrent_exports) as proxy:
+        run_checked_command("backup", tmp_path, "--url", proxy.url)
+    drop_and_restore(cluster, tmp_path)
+    assert len(read_contents(cluster, collection)) == 20

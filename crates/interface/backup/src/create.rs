@@ -55,7 +55,8 @@ pub async fn create_backup(
     let bases = find_bases(repository, &ids, &names, options.is_full).await?;
     let existing_objects = if options.is_full { Vec::new() } else { repository.list_directory(OBJECTS).await? };
     let existing_objects = existing_objects.into_iter().collect();
-    let writer = Writer { client, repository, existing_objects, added_bytes: 0.into(), progress };
+    let writer =
+        Writer { client, repository, existing_objects, added_bytes: 0.into(), progress, export_lock: ().into() };
     let (mut collections, mut omitted_collections, mut unfinished_restores) = (BTreeMap::new(), Vec::new(), Vec::new());
     for name in names {
         // A restore can finish while its collection is read, and can begin just before.

@@ -106,7 +106,7 @@ pub async fn restore_collection(
                         had_documents: existing.document_count > 0,
                         ..create_record(name, options)
                     };
-                    record_error = repository.record_restore(&record).await.err();
+                    record_error = repository.try_record_restore(&record).await;
                 }
             }
         }
@@ -189,7 +189,7 @@ async fn create_collection(
 ) -> Result<Option<anyhow::Error>> {
     let request = create_request(client, backup, options).await?;
     let record = create_record(name, options);
-    let record_error = repository.record_restore(&record).await.err();
+    let record_error = repository.try_record_restore(&record).await;
     let creation = match client.create_collection(name, &request).await {
         // Nodes of earlier releases refuse the field `restore`.
         Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {

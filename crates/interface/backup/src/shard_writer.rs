@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::Either;
 use raftsearch_client::model::{ErrorCode, ExportPage, Fingerprint, ShardId};
 use raftsearch_client::{Client, ClientError};
 
@@ -32,6 +33,8 @@ pub(crate) struct Writer<'a> {
     pub existing_objects: HashSet<String>,
     pub added_bytes: AtomicU64,
     pub progress: Progress<'a>,
+    /// A repeated export holds it exclusively, because a node ends concurrent exports that retain too much memory.
+    pub export_lock: tokio::sync::RwLock<()>,
 }
 
 /// Verified chunks of an earlier backup, and the content hash of each version in them.
@@ -50,6 +53,10 @@ impl Writer<'_> {
     ) -> Result<ShardBackup> {
         let mut base = Arc::new(self.read_base(earlier).await.unwrap_or_default());
         for attempt_number in 1..=MAX_EXPORT_ATTEMPTS {
+            let _guard = match attempt_number {
+                1 => Either::Left(self.export_lock.read().await),
+                _ => Either::Right(self.export_lock.write().await),
+            };
             match self.export_shard(name, shard, &base).await {
                 Ok(Some(backup)) => return Ok(backup),
                 Ok(None) => base = Arc::default(),

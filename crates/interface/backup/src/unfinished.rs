@@ -1,5 +1,7 @@
 //! The records of unfinished restores, which keep an incomplete collection from becoming the newest backup.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -11,6 +13,8 @@ use crate::Repository;
 use crate::repository::compute_checksum;
 
 const RESTORES: &str = "unfinished-restores";
+/// A full S3 server fails uploads with a status that is retried for an hour.
+const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A collection that a restore has begun to write and not completed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +67,12 @@ impl UnfinishedRestore {
 impl Repository {
     pub(crate) async fn record_restore(&self, restore: &UnfinishedRestore) -> Result<()> {
         Ok(self.store.put(&restore.get_path()?, serde_json::to_vec(restore)?.into()).await.map(drop)?)
+    }
+
+    /// Writes the first record of a restore, which can do without. Returns the error if the location does not store it.
+    pub(crate) async fn try_record_restore(&self, restore: &UnfinishedRestore) -> Option<anyhow::Error> {
+        let result = tokio::time::timeout(FIRST_RECORD_TIMEOUT, self.record_restore(restore)).await;
+        result.with_context(|| format!("it stored no file within {FIRST_RECORD_TIMEOUT:?}")).flatten().err()
     }
 
     /// Removes the record of `restore`.

@@ -1,0 +1,13 @@
+# A restore from a full S3 server hung without output
+
+**Found by** a model that tested the operator's tools, and wrote none of the code.
+
+**Symptom.** `restore` printed nothing for over seven minutes, although the server served reads.
+
+**Cause.** It first writes its optional record. The server answered 500, which is retried for an hour.
+
+**Fix.** That write has 20 s, after which the location counts as read-only. Later writes of a record that was stored keep the hour.
+
+**Test.** `test_restore_succeeds_from_a_full_s3_server`, which timed out before.
+
+**Cost.** After an outage of 20 s at that moment, only the cluster records the restore.
