@@ -15,5 +15,5 @@ In three runs without the second purge, nothing was removed, and the document co
 **Cost.** Such a follower waits until a disk is enlarged.
 
 **Independent test.** The finder repeated the case. Node 2 kept its files, the purge got 504, and the count was right after the loss of node 1. With five replicas, two
-followers that check at once still count each other. That showed in 2 of 4 runs that repeatedly paused the emptied node, and in none of 6 others. It is open;
-see the expected failure `test_concurrent_discards_leave_the_files_of_three_of_five_replicas`, which failed in 2 of 5 runs and so is not strict.
+followers that check at once still count each other. That showed in 2 of 4 runs that repeatedly paused the emptied node, and in none of 6 others. It was
+[fixed later](bug-concurrent-discards.md).

@@ -209,6 +209,7 @@ impl Driver {
             sources,
             min_index,
             local_files,
+            last_index: handle.as_ref().map_or(0, |handle| handle.get_last_term_and_index().1),
             handle,
             own_snapshot,
             is_cancelled: Arc::default(),
@@ -223,10 +224,8 @@ impl Driver {
         self.fetches.failure_ticks.retain(|_, failure| tick < *failure + RETRY_DELAY_TICKS);
         let snapshot = snapshot.filter(|_| !fetch.is_cancelled.load(Relaxed));
         let lacks_space = fetch.lacks_space.load(Relaxed);
-        // After the purge's end, a peer may have counted on this replica's files.
         let is_emptying = self.context.shared.blocked_snapshots.find_purge_index(id, self.context.now).is_some();
-        let snapshot =
-            snapshot.filter(|snapshot| !lacks_space || is_emptying && fetch.find_lagging_replica(snapshot).is_some());
+        let snapshot = snapshot.filter(|_| !lacks_space || is_emptying && fetch.find_unchanged_replica().is_some());
         let index = snapshot.as_ref().map(|snapshot| snapshot.checkpoint.index);
         if snapshot.is_some_and(|snapshot| self.install_snapshot(id, fetch.replica, snapshot)) {
             if let Some(index) = index.filter(|_| lacks_space) {

@@ -47,6 +47,8 @@ pub(crate) struct Fetch {
     pub local_files: LocalFiles,
     /// The local replica, if there is one.
     pub handle: Option<Arc<ReplicaHandle>>,
+    /// The last index of the local replica's log when the fetch began.
+    pub last_index: LogIndex,
     /// The checkpoint of a damaged replica, which is verified and used if no source delivers a snapshot.
     pub own_snapshot: Option<Snapshot>,
     /// Set by a purge, which must not wait for the whole transfer.
@@ -58,10 +60,11 @@ pub(crate) struct Fetch {
 }
 
 impl Fetch {
-    /// Returns the local replica if a majority of others has committed more than it holds, as `snapshot` shows.
-    pub fn find_lagging_replica(&self, snapshot: &Snapshot) -> Option<&Arc<ReplicaHandle>> {
-        let is_behind = |handle: &&Arc<ReplicaHandle>| handle.get_last_term_and_index().1 < snapshot.checkpoint.index;
-        self.handle.as_ref().filter(is_behind).filter(|handle| !handle.is_closed())
+    /// Returns the local replica unless it is closed or its log has grown beyond `last_index`.
+    pub fn find_unchanged_replica(&self) -> Option<&Arc<ReplicaHandle>> {
+        self.handle
+            .as_ref()
+            .filter(|handle| handle.get_last_term_and_index().1 <= self.last_index && !handle.is_closed())
     }
 }
 
@@ -148,12 +151,15 @@ impl Fetcher {
         self.request_lease(fetch, source, LogIndex::MAX).await.ok();
     }
 
-    /// Returns whether the other voters that offer a checkpoint are a majority. A commit does not prove that, because an
-    /// emptied replica acknowledges entries too. One that is being emptied offers none, so two never count each other.
+    /// Returns whether a majority of other voters offers checkpoints beyond `fetch.last_index`. A commit does not prove that
+    /// they have files, because an emptied replica acknowledges entries too.
+    ///
+    /// A replica counts only those with longer logs. So among any that remove their files at once, the one with the longest
+    /// log has counted none of the others, and its majority has everything that they held.
     async fn has_intact_quorum(&self, fetch: &Fetch, snapshot: &Snapshot) -> bool {
         let (configuration, mut intact_nodes) = (&snapshot.checkpoint.configuration, Vec::new());
-        for voter in configuration.iter_voters() {
-            if voter.node != self.shared.node && self.request_lease(fetch, voter.node, 0).await.is_ok() {
+        for voter in configuration.iter_voters().filter(|voter| voter.node != self.shared.node) {
+            if self.request_lease(fetch, voter.node, fetch.last_index + 1).await.is_ok() {
                 self.request_lease(fetch, voter.node, LogIndex::MAX).await.ok();
                 intact_nodes.push(voter.node);
             }
@@ -227,20 +233,13 @@ impl Fetcher {
     /// Ends the deadlock of a disk that has room for no snapshot beside the files that it replaces, and so never learns of
     /// deletions. One replica at a time removes those files, and continues like a damaged one, with its log and its vote.
     async fn discard_state_if_blocked(&self, fetch: &Fetch, snapshot: &Snapshot) -> anyhow::Result<()> {
-        let Some(handle) = fetch.find_lagging_replica(snapshot) else {
-            return Ok(());
-        };
         let (now, delay) = (self.shared.runtime.now(), self.shared.tuning.quorum_timeout * BLOCKED_QUORUM_TIMEOUTS);
-        {
-            let mut blocked_time = self.blocked_time.lock();
-            if now < *blocked_time.get_or_insert(now) + delay {
-                return Ok(());
-            }
-            *blocked_time = None;
-        }
-        if !self.has_intact_quorum(fetch, snapshot).await {
+        let blocked_time = *self.blocked_time.lock().get_or_insert(now);
+        if now < blocked_time + delay || !self.has_intact_quorum(fetch, snapshot).await {
             return Ok(());
         }
+        let take_turn = || self.blocked_time.lock().take_if(|time| *time == blocked_time).is_some();
+        let Some(handle) = fetch.find_unchanged_replica().filter(|_| take_turn()) else { return Ok(()) };
         tracing::warn!(group = %fetch.group, "discarding the files of a lagging replica to make room for its snapshot");
         handle.discard_state();
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());

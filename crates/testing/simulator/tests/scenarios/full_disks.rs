@@ -6,7 +6,10 @@ use futures::future::join_all;
 use raftsearch_model::{
     CollectionRequest, ErrorCode, HealthCode, NodeId, RecoveryRequest, ReindexRequest, SettingsUpdate, WriteOptions,
 };
+use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
+use raftsearch_simulation::LinkConditions;
+use raftsearch_simulator::Cluster;
 
 use crate::harness::*;
 use crate::loading::*;
@@ -120,6 +123,44 @@ fn follower_without_room_for_any_snapshot_discards_stale_files_and_catches_up() 
         delete_tenants(harness, 0..TENANT_COUNT / 2).await;
         harness.wait_for_health(&[]).await;
         assert!(harness.get_counter("raftsearch_raft_damaged_replicas_total") > 0);
+    });
+}
+
+#[test]
+fn concurrent_discards_leave_the_files_of_three_of_five_replicas() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..3, create_cluster, (1, 3), async |harness| {
+        let request =
+            CollectionRequest { shards: Some(1), replicas: Some(5), multi_tenant: true, ..CollectionRequest::new(512) };
+        call_node(harness, async |node| node.create_collection(COLLECTION, request).await).await.unwrap();
+        for batch in 0..10 {
+            load_batch(harness, batch).await.unwrap();
+        }
+        harness.sleep_millis(5000).await;
+        let hosts = harness.cluster.list_hosts();
+        for disk in hosts[2..4].iter().map(|host| host.get_disk()) {
+            disk.set_capacity(disk.count_used_bytes() + (16 << 10));
+        }
+        harness.sleep_millis(3000).await;
+        for id in 10 * BATCH_SIZE..16 * BATCH_SIZE {
+            assert_eq!(put_document(harness, id).await, Ok(()));
+        }
+        delete_tenants(harness, 0..TENANT_COUNT / 2).await;
+        // The latency makes the checks of the two followers overlap.
+        let latency = std::time::Duration::from_millis(100);
+        let network = harness.cluster.simulation.get_network();
+        network.set_conditions(LinkConditions { latency: latency..=latency, ..Default::default() });
+        hosts[4].kill();
+        let has_discarded_files = |node| {
+            let node = harness.cluster.get_member(node).get_node().unwrap();
+            let multiraft = node.get_multiraft().unwrap();
+            multiraft.list_groups().into_iter().any(|group| multiraft.get_replica(group).unwrap().is_damaged())
+        };
+        let have_both_discarded =
+            harness.cluster.simulation.wait_until(TIMEOUT, || has_discarded_files(3) && has_discarded_files(4));
+        assert!(!harness.cluster.keep_stopped(&harness.cluster.get_member(5), have_both_discarded).await);
+        network.set_conditions(LinkConditions::default());
+        hosts[2..4].iter().for_each(|host| host.get_disk().set_capacity(CAPACITY_BYTES));
     });
 }
 
