@@ -15,8 +15,7 @@ An entry in a Raft log cannot be withdrawn, so a write above the reserve still b
 the reserve file has grown to cover them, which delays a new node's first large writes by up to a tick
 (`test_delete_succeeds_behind_a_large_write_on_a_disk_that_just_filled`).
 
-**Not fixed.** If only the followers' disks fill, the leader appends an entry that no majority can store, and deletes wait behind it
-(`tests/known_issues/test_disk_faults.py`). Followers would have to promise space before each large entry, which no peer message can say.
+The case in which only the followers' disks fill was [fixed later](bug-unstorable-entry-blocks-shard.md).
 
 **Tests.** `deletes_are_accepted_while_the_memtables_exceed_their_share`, `a_paused_state_machine_applies_entries_once_its_disk_is_full` and
 `the_reserve_file_covers_a_write_as_large_as_the_data`.

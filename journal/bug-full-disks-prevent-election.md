@@ -15,9 +15,11 @@ to votes, drops and the metadata, and a follower 32 KiB. Votes need space, so a 
 
 **Independent test.** A model that did not write the fix cut the power of one node with 32 shards eight times, and refilled its disk each
 time. Reads, deletions and a drop worked after each start. Directly after a bulk write had taken the reserve, deletions [got 507 for a
-moment](open-bugs.md).
+moment](bug-deletion-refused-during-large-batch.md).
 
-**Still open.** `test_shard_elects_a_leader_while_every_disk_is_full` later failed once, and passed in 20 repetitions. After a restart, the nodes had
-147, 33 and 50 KB free, and reads failed for 10 s. The likely cause, from reading `takes_vote_reserve`: only the first node had the last
-deletions, the others refused to store them, and so the new leader committed nothing. No fix was tried. The test is unchanged, but is a
-non-strict expected failure.
+The test later failed once, because of [an entry that only the leader had](bug-unstorable-entry-blocks-shard.md).
+
+**Still open.** Each election appends a vote and an empty entry, and each restart takes space too. In the simulator, two disks that never got any
+space back elected no leader after the 28th restart: `known_issue_elections_continue_on_disks_that_stay_full`. A larger reserve only moves that point.
+Votes could be overwritten in place, but a leader serves nothing before it has appended an entry. So the WAL would have to reuse its space without
+a checkpoint or a new segment, which its format does not allow. That was not tried.

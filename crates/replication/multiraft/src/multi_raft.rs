@@ -173,6 +173,11 @@ impl MultiRaft {
         self.registry.degraded_nodes.lock().clone()
     }
 
+    /// Returns the live peers whose disks are full.
+    pub fn list_full_peers(&self) -> BTreeSet<NodeId> {
+        self.registry.full_peers.lock().clone()
+    }
+
     /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without
     /// this its silence is noticed late.
     pub fn probe_node(&self, node: NodeId) {

@@ -67,6 +67,8 @@ pub(crate) struct Registry {
     pub live_peers: ArcSwap<HashSet<NodeId>>,
     /// The live nodes, this one included, that decline leaderships.
     pub degraded_nodes: Mutex<BTreeSet<NodeId>>,
+    /// The live peers whose disks are full.
+    pub full_peers: Mutex<BTreeSet<NodeId>>,
     pub problems: Mutex<NodeProblems>,
     /// The nodes that the next tick probes.
     pub probed_nodes: Mutex<BTreeSet<NodeId>>,

@@ -134,6 +134,14 @@ struct BudgetState {
 }
 
 impl BudgetState {
+    fn request_checkpoints(&self, is_full: bool) {
+        let accounts = self
+            .accounts
+            .values()
+            .filter(|(usage, _)| usage.obsolete_bytes > if is_full { 0 } else { usage.stored_bytes / MARGIN_DIVISOR });
+        accounts.for_each(|(_, checkpoint_request)| checkpoint_request.store(true, Relaxed));
+    }
+
     fn sum_obsolete_bytes(&self) -> u64 {
         self.sum_usages(|usage| usage.obsolete_bytes + usage.expiring_bytes)
     }
@@ -230,13 +238,15 @@ impl DiskBudget {
             status.level = SpaceLevel::Low;
         }
         if status.level >= SpaceLevel::Low {
-            let accounts = state.accounts.values().filter(|(usage, _)| {
-                usage.obsolete_bytes > if is_full { 0 } else { usage.stored_bytes / MARGIN_DIVISOR }
-            });
-            accounts.for_each(|(_, checkpoint_request)| checkpoint_request.store(true, Relaxed));
+            state.request_checkpoints(is_full);
         }
         state.status = status;
         status
+    }
+
+    /// Asks for the checkpoints that remove replaced files, as at [`SpaceLevel::Low`].
+    pub fn request_checkpoints(&self) {
+        self.state.lock().request_checkpoints(false);
     }
 
     /// Opens an account. `checkpoint_request` is set when space is low and the account has obsolete bytes.
@@ -388,6 +398,11 @@ impl DiskBudget {
             self.log_request.notify.notify_one();
         }
         is_granted
+    }
+
+    /// Returns the present length of the reserve file.
+    pub fn get_reserve_file_bytes(&self) -> u64 {
+        self.reserve_file.get_length()
     }
 
     /// Completes when [`Self::request_log_space`] has returned false.

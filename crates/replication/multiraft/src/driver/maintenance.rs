@@ -180,10 +180,14 @@ impl Driver {
         context.has_slow_appends = maintenance.disk.has_slow_appends();
         maintenance.disk.record_oldest_read(context.shared.runtime.disk.get_oldest_pending_read());
         let wal_bytes = context.writer.get_log().get_byte_count();
+        // A follower that has no space for its next entries must count as full for as long as its leader repeats them.
+        context.oversized_append.take_if(|(_, tick)| context.tick > *tick + context.quorum_ticks);
+        let entry_bytes =
+            context.shared.unapplied_bytes.load(Relaxed) + context.oversized_append.map_or(0, |(bytes, _)| bytes);
         maintenance.space_account.set_usage(SpaceUsage {
             stored_bytes: wal_bytes,
             garbage_bytes: wal_bytes,
-            pending_bytes: STATE_BYTES_PER_ENTRY_BYTE * context.shared.unapplied_bytes.load(Relaxed),
+            pending_bytes: STATE_BYTES_PER_ENTRY_BYTE * entry_bytes,
             ..SpaceUsage::default()
         });
     }
@@ -205,6 +209,7 @@ impl Driver {
         let declines_leadership = is_disk_full || self.maintenance.disk.is_slow() || self.shutdown.is_some();
         let own_node = declines_leadership.then_some(context.shared.node);
         *self.registry.degraded_nodes.lock() = context.peers.iter_degraded_peers().chain(own_node).collect();
+        *self.registry.full_peers.lock() = context.peers.iter_full_peers().collect();
         let health = NodeHealth { declines_leadership, is_disk_full, delays_bulk_writes };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;

@@ -78,6 +78,7 @@ impl Driver {
             peers: Peers::new(recovery.clone(), tuning),
             space: shared.disk_budget.get_status(),
             write_allowance_bytes: None,
+            oversized_append: None,
             now,
             tick: 0,
             disturbance_tick: 0,

@@ -25,6 +25,8 @@ pub(super) struct Follower {
     pub previous_matched_index: LogIndex,
     /// The consecutive heartbeat responses at which it lagged and had made no progress.
     pub stalled_count: u32,
+    /// The appends that it has rejected since it last made progress.
+    pub rejection_count: u32,
     /// Whether entries for it are being read from the WAL.
     pub is_reading: bool,
 }
@@ -38,6 +40,7 @@ impl Follower {
             is_ready: false,
             previous_matched_index: 0,
             stalled_count: 0,
+            rejection_count: 0,
             is_reading: false,
         }
     }
@@ -130,7 +133,7 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
-        if self.resign_if_commit_is_stalled(context) {
+        if self.resign_if_commit_is_stalled(context) || self.resign_if_entries_are_refused(context) {
             return;
         }
         let Some(leadership) = &self.leadership else { return };

@@ -66,6 +66,8 @@ pub(crate) struct Context {
     pub space: SpaceStatus,
     /// While the disk is exhausted, the bytes of writes that followers still store, because these were in flight.
     pub write_allowance_bytes: Option<u64>,
+    /// The bytes of the last append that exceeded the free space, and its tick.
+    pub oversized_append: Option<(u64, u64)>,
     pub now: Instant,
     pub tick: u64,
     /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.

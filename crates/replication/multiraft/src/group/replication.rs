@@ -35,7 +35,7 @@ impl Group {
 
     pub(super) fn handle_append(&mut self, context: &mut Context, envelope: Envelope) {
         let Body::Append { previous, .. } = envelope.body else { return };
-        if self.refuses_append(context, &envelope) {
+        if self.refuses_append(context, &envelope) || self.lacks_log_space(context, &envelope) {
             return;
         }
         let log = &self.raft.raft_log;
@@ -63,6 +63,11 @@ impl Group {
         if term == self.raft.term && accepted_index.is_some_and(|index| index > self.raft.raft_log.last_index()) {
             return;
         }
+        if accepted_index.is_none()
+            && let Some(follower) = self.find_follower(term, replica)
+        {
+            follower.rejection_count = follower.rejection_count.saturating_add(1);
+        }
         self.step(envelope);
         if !self.is_leader() || term != self.raft.term {
             return;
@@ -87,6 +92,9 @@ impl Group {
         let Some(follower) = self.find_follower(self.raft.term, replica) else { return false };
         let has_advanced = std::mem::replace(&mut follower.previous_matched_index, matched_index) != matched_index;
         follower.stalled_count = if is_lagging && !has_advanced { follower.stalled_count + 1 } else { 0 };
+        if has_advanced {
+            follower.rejection_count = 0;
+        }
         if is_probing || follower.stalled_count >= STALLED_RESPONSE_LIMIT {
             self.send_entries(replica, Vec::new());
         }

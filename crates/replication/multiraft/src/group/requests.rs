@@ -63,7 +63,11 @@ impl Group {
         if self.proposals.is_empty() || (self.raft.lead_transferee.is_some() && !self.handle.is_commit_stalled()) {
             return;
         }
+        if self.is_leader() && context.is_consuming_reserve_file() {
+            return;
+        }
         self.refuse_proposals_without_space(context);
+        self.resign_if_entries_are_refused(context);
         if let Some(error) = self.find_refusal(context) {
             return refuse_proposals(context, self.proposals.drain(..), error);
         }

@@ -23,6 +23,18 @@ const MIN_LOAD_BYTES: usize = 4 << 10;
 const VOTE_RESERVE_BYTES: u64 = 64 << 10;
 /// The zeros that the WAL writes ahead cover this much, so it needs no reserve file.
 const MAX_UNRESERVED_BYTES: u64 = 128 << 10;
+/// Each request for a larger reserve file costs a follower a retransmission, so it asks for this multiple of its need.
+const RESERVE_GROWTH_FACTOR: u64 = 4;
+/// A full follower counts as refusing its next entries once this many probes have shown that it did not store them.
+const MIN_REJECTION_COUNT: u32 = 3;
+
+#[derive(PartialEq)]
+enum LogSpace {
+    Reserved,
+    /// The reserve file is growing.
+    Requested,
+    Unavailable,
+}
 
 impl Context {
     /// Returns the disk space that the queued records and `entry_bytes` more will take in the WAL.
@@ -30,12 +42,46 @@ impl Context {
         (self.writer.get_pending_bytes() + entry_bytes) * self.writer.get_log().count_copies()
     }
 
+    /// Returns the bytes that the WAL's files can grow by. A measurement counts a batch twice while it is being written, so
+    /// the reserve file may hold more.
+    fn count_free_log_bytes(&self) -> u64 {
+        self.space.free_bytes.max(self.shared.disk_budget.get_reserve_file_bytes())
+    }
+
     /// Returns whether `entry_bytes` would leave less than `reserve_bytes` to the WAL of a full disk.
     fn exhausts_log(&self, entry_bytes: u64, reserve_bytes: u64) -> bool {
         let log = self.writer.get_log();
         self.peers.own_health.is_disk_full
             && self.shared.tuning.max_reserve_file_bytes > 0
-            && self.count_log_bytes(entry_bytes) + reserve_bytes > self.space.free_bytes + log.get_preallocated_bytes()
+            && self.count_log_bytes(entry_bytes) + reserve_bytes
+                > self.count_free_log_bytes() + log.get_preallocated_bytes()
+    }
+
+    /// Returns whether the log looks exhausted only because a large batch is taking its space from the reserve file.
+    pub(super) fn is_consuming_reserve_file(&self) -> bool {
+        self.exhausts_log(0, VOTE_RESERVE_BYTES)
+            && self.count_log_bytes(0) > MAX_UNRESERVED_BYTES
+            && self.shared.disk_budget.get_reserve_file_bytes() > VOTE_RESERVE_BYTES
+    }
+
+    /// Asks the reserve file to cover writes of `entry_bytes`. A queued record cannot be withdrawn, so without its space it
+    /// would block the WAL, and with that every vote and deletion, if another program filled the disk.
+    fn request_log_space(&self, entry_bytes: u64, has_writes: impl FnOnce() -> bool) -> LogSpace {
+        let log_bytes = self.count_log_bytes(entry_bytes);
+        let reserve_bytes = (log_bytes + MAX_UNRESERVED_BYTES).min(self.shared.tuning.max_reserve_file_bytes);
+        if log_bytes <= MAX_UNRESERVED_BYTES || !has_writes() {
+            LogSpace::Reserved
+        } else if reserve_bytes > self.space.free_bytes + self.count_log_bytes(0) {
+            LogSpace::Unavailable
+        } else if self.shared.disk_budget.request_log_space(reserve_bytes) {
+            LogSpace::Reserved
+        } else {
+            LogSpace::Requested
+        }
+    }
+
+    fn is_write(&self, entry: &LogEntry) -> bool {
+        entry.is_command() && self.shared.factory.classify_entry(&entry.data) != EntryClass::Maintenance
     }
 }
 
@@ -101,23 +147,65 @@ impl Group {
         }
     }
 
-    /// Returns whether the queued proposals wait for the reserve file to grow. An appended entry cannot be withdrawn, so
-    /// without its space it would block the WAL, and with that every deletion, if another program filled the disk.
+    /// Returns whether the queued proposals wait for the reserve file to grow.
     pub(super) fn awaits_log_space(&mut self, context: &Context) -> bool {
-        let log_bytes = context.count_log_bytes(self.proposals.iter().map(|proposal| proposal.data.len() as u64).sum());
-        let reserve_bytes = (log_bytes + MAX_UNRESERVED_BYTES).min(context.shared.tuning.max_reserve_file_bytes);
+        let entry_bytes = self.proposals.iter().map(|proposal| proposal.data.len() as u64).sum();
         let adds_data =
             |proposal: &Proposal| context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance;
-        if self.id == GroupId::METADATA || log_bytes <= MAX_UNRESERVED_BYTES || !self.proposals.iter().any(adds_data) {
-            return false;
-        }
-        if reserve_bytes <= context.space.free_bytes + context.count_log_bytes(0) {
-            return !context.shared.disk_budget.request_log_space(reserve_bytes);
+        let log_space = context
+            .request_log_space(entry_bytes, || self.id != GroupId::METADATA && self.proposals.iter().any(adds_data));
+        if log_space != LogSpace::Unavailable {
+            return log_space == LogSpace::Requested;
         }
         let error =
             if context.peers.own_health.is_disk_full { ProposeError::DiskFull } else { ProposeError::Overloaded };
         refuse_proposals(context, self.proposals.extract_if(.., |proposal| adds_data(proposal)), error);
         false
+    }
+
+    /// Returns whether the reserve file does not cover the writes in `envelope` yet. The leader then sends them again.
+    pub(super) fn lacks_log_space(&self, context: &mut Context, envelope: &Envelope) -> bool {
+        let Body::Append { entries, .. } = &envelope.body else { return false };
+        let has_writes = || self.id != GroupId::METADATA && entries.iter().any(|entry| context.is_write(entry));
+        let entry_bytes: u64 = entries.iter().map(LogEntry::get_size).sum();
+        let log_space = context.request_log_space(entry_bytes, has_writes);
+        if log_space == LogSpace::Requested {
+            context
+                .request_log_space(RESERVE_GROWTH_FACTOR * (entry_bytes + context.writer.get_pending_bytes()), || true);
+        } else if log_space == LogSpace::Unavailable {
+            context.oversized_append = Some((entry_bytes, context.tick));
+        }
+        log_space != LogSpace::Reserved
+    }
+
+    /// Resigns in favor of a majority of full followers that refuse this leader's entries, so that the next leader
+    /// overwrites them. Returns whether it did.
+    ///
+    /// The election takes some of their vote reserve. Refused deletions alone do not justify it, because their retries
+    /// would cause one after the other.
+    pub(super) fn resign_if_entries_are_refused(&mut self, context: &mut Context) -> bool {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.is_leader() && self.handle.is_commit_stalled())
+        else {
+            return false;
+        };
+        let is_refusing = |voter: &Member| {
+            leadership
+                .get_follower(voter.replica)
+                .is_some_and(|follower| follower.rejection_count >= MIN_REJECTION_COUNT)
+                && self.find_member_health(context, voter).is_some_and(|health| health.is_disk_full)
+        };
+        let is_drop = |data: &[u8]| context.shared.factory.is_drop_entry(data);
+        let mut entries = self.raft.store().iter_cached(self.raft.raft_log.committed + 1);
+        let must_resign = self.configuration.has_quorum(is_refusing)
+            && (entries.any(|(_, entry)| !entry.is_command() || context.is_write(entry) || is_drop(&entry.data))
+                || self.proposals.iter().any(|proposal| is_drop(&proposal.data)));
+        drop(entries);
+        if must_resign {
+            tracing::warn!(group = %self.id, "resigning, because a majority has no space for the uncommitted entries");
+            let successors = Vec::from_iter(self.configuration.voters.iter().copied().filter(is_refusing));
+            self.resign_to(context, &successors);
+        }
+        must_resign
     }
 
     /// Returns whether the append in `envelope` would leave this follower no space to vote.
@@ -160,9 +248,7 @@ impl Group {
             self.space_refusal_tick = refusal_tick;
             return is_recent;
         }
-        let is_write = |entry: &&LogEntry| {
-            entry.is_command() && context.shared.factory.classify_entry(&entry.data) != EntryClass::Maintenance
-        };
+        let is_write = |entry: &&LogEntry| context.is_write(entry);
         if let Some(remainder) =
             allowance_bytes.checked_sub(entries.iter().filter(is_write).map(LogEntry::get_size).sum())
         {

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use anyhow::ensure;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftsearch_multiraft::{Checkpoint, GroupId, Pressure, Reader, StateMachine, StateMachineFactory};
+use raftsearch_multiraft::{Checkpoint, EntryClass, GroupId, Pressure, Reader, StateMachine, StateMachineFactory};
 use raftsearch_runtime::{BoxFuture, Pool, Runtime};
 use xxhash_rust::xxh3::xxh3_64;
 
 const COMMANDS_PER_FILE: usize = 32;
 const NAME_LENGTH: usize = 16;
+/// A command with this prefix is accepted on full disks.
+pub const DELETION_PREFIX: &[u8] = b"deletion";
+pub const DROP_COMMAND: &[u8] = b"deletion of the group";
 
 /// Log indexes with their commands.
 pub type Commands = Vec<(u64, Bytes)>;
@@ -61,6 +64,14 @@ impl StateMachineFactory for ListFactory {
         }
         let (runtime, directory) = (self.runtime.clone(), directory.to_owned());
         Ok(Box::new(ListMachine { runtime, directory, unpublished, reader: Arc::default() }))
+    }
+
+    fn classify_entry(&self, data: &[u8]) -> EntryClass {
+        if data.starts_with(DELETION_PREFIX) { EntryClass::Maintenance } else { EntryClass::Write }
+    }
+
+    fn is_drop_entry(&self, data: &[u8]) -> bool {
+        data == DROP_COMMAND
     }
 
     fn verify_file(&self, _group: GroupId, path: &Path) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod elections;
+mod full_disks;
 mod harness;
 mod hazards;
 mod list_machine;

@@ -1,0 +1,146 @@
+//! Entries and votes on disks that another program has filled.
+
+use raftsearch_multiraft::Tuning;
+use raftsearch_runtime::Pool;
+
+use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
+use crate::list_machine::{DELETION_PREFIX, DROP_COMMAND};
+
+/// Takes all free space of `nodes` for `duration_ms`.
+async fn fill_disks(cluster: &Cluster, nodes: &[u64], duration_ms: u64) {
+    for _ in 0..duration_ms / 10 {
+        nodes.iter().for_each(|&node| cluster.get_host(node).get_disk().set_available_bytes(Some(0)));
+        cluster.sleep(10).await;
+    }
+}
+
+/// Returns whether `node` commits `command` within 1 s.
+async fn try_commit(cluster: &Cluster, node: u64, command: &[u8]) -> bool {
+    tokio::select! {
+        biased;
+        result = cluster.get_replica(node, GROUP).propose(command.to_vec().into()) => result.is_ok(),
+        () = cluster.sleep(1000) => false,
+    }
+}
+
+/// Returns whether any leader commits `command` in 5 attempts.
+async fn commit_with_retries(cluster: &Cluster, command: &[u8]) -> bool {
+    for _ in 0..5 {
+        if let Some(&leader) = cluster.list_leaders(GROUP).first()
+            && try_commit(cluster, leader, command).await
+        {
+            return true;
+        }
+        cluster.sleep(1000).await;
+    }
+    false
+}
+
+fn create_deletion(size: usize) -> Vec<u8> {
+    [DELETION_PREFIX, &vec![0; size]].concat()
+}
+
+/// Leaves node 1 with a deletion in its log that would take the vote reserve of its followers.
+async fn exhaust_followers(cluster: &Cluster) {
+    fill_disks(cluster, &[2, 3], 1000).await;
+    while try_commit(cluster, 1, &create_deletion(100 << 10)).await {}
+}
+
+async fn restart_nodes(cluster: &Cluster) {
+    cluster.list_nodes().for_each(|node| cluster.get_host(node).kill());
+    cluster.list_nodes().for_each(|node| cluster.start(node));
+    cluster.sleep(5000).await;
+}
+
+async fn serves_reads(cluster: &Cluster) -> bool {
+    let Some(&leader) = cluster.list_leaders(GROUP).first() else { return false };
+    tokio::select! {
+        biased;
+        result = cluster.get_replica(leader, GROUP).read_index() => result.is_ok(),
+        () = cluster.sleep(1000) => false,
+    }
+}
+
+#[test]
+fn an_entry_that_full_followers_refuse_blocks_no_read_after_a_restart() {
+    run_group(Tuning::default(), async |cluster| {
+        exhaust_followers(cluster).await;
+        restart_nodes(cluster).await;
+        assert!(serves_reads(cluster).await);
+    });
+}
+
+#[test]
+fn a_deletion_that_full_followers_refuse_causes_no_election_and_blocks_no_drop() {
+    run_group(Tuning::default(), async |cluster| {
+        exhaust_followers(cluster).await;
+        cluster.sleep(30_000).await;
+        assert_eq!(cluster.get_replica(1, GROUP).get_durable_vote().0, 1);
+        assert!(commit_with_retries(cluster, DROP_COMMAND).await);
+    });
+}
+
+fn assert_deletion_succeeds_behind_large_write(node_count: u64, full_nodes: &[u64]) {
+    run_cluster(1, node_count, Tuning::default(), async |cluster| {
+        let nodes = Vec::from_iter(cluster.list_nodes());
+        cluster.create_group(GROUP, &nodes, 1);
+        cluster.wait_until_converged(GROUP, &nodes).await;
+        fill_disks(cluster, full_nodes, 10).await;
+        assert!(!try_commit(cluster, 1, &vec![0; 4 << 20]).await);
+        assert_eq!(cluster.get_replica(1, GROUP).get_last_term_and_index(), (1, 2));
+        assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
+        cluster.wait_until_converged(GROUP, &nodes).await;
+    });
+}
+
+#[test]
+fn a_write_that_no_majority_can_store_blocks_no_deletion() {
+    assert_deletion_succeeds_behind_large_write(3, &[2, 3]);
+    assert_deletion_succeeds_behind_large_write(5, &[3, 4, 5]);
+}
+
+#[test]
+fn a_follower_without_space_for_its_next_entry_reports_a_full_disk() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(3).get_disk().set_capacity(4 << 20);
+        cluster.sleep(1000).await;
+        cluster.write_through(&[1], GROUP, 5 << 20).await;
+        cluster.wait_until("node 3 is full", || cluster.find_node(1).unwrap().list_full_peers().contains(&3)).await;
+        cluster.get_host(3).get_disk().set_capacity(1 << 30);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn a_deletion_is_accepted_while_a_write_takes_the_reserve_file() {
+    for delay_ms in (10..200).step_by(20) {
+        run_cluster(1, 1, Tuning::default(), async |cluster| {
+            cluster.create_group(GROUP, &[1], 1);
+            cluster.write_through(&[1], GROUP, 4 << 20).await;
+            cluster.get_host(1).set_pool_latency(Pool::Log, milliseconds(40)..=milliseconds(40));
+            cluster.get_host(1).get_disk().set_available_bytes(Some(0));
+            let write = cluster.propose(1, GROUP, 4 << 20);
+            cluster.sleep(delay_ms).await;
+            assert!(try_commit(cluster, 1, DELETION_PREFIX).await, "delay_ms is {delay_ms}");
+            write.await.unwrap();
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the deletion is blocked")]
+fn known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion() {
+    assert_deletion_succeeds_behind_large_write(2, &[2]);
+}
+
+#[test]
+#[should_panic(expected = "no leader after restart")]
+fn known_issue_elections_continue_on_disks_that_stay_full() {
+    run_group(Tuning::default(), async |cluster| {
+        exhaust_followers(cluster).await;
+        for restart_count in 1..=200 {
+            restart_nodes(cluster).await;
+            assert!(serves_reads(cluster).await, "no leader after restart {restart_count}");
+        }
+    });
+}

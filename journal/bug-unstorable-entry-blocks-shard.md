@@ -1,0 +1,25 @@
+# An entry that no majority could store blocked its shard
+
+**Found by** a model that tested storage faults, and by one failure of `test_shard_elects_a_leader_while_every_disk_is_full`.
+
+**How it showed.** Another program filled the followers' disks, and deletions timed out behind a write of 4 MB. In the second case only the leader had space
+for the last deletions. After a restart it won the election with its longer log, committed nothing, and so served no read.
+
+**Causes.** A follower queued a write that its reserve file did not cover, which blocked its whole WAL. And a leader never gave up an entry that its followers refused.
+
+**Fix.** A follower now follows the leader's rule: it queues over 128 KiB of writes only if its reserve file covers them, and otherwise waits for their retransmission.
+A leader whose commits have stalled resigns if full followers that keep rejecting its probes are a majority. One of those wins, and Raft overwrites the entry.
+A follower that is only slow has the entry in memory and rejects nothing. Refused entries count against the headroom: in the first attempt they did not, and a small disk
+lagged without being reported as full (`a_follower_without_space_for_its_next_entry_reports_a_full_disk`).
+
+Each election takes some of the vote reserve, and retried deletions would cause one after another. So the leader resigns only if a write, a drop, a configuration
+or its term's first entry waits. A write is not accepted again, because a majority is then full.
+
+**Tests.** In `multiraft`, `a_write_that_no_majority_can_store_blocks_no_deletion`, `an_entry_that_full_followers_refuse_blocks_no_read_after_a_restart` and
+`a_deletion_that_full_followers_refuse_causes_no_election_and_blocks_no_drop`. Each fails without the fix. The two process tests passed 10 of 10 runs.
+
+**Cost.** While a new follower's reserve file grows, large writes wait for a few retransmissions. On a busy machine, a debug build loaded a new cluster's
+first 50 MB in 1.4, 2.2 and 2.8 s, against 1.8, 1.9 and 2.6 s before. Deletions wait about 2 s for the election.
+
+**Still open.** With two replicas, or with one of three down, the full follower is no majority, so nobody can overwrite the entry:
+`known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion`. A leader may not truncate its own log, because a follower may store the entry later.
