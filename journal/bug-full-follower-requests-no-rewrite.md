@@ -11,6 +11,14 @@ applies no more entries never sees the deletions. Its peers have space and keep 
 In one of the three runs, and in a fourth on 1 GiB, the follower did catch up, and stayed full although its peers rewrote their segments. In the fourth it had
 30 MiB free and its leader's segments, which a larger disk lets grow to hundreds of MiB. Probably their rewrites did not fit.
 
-**Why it is open.** It was found too late to test a fix. A leader could propose the rewrite when a peer reports a full disk.
+**Fix.** A leader also proposes the rewrite when a member of its shard reports a full disk. While a peer is full, every node checkpoints as soon as
+that removes replaced files. Otherwise it could keep offering a checkpoint from before the rewrite.
 
-**Test.** The expected failure `test_lagging_follower_resumes_after_deletions_without_a_purge`. It passes with a purge after the deletions.
+**Test.** `test_lagging_follower_resumes_after_deletions_without_a_purge`. In reruns of the first case on 256 and 400 MiB, the cluster was green 7 s after
+the deletions with one full follower, and 4 and 9 s after them with two.
+
+**Cost.** While a follower is full, the other replicas of its shards rewrite at 1/32 garbage too.
+
+**Still open.** A node limits its files to 1/12 of its own disk, and its reserve must hold its largest file. In the first rerun, the follower of 256 MiB
+received a segment of 116 MiB, and had no headroom with 106 MiB free. A fix needs the peers' capacities before they merge, which no message carries, and
+was not tried. `test_snapshot_from_a_larger_disk_leaves_headroom` is an expected failure.

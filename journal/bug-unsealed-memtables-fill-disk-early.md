@@ -1,4 +1,4 @@
-# Many small shards make a disk count as full early (open)
+# Many small shards made a disk count as full early
 
 **Found by** a model that tested the storage fixes, and wrote none of them.
 
@@ -8,7 +8,11 @@ release stopped at 535 MB. With 8 shards, 750 MB were loaded and overwritten twi
 **Cause.** By the code, the headroom counts a memtable as 7/4 of its size, which such a text does not need. Only the log seals a memtable,
 at up to 16 MiB, so the estimate is never corrected.
 
-**Not fixed.** No fix was attempted. An earlier seal must be equal on all replicas, and a lower estimate would take the reserve for other
-texts.
+**Fix.** A node that is short of space but not yet full, and has no garbage to remove, proposes a compaction of the shard with the largest
+memtable. The log makes the seal equal on all replicas, and the segment replaces the estimate. A lower estimate would have taken the reserve
+for other texts.
 
-**Test.** `test_small_shards_can_use_two_thirds_of_a_disk` is an expected failure.
+**Test.** `test_small_shards_can_use_two_thirds_of_a_disk`.
+
+**Cost.** Nearly full disks build smaller segments, and merge more. Memtables below 1/16 of a margin keep their estimate, so several hundred
+shards can still make a small disk count as full somewhat early.
