@@ -10,9 +10,10 @@ to 1/16 of the free space.
 
 **Fix.** During a purge they may take half of the headroom.
 
-**Still open.** A longer log blocks those purges until the replica's own collection is purged, or the disk is enlarged. The node cannot drop
-the entries, because they may be one of only two copies. `test_purge_succeeds_beside_an_emptied_replica_with_a_long_log` shows it.
+**Second fix.** A longer log still blocked those purges. The node cannot simply drop the entries, because they may be one of only two copies.
+A final round that takes over 1 s now empties such replicas of other collections again, under the [usual rule](bug-concurrent-discards.md).
 
-**Test.** `test_purge_succeeds_beside_an_emptied_replica_of_another_collection`.
+**Tests.** `test_purge_succeeds_beside_an_emptied_replica_of_another_collection` and `test_purge_succeeds_beside_an_emptied_replica_with_a_long_log`.
 
-**Cost.** None known.
+**Cost.** Such a purge also has the other shard rewritten without its garbage, and checkpointed. While the replica is being emptied, it stores no
+entry. With a long log, the purge still times out unless the other replicas of that shard are a healthy majority.

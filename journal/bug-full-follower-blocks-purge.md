@@ -19,4 +19,4 @@ The first attempt emptied only replicas whose snapshot did not fit. Snapshots th
 **Independent test.** A model that did not write the fix followed such a purge with crashes, power losses, a lost disk, lower replica counts
 and further purges. It found that [two purges left one copy](bug-purges-empty-majority.md), that [other collections' purges
 failed](bug-emptied-replica-blocks-other-purges.md), and that [the emptying outlasted its purge](bug-emptying-lasts-until-purge-timeout.md).
-A restarted node was not ready while its emptied replica did not fit.
+A restarted node [was not ready](bug-emptied-replica-blocks-readiness.md) while its emptied replica did not fit.

@@ -17,8 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long after its start a node waits for cold replicas. It then coordinates searches through other nodes' replicas.
 const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a node that follows the metadata waits for a shard that has no leader. Such a shard may be lost for good,
-/// and must not keep every restarted node from serving the other collections.
+/// How long a node that follows the metadata waits for a shard that has no leader, or whose snapshot does not fit. That may
+/// last for good, and must not keep a restarted node from serving the other collections.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) async fn wait_until_rejoined(member: &Member) {
@@ -38,7 +38,8 @@ pub(super) async fn wait_until_rejoined(member: &Member) {
                 return;
             }
             if now >= leader_deadline {
-                let checks = shards.into_iter().map(|(group, placement)| is_leaderless(member, group, placement));
+                let shards = shards.into_iter().filter(|&(group, _)| !is_voter_without_space(member, group));
+                let checks = shards.map(|(group, placement)| is_leaderless(member, group, placement));
                 if !futures::future::join_all(checks).await.contains(&false) {
                     return;
                 }
@@ -73,6 +74,13 @@ fn list_recovering_shards<'a>(member: &Member, state: &'a ClusterState) -> Vec<(
         is_needed && !replica.is_some_and(|replica| replica.is_ready() && replica.is_full_voter())
     };
     collections.flat_map(|collection| collection.iter_groups()).filter(is_recovering).collect()
+}
+
+/// Returns whether the local replica of `group` votes, but needs a snapshot that does not fit on the disk.
+fn is_voter_without_space(member: &Member, group: GroupId) -> bool {
+    let Some(handle) = member.multiraft.get_replica(group) else { return false };
+    handle.get_configuration().is_voter(handle.get_replica_id())
+        && member.multiraft.find_blocked_snapshot_index(group).is_some()
 }
 
 async fn is_leaderless(member: &Member, group: GroupId, placement: &ShardPlacement) -> bool {

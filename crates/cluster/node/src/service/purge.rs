@@ -91,7 +91,10 @@ impl Service {
             let groups = GroupId(first_group)..GroupId(first_group + indexes.len() as u64);
             if is_final { self.finish_purge(groups, handles).await } else { Ok(()) }
         };
-        let entries = Vec::from_iter((first_group..).map(GroupId).zip(indexes.iter().copied()));
+        let mut entries = Vec::from_iter((first_group..).map(GroupId).zip(indexes.iter().copied()));
+        if is_final {
+            self.add_emptied_replicas(&mut entries);
+        }
         let attempts = async {
             let mut retry_times = vec![start; entries.len()];
             loop {
@@ -115,6 +118,20 @@ impl Service {
         }
         let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
         Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Adds to `entries` the next log index of each damaged replica of another collection whose snapshot does not fit. No
+    /// checkpoint truncates its log, which keeps the WAL from being released if it does not fit there twice.
+    fn add_emptied_replicas(&self, entries: &mut Vec<(GroupId, LogIndex)>) {
+        for group in self.multiraft.list_groups() {
+            if group != GroupId::METADATA
+                && self.multiraft.is_snapshot_blocked(group)
+                && entries.iter().all(|entry| entry.0 != group)
+                && let Some(handle) = self.multiraft.get_replica(group).filter(|handle| handle.is_damaged())
+            {
+                entries.push((group, handle.get_last_term_and_index().1 + 1));
+            }
+        }
     }
 
     /// Completes once it has begun to empty any replicas of `entries`, and advances their `retry_times`.
