@@ -3,9 +3,8 @@
 import functools
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from support.cluster import Cluster
 from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, find_files_containing, flip_byte, write_large_documents
@@ -118,7 +117,6 @@ def test_delete_succeeds_behind_a_large_write_on_a_disk_that_just_filled():
         assert cluster.send(1, "DELETE", f"{collection}/documents/old").status == 200
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the stop can leave an entry only on the leader")
 def test_shard_elects_a_leader_while_every_disk_is_full():
     with Cluster(volumes={node: MemoryVolume(256) for node in (1, 2, 3)}) as cluster:
         collection = cluster.create_collection()
@@ -153,3 +151,78 @@ def test_reindex_that_a_full_disk_cancels_names_the_cause():
         wait_until(lambda: cluster.read_json(collection).get("reindex"))
         fill_volume(volume)
         assert "disk" in future.result().stderr
+
+
+def test_delete_succeeds_behind_a_large_write_after_the_disks_of_the_followers_filled():
+    with Cluster(volumes={node: MemoryVolume(128) for node in (1, 2, 3)}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "old"}])
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        for node in set(cluster.nodes) - {leader}:
+            cluster.volumes[node].resize(shutil.disk_usage(cluster.volumes[node].path).used)
+        cluster.send(leader, "PUT", f"{collection}/documents/new?timeout_ms=1000", {"text": "refund".ljust(4_000_000)})
+        assert poll_until(lambda: cluster.send(leader, "DELETE", f"{collection}/documents/old").status == 200, 30)
+
+
+def test_small_shards_can_use_two_thirds_of_a_disk():
+    with Cluster(1, volumes={1: MemoryVolume(1024)}, arguments=("--cores", "2", "--memory-limit", "16GiB")) as cluster:
+        collection = cluster.create_collection(shards=64)
+        for start in range(0, 7000, 50):
+            body = encode_lines({"id": id, "text": LARGE_TEXT[id : id + 100_000]} for id in range(start, start + 50))
+            assert "disk_full" not in str(cluster.send(1, "POST", f"{collection}/bulk", body).body)
+
+
+def test_purge_succeeds_beside_an_emptied_replica_with_a_long_log():
+    with Cluster(volumes={3: MemoryVolume(64)}) as cluster:
+        collection, other_collection = cluster.create_collection(), cluster.create_collection("articles")
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        write_large_documents(cluster, collection, range(300, 440))
+        wait_until(lambda: cluster.read_metric(3, "raftsearch_wal_size_bytes") > 32 << 20)
+        assert cluster.send(1, "POST", f"{other_collection}/purge?timeout_ms=50000").status == 200
+
+
+def test_concurrent_discards_leave_the_files_of_three_of_five_replicas():
+    with Cluster(5, volumes={3: MemoryVolume(600), 4: MemoryVolume(600), 5: MemoryVolume(64)}) as cluster:
+        collection = cluster.create_collection(replicas=5)
+        write_large_documents(cluster, collection, range(500))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        for node in (3, 4):
+            fill_volume(cluster.volumes[node])
+        wait_until(lambda: "[3, 4] have full disks" in str(cluster.get_health()))
+        write_large_documents(cluster, collection, range(500, 560))
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(0, 560, 2)])
+        cluster.send(1, "POST", f"{collection}/purge?timeout_ms=2000")
+        directories = [cluster.get_data_directory(node) / "data/groups/1" for node in (3, 4)]
+        for _ in range(6):
+            # Both checks wait for node 5, which they ask last.
+            cluster.signal_node(5, signal.SIGSTOP)
+            time.sleep(2.4)
+            cluster.signal_node(5, signal.SIGCONT)
+            assert not poll_until(lambda: not any(any(path.glob("*.segment")) for path in directories), 0.2)
+
+
+def test_lagging_follower_resumes_after_deletions_without_a_purge():
+    with Cluster(volumes={3: MemoryVolume(600)}) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        fill_volume(cluster.volumes[3])
+        wait_until(lambda: "[3] have full disks" in str(cluster.get_health()))
+        write_large_documents(cluster, collection, range(300, 360))
+
+        def is_follower_ready():
+            return cluster.list_shards(collection)[0]["replicas"][2]["state"] == "ready"
+
+        wait_until(lambda: not is_follower_ready())
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(360) if id % 10])
+        assert poll_until(is_follower_ready, 60)
+
+
+def test_node_with_an_emptied_replica_becomes_ready_after_a_restart():
+    with Cluster(volumes={3: MemoryVolume(64)}) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(300))
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+        cluster.restart_node(3)
+        assert not cluster.send_checked(1, "GET", "/v1/cluster/nodes/2/safe_to_stop")["safe_to_stop"]
