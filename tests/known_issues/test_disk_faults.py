@@ -1,5 +1,6 @@
 """Open bugs of damaged and full disks."""
 
+import contextlib
 import random
 import shutil
 
@@ -7,7 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.disks import MemoryVolume, damage_marker, write_large_documents
-from support.system import BINARY, get_release_binary, poll_until, wait_until
+from support.system import BINARY, get_release_binary, poll_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the earlier releases cannot read a log with two copies")
@@ -45,15 +46,14 @@ def test_snapshot_from_a_larger_disk_leaves_headroom():
         cluster.wait_until_green()
         cluster.stop_node(3)
         write_large_documents(cluster, collection, range(340))
-        for directory in (cluster.get_data_directory(node) / "data/groups/1" for node in (1, 2)):
-            wait_until(lambda path=directory: any(file.stat().st_size > 44 << 20 for file in path.glob("*.segment")))
+
+        def has_large_segment(node):
+            paths = cluster.get_data_directory(node).glob("data/groups/1/*.segment")
+            with contextlib.suppress(FileNotFoundError):
+                return any(path.stat().st_size > 44 << 20 for path in paths)
+
+        assert poll_until(lambda: has_large_segment(1) and has_large_segment(2), 60)
         cluster.erase_directory(3)
         cluster.start_node(3)
-        cluster.wait_until_ready()
-        assert poll_until(
-            lambda: (
-                cluster.read_metric(3, "raftsearch_disk_available_bytes") < 64 << 20
-                and cluster.read_metric(3, "raftsearch_disk_headroom_bytes") > 0
-            ),
-            3,
-        )
+        assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200 and has_large_segment(3), 30)
+        assert not poll_until(lambda: cluster.read_metric(3, "raftsearch_disk_full"), 20)
