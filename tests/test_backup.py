@@ -526,3 +526,17 @@ def test_backup_succeeds_if_concurrent_exports_end_each_other(cluster, tmp_path)
         run_checked_command("backup", tmp_path, "--url", proxy.url)
     drop_and_restore(cluster, tmp_path)
     assert len(read_contents(cluster, collection)) == 20
+
+
+@pytest.mark.parametrize("selection", ["--tenant=acme", "--exclude-tenant=globex"])
+def test_retention_spares_the_tenants_that_a_restore_left_out(cluster, tmp_path, selection):
+    collection = cluster.create_collection(multi_tenant=True)
+    for tenant in ("acme", "globex"):
+        write_tickets(cluster, collection, tenant=tenant)
+    back_up(cluster, tmp_path)
+    drop_and_restore(cluster, tmp_path, "--collection=tickets", selection)
+    for _ in range(2):
+        back_up(cluster, tmp_path, "--keep=1")
+    assert len(list((tmp_path / "manifests").iterdir())) == 2
+    drop_and_restore(cluster, tmp_path, "--backup=1")
+    assert cluster.read_json(collection)["document_count"] == 40

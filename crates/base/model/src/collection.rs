@@ -52,7 +52,7 @@ pub struct CollectionRequest {
 /// The restore that created a collection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RestoreStatus {
-    /// The id of the collection that was backed up.
+    /// The id of the collection that was backed up, or a random one if the restore left out tenants.
     #[schema(value_type = u64)]
     pub source: CollectionId,
     /// The only tenant of the restore, until it has finished.

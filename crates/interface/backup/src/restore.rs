@@ -219,6 +219,7 @@ async fn create_request(
         result => result?.len() as u32,
     };
     let last_epoch = backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0);
+    let is_partial = options.tenant.is_some() || options.has_exclusions;
     Ok(CollectionRequest {
         dimensions,
         metric,
@@ -229,7 +230,7 @@ async fn create_request(
         field_weights,
         first_epoch: last_epoch + 1,
         restore: Some(RestoreStatus {
-            source: backup.get_collection_id(),
+            source: if is_partial { rand::random() } else { backup.get_collection_id() },
             tenant: options.tenant.clone(),
             is_finished: false,
         }),
