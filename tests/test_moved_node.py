@@ -39,3 +39,18 @@ def test_only_node_starts_with_its_new_address_as_the_seed():
         cluster.get_peer_port = lambda node: cluster.get_port(node) + 3
         cluster.join_node(1, seed=1)
         assert poll_until(lambda: cluster.send(1, "GET", "/ready").status == 200, 20)
+
+
+def test_founders_that_move_together_reach_a_member_that_has_not_moved():
+    with Cluster() as cluster:
+        founders = list(cluster.nodes)
+        cluster.join_node(4)
+        cluster.wait_until_ready()
+        for index in range(2):
+            cluster.wait_until_green()
+            for node in founders:
+                cluster.stop_node(node, signal.SIGTERM)
+            cluster.move_founders(founders)
+            cluster.wait_until_ready(founders)
+            assert poll_until(lambda: cluster.get_health(4).get("status") == "green", 30)
+            cluster.create_collection(f"tickets{index}", node=4)

@@ -60,6 +60,18 @@ def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
         assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1})
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the members greet only the address in the genesis")
+def test_drained_sole_founder_founds_no_cluster_at_another_address():
+    with Cluster(1) as cluster:
+        cluster.join_node(2)
+        cluster.wait_until_ready()
+        wait_until(lambda: cluster.send(2, "DELETE", "/v1/cluster/nodes/1").status == 200)
+        cluster.processes[1].wait(60)
+        cluster.erase_directory(1)
+        cluster.move_founders([1])
+        assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1})
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a cursor's position has no term or hash")
 def test_feed_cursor_expires_after_all_directories_return_to_a_copy(tmp_path):
     with Cluster(1) as cluster:

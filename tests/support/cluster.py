@@ -134,6 +134,15 @@ class Cluster:
         self.start_node(node)
         self.wait_until_ready([node])
 
+    def move_founders(self, founders):
+        """Start the stopped `founders` at new peer addresses, with settings that name only each other."""
+        get_old_port = self.get_peer_port
+        self.get_peer_port = lambda node: get_old_port(node) + (20 if node in founders else 0)
+        addresses = ",".join(f"{node}={self.get_peer_address(node)}" for node in founders)
+        for node in founders:
+            self.membership_arguments[node] = ["--initial-cluster", addresses]
+            self.start_node(node)
+
     def erase_directory(self, node):
         shutil.rmtree(self.get_data_directory(node))
 

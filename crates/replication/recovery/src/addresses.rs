@@ -18,6 +18,8 @@ pub(crate) struct AddressHistory {
     pub departed_addresses: BTreeSet<String>,
     /// The cluster's addresses before the last relocation. The original of a clone may still run there.
     pub original_addresses: BTreeSet<String>,
+    /// The [`raftsearch_runtime::Disk::get_mount_identity`] of the last completed start.
+    pub mount_identity: Option<String>,
 }
 
 /// How the settings of a start differ from what its directory knows.
@@ -26,7 +28,8 @@ pub(crate) enum AddressChange {
     None,
     /// They name an unknown peer, so the directory may belong to another cluster.
     UnknownPeer,
-    /// The directory has moved and they name no member, so it may be a clone. It dials no stored address.
+    /// The directory has moved and they name no member, so it may be a clone. It dials no stored address, until
+    /// a member has confirmed the settings and the mount has proved that it is none.
     Relocation,
 }
 

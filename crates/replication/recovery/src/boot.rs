@@ -28,6 +28,7 @@ pub(crate) struct Boot {
     /// The disk id and the boot id.
     pub watermark: Watermark,
     pub file_identity: FileIdentity,
+    pub mount_identity: Option<String>,
     pub state: Mutex<State>,
     /// Notified after every change of `state` that [`Self::wait_until`] may wait for.
     pub changed: Event,
@@ -54,6 +55,7 @@ impl Boot {
             data_path,
             watermark: identity.history.current,
             file_identity: files.file_identity,
+            mount_identity: files.mount_identity.clone(),
             state: Mutex::new(State::new(Arc::clone(&config), identity, is_copy)),
             config,
             changed: Event::new(),

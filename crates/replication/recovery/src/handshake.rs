@@ -176,7 +176,10 @@ impl Boot {
         timeout: Duration,
     ) -> io::Result<()> {
         if address.is_empty() {
-            return Err(io::Error::other("no node at a configured address has reported the peer's address yet"));
+            return Err(io::Error::other(
+                "this data directory may be a clone, so it does not dial the peer's stored address; if it has only \
+                 moved, restart the peer with this node's address in --join",
+            ));
         }
         let needs_description =
             node.is_some_and(|node| self.state.lock().peers.get(&node).is_some_and(|peer| peer.needs_description));

@@ -145,7 +145,7 @@ impl Startup {
 
     /// Makes the genesis durable and ends start-up, unless the disk is rejected.
     async fn accept_disk(&self) -> Result<bool, RecoveryError> {
-        self.boot.state.lock().record_start(self.boot.file_identity);
+        self.boot.state.lock().record_start(self.boot.file_identity, self.boot.mount_identity.clone());
         check_saved(self.boot.flush_identity().await)?;
         let mut state = self.boot.state.lock();
         state.is_running = !state.identity.is_rejected;

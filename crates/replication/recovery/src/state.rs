@@ -113,7 +113,17 @@ impl State {
     }
 
     /// Makes this boot's files, settings and peer addresses those that later boots compare theirs with.
-    pub fn record_start(&mut self, file_identity: FileIdentity) {
+    pub fn record_start(&mut self, file_identity: FileIdentity, mount_identity: Option<String>) {
+        let history = &mut self.identity.address_history;
+        let is_same_mount = mount_identity.is_some() && mount_identity == history.mount_identity;
+        history.mount_identity = mount_identity;
+        // These are the very files of the last start, so no original runs at the stored addresses.
+        if is_same_mount && file_identity == self.identity.file_identity {
+            self.original_addresses = self.identity.list_original_addresses(&self.config, AddressChange::None);
+            for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.address.is_empty()) {
+                peer.address = self.identity.addresses.get(node).cloned().unwrap_or_default();
+            }
+        }
         if std::mem::take(&mut self.is_copy) {
             for (&node, peer) in &self.peers {
                 self.identity.addresses.entry(node).and_modify(|address| address.clone_from(&peer.address));

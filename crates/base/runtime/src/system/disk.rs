@@ -110,6 +110,11 @@ impl Disk for SystemDisk {
         Ok(FileIdentity { inode: metadata.ino(), birth_time_ns: birth_time.map_or(0, |time| time.as_nanos() as u64) })
     }
 
+    fn get_mount_identity(&self, path: &Path) -> Option<String> {
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        Some(format!("{}:{}", boot_id.trim(), fs::metadata(path).ok()?.dev()))
+    }
+
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(add_path(path))
     }
