@@ -9,7 +9,7 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use raftsearch_runtime::system::{LogOutput, read_resident_bytes};
-use raftsearch_runtime::{MemoryBudget, MemoryUse};
+use raftsearch_runtime::{MemoryBudget, MemoryUse, Pool, Runtime};
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ pub struct MetricsRecorder(PrometheusHandle);
 
 impl MetricsRecorder {
     /// Installs the process's recorder. Call it in a Tokio runtime, before any code creates a metric handle.
-    pub fn install() -> anyhow::Result<Self> {
+    pub fn install(runtime: Runtime) -> anyhow::Result<Self> {
         let size_buckets: Vec<f64> = (0..16).map(|exponent| 4_f64.powi(exponent)).collect();
         let handle = PrometheusBuilder::new()
             .set_buckets(&size_buckets)?
@@ -33,8 +33,7 @@ impl MetricsRecorder {
             loop {
                 tokio::time::sleep(UPKEEP_INTERVAL).await;
                 let handle = handle.clone();
-                // A failure means that the runtime is shutting down.
-                let _ = tokio::task::spawn_blocking(move || handle.run_upkeep()).await;
+                runtime.run_blocking(Pool::Encoding, move || handle.run_upkeep()).await;
             }
         });
         Ok(recorder)

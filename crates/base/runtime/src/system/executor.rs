@@ -27,13 +27,15 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::allocator::enable_thread_cache;
 use super::core_share::CoreShare;
-use super::tasks::start_thread;
+use super::tasks::{start_thread, try_start_thread};
 use crate::BoxFuture;
 
 /// Workers that have been busy for this long wake another before they start a task.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(4);
 /// A task waits behind a blocked worker for at most about two of these intervals.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(10);
+/// The time between two attempts to start a worker that the system refuses.
+const START_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_BATCH_TASKS: usize = 16;
 /// After this time a worker requeues the rest of its batch, and next takes only as many tasks as it has finished.
 const MAX_BATCH_TIME: Duration = Duration::from_millis(1);
@@ -89,6 +91,7 @@ struct State {
     /// Set while that worker waits, and no task has arrived for it.
     waiting_poller: Option<Waker>,
     worker_count: usize,
+    last_start_failure: Option<Instant>,
     sleeping_count: usize,
     /// The workers that may be awake. It is at least 1.
     max_awake_count: usize,
@@ -352,9 +355,17 @@ impl Executor {
         }
         if self.worker_wakeup.notify_one() {
             state.sleeping_count -= 1;
-        } else if state.worker_count < self.max_worker_count {
-            state.worker_count += 1;
-            MutexGuard::unlocked(state, || start_thread("worker", || self.run_worker()));
+        } else if state.worker_count < self.max_worker_count
+            && state.last_start_failure.is_none_or(|time| time.elapsed() >= START_RETRY_INTERVAL)
+        {
+            // The lock is kept, because no worker may go to sleep in favor of one that then fails to start.
+            match try_start_thread("worker", || self.run_worker()) {
+                Ok(()) => state.worker_count += 1,
+                Err(error) => {
+                    state.last_start_failure = Some(Instant::now());
+                    tracing::warn!(%error, worker_count = state.worker_count, "cannot start another worker thread");
+                }
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 
+use super::tasks::try_start_thread;
 use crate::BoxFuture;
 
 type LookupResult = Result<Vec<SocketAddr>, Arc<io::Error>>;
@@ -48,22 +49,24 @@ impl Resolver {
         let lookup = {
             let mut cache = self.cache.lock();
             let entry = cache.entry(name.to_owned()).or_default();
-            let lookup = entry.running_lookup.get_or_insert_with(|| self.start_lookup(name.to_owned()).shared());
+            let lookup = entry.running_lookup.clone().map_or_else(|| self.start_lookup(name.to_owned()), Ok);
+            entry.running_lookup = lookup.as_ref().ok().cloned();
             match &entry.addresses {
                 Some(addresses) => return Ok(addresses.clone()),
-                None => lookup.clone(),
+                None => lookup?,
             }
         };
         lookup.await
     }
 
-    fn start_lookup(&'static self, name: String) -> BoxFuture<'static, LookupResult> {
-        let job = tokio::task::spawn_blocking(move || {
+    fn start_lookup(&'static self, name: String) -> io::Result<Shared<BoxFuture<'static, LookupResult>>> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        try_start_thread("resolver", move || {
             let result = (self.look_up_name)(&name).map_err(Arc::new);
             self.cache.lock().insert(name, CacheEntry { addresses: result.clone().ok(), running_lookup: None });
-            result
-        });
-        Box::pin(async { job.await.map_err(|error| Arc::new(error.into()))? })
+            sender.send(result).ok();
+        })?;
+        Ok(async { receiver.await.map_err(io::Error::other)? }.boxed().shared())
     }
 }
 

@@ -60,13 +60,13 @@ pub(super) struct SystemTasks {
     encoding_jobs: flume::Sender<Job>,
     bulk_jobs: flume::Sender<Job>,
     background_jobs: flume::Sender<Job>,
-    /// Started by the worker that submits the first job.
-    search_jobs: LazyLock<flume::Sender<Job>>,
+    search_jobs: flume::Sender<Job>,
 }
 
 impl SystemTasks {
     pub(super) fn new() -> Self {
         let parallelism = count_cores();
+        let search_thread_count = parallelism + Pool::RESERVE_SEARCH_THREAD_COUNT + Pool::DOCUMENT_READ_THREAD_COUNT;
         Self {
             parallelism,
             log_jobs: start_pool("log", 1, || ()),
@@ -77,10 +77,7 @@ impl SystemTasks {
             background_jobs: start_pool("background", parallelism.max(MIN_BACKGROUND_THREAD_COUNT), || {
                 lower_thread_priority(10)
             }),
-            search_jobs: LazyLock::new(|| {
-                let thread_count = count_cores() + Pool::RESERVE_SEARCH_THREAD_COUNT + Pool::DOCUMENT_READ_THREAD_COUNT;
-                start_pool("search", thread_count, || lower_thread_priority(5))
-            }),
+            search_jobs: start_pool("search", search_thread_count, || lower_thread_priority(5)),
         }
     }
 }
@@ -135,10 +132,16 @@ fn count_cores() -> usize {
     *CORE_COUNT.get().unwrap_or(&AVAILABLE_COUNT)
 }
 
+/// Starts a thread without which the process cannot run. Only start-up code may call it.
 pub(super) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) {
-    if let Err(error) = thread::Builder::new().name(name.to_owned()).spawn(body) {
+    if let Err(error) = try_start_thread(name, body) {
         panic!("cannot start thread `{name}`: {error}");
     }
+}
+
+/// Fails at a limit of process ids or memory.
+pub(super) fn try_start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name(name.to_owned()).spawn(body).map(drop)
 }
 
 /// Only Linux has a nice value per thread.

@@ -30,17 +30,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let credentials = arguments.credentials.as_ref().map(Credentials::new);
     let admin_keys = AdminKeys::default();
     let mut server_config = arguments.create_server_config(credentials.as_ref(), &admin_keys)?;
-    if let Some(credentials) = &credentials {
-        let secrets = [credentials.load_next_admin_key()?, Some(credentials.load_admin_key()?)];
-        admin_keys.replace_secrets(secrets.iter().flatten());
-        tokio::spawn(admin_keys::reload_admin_keys(credentials.clone(), admin_keys, secrets));
-    }
     let node_config = arguments.create_node_config()?;
     if let Some(core_count) = arguments.cores.and_then(|count| NonZero::new(count.into())) {
         set_core_count(core_count);
     }
     let mut runtime = create_limited_runtime(arguments.memory_limit);
     if let Some(credentials) = &credentials {
+        let secrets = [credentials.load_next_admin_key()?, Some(credentials.load_admin_key()?)];
+        admin_keys.replace_secrets(secrets.iter().flatten());
+        tokio::spawn(admin_keys::reload_admin_keys(runtime.clone(), credentials.clone(), admin_keys, secrets));
         runtime.network = Arc::new(credentials.load_peer_network()?);
     }
 
@@ -53,7 +51,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     if let Err(error) = raftsearch_runtime::system::start_memory_holder() {
         tracing::warn!(%error, "cannot start the memory holder, so peers may notice a crash of this node late");
     }
-    let recorder = MetricsRecorder::install()?;
+    let recorder = MetricsRecorder::install(runtime.clone())?;
     if let Some(credentials) = &credentials {
         for (file, expiry) in credentials.list_expiry_times()? {
             metrics::gauge!("raftsearch_certificate_expiry_timestamp_seconds", "file" => file).set(expiry as f64);

@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use raftsearch_model::json::{self, SuccessJson};
 use raftsearch_model::{Error, ErrorCode};
+use raftsearch_runtime::Pool;
 
 use super::access::ClusterMonitor;
 use crate::response::{ApiError, ApiResult, JsonBody};
@@ -33,9 +34,9 @@ pub(super) async fn get_readiness(State(state): SharedState) -> ApiResult {
 #[utoipa::path(get, path = "/metrics", tag = "system",
     responses((status = 200, description = "The metrics.", body = String, content_type = "text/plain")))]
 pub(super) async fn get_metrics(ClusterMonitor(state): ClusterMonitor) -> Result<impl IntoResponse, ApiError> {
-    let text = tokio::task::spawn_blocking(move || state.recorder.render(&state.node.get_runtime().memory))
-        .await
-        .unwrap_or_default();
+    let runtime = state.node.get_runtime().clone();
+    let text =
+        runtime.run_blocking(Pool::Encoding, move || state.recorder.render(&state.node.get_runtime().memory)).await;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
