@@ -173,6 +173,25 @@ def test_unread_feed_pages_stay_within_the_memory_limit():
         assert 200 in [connection.getresponse().status for connection in connections]
 
 
+def test_unread_escapes_stall_no_other_response():
+    arguments = ("--cores", "2", "--memory-limit", "512MiB")
+    with contextlib.ExitStack() as stack, Cluster(1, arguments=arguments) as cluster:
+        collection, ids = cluster.create_collection(), [str(index) for index in range(40)]
+        write_documents(cluster, collection, ids, 1_000_000)
+        cluster.write_bulk(collection, [{"id": "escapes", "text": "\x01" * 3_000_000}])
+        path = f"{collection}/documents/escapes?timeout_ms=60000"
+        assert cluster.send_checked(1, "GET", path)["text"] == "\x01" * 3_000_000
+        connections = [http.client.HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=60) for _ in range(11)]
+        connections[0].request("POST", f"{collection}/mget", json.dumps({"ids": ids, "timeout_ms": 30_000}))
+        stack.callback(connections[0].close)
+        response = connections[0].getresponse()
+        for connection in connections[1:]:
+            stack.callback(connection.close)
+            connection.request("GET", path)
+        assert 200 in [stack.enter_context(connection.getresponse()).status for connection in connections[1:]]
+        assert len(response.read()) > 40_000_000
+
+
 def test_sort_by_long_ids_pins_no_records():
     with Cluster(1, arguments=(*LIMITED_ARGUMENTS, "--max-cache-mib", "8")) as cluster:
         collection = cluster.create_collection()

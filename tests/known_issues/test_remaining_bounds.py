@@ -1,13 +1,9 @@
 """Open bugs of the bounds on memory and time."""
 
-import contextlib
-import http.client
-
 import pytest
 
 from support.cluster import Cluster
 from support.requests import encode_json, encode_lines
-from support.system import poll_until
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="appends coalesce only within an entry of 8 MiB")
@@ -33,23 +29,3 @@ def test_keyed_entry_of_version_1_patches_at_most_64_documents():
             1, "POST", f"{collection}/bulk?timeout_ms=30000", body, headers={"Idempotency-Key": "1"}
         )
         assert len({item["version"] for item in response.require_success()["items"]}) >= 64
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="every chunk waits for the memory of unread escapes")
-def test_unread_escapes_stall_no_other_response():
-    with contextlib.ExitStack() as stack, Cluster(1, arguments=("--cores", "2", "--memory-limit", "2GiB")) as cluster:
-        collection, ids = cluster.create_collection(), [str(index) for index in range(60)]
-        for id in ids:
-            cluster.write_bulk(collection, [{"id": id, "text": " " * 1_000_000}])
-        cluster.write_bulk(collection, [{"id": "escapes", "text": "\x01" * 3_000_000}])
-        connections = [http.client.HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=10) for _ in range(61)]
-        connections[0].request("POST", f"{collection}/mget", encode_json({"ids": ids, "timeout_ms": 30_000}))
-        stack.callback(connections[0].close)
-        response, body = connections[0].getresponse(), b""
-        for connection in connections[1:]:
-            stack.callback(connection.close)
-            connection.request("GET", f"{collection}/documents/escapes")
-        poll_until(lambda: cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="searches"}') > 512 << 20, 30)
-        with contextlib.suppress(TimeoutError):
-            body = response.read()
-        assert len(body) > 60_000_000

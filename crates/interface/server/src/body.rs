@@ -2,7 +2,6 @@
 
 use std::io::Read;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use axum::body::HttpBody;
@@ -43,8 +42,6 @@ pub(crate) struct BodyPool {
     threads: [Arc<Semaphore>; 2],
     /// The free threads of [`Pool::Encoding`] that encode responses.
     pub encoding_threads: Arc<Semaphore>,
-    /// The bytes by which all unsent chunks of responses exceed their sources.
-    pub expansion_bytes: AtomicU64,
     runtime: Runtime,
 }
 
@@ -52,12 +49,7 @@ impl BodyPool {
     pub fn new(runtime: Runtime) -> Self {
         // Half of the cores stay free for searches and single writes.
         let create_permits = || Arc::new(Semaphore::new(runtime.tasks.get_parallelism().div_ceil(2)));
-        Self {
-            threads: [create_permits(), create_permits()],
-            encoding_threads: create_permits(),
-            expansion_bytes: AtomicU64::new(0),
-            runtime,
-        }
+        Self { threads: [create_permits(), create_permits()], encoding_threads: create_permits(), runtime }
     }
 
     /// Runs `job`, whose cost is proportional to `byte_count`, on a thread of `pool` unless it is short. It refuses a

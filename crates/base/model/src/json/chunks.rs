@@ -4,6 +4,7 @@ use std::{io, iter};
 
 use serde::Serialize;
 
+use super::packed::PackedJson;
 use super::parse::append;
 use super::text::TextFormatter;
 
@@ -14,6 +15,8 @@ type AppendPart = Box<dyn FnMut(&mut Vec<u8>) -> Option<usize> + Send>;
 pub struct JsonChunks {
     source_bytes: usize,
     append_part: Option<AppendPart>,
+    /// The rest of a part that escapes have made much larger than its source.
+    packed_rest: PackedJson,
 }
 
 impl JsonChunks {
@@ -27,7 +30,7 @@ impl JsonChunks {
             append_json(output);
             None
         };
-        Self { source_bytes, append_part: Some(Box::new(append_part)) }
+        Self { source_bytes, append_part: Some(Box::new(append_part)), packed_rest: PackedJson::default() }
     }
 
     /// Inserts `items` into the empty array at the first `[` of an envelope, whose source takes `envelope_bytes`.
@@ -57,29 +60,39 @@ impl JsonChunks {
             append_item(item, output);
             Some(item_bytes)
         };
-        Self { source_bytes, append_part: Some(Box::new(append_part)) }
+        Self { source_bytes, append_part: Some(Box::new(append_part)), packed_rest: PackedJson::default() }
     }
 
     /// Returns about how much memory the source of the remaining chunks takes.
     pub fn get_source_bytes(&self) -> usize {
-        self.source_bytes
+        self.source_bytes + self.packed_rest.get_byte_count()
     }
 
     /// Returns whether the last chunk has been encoded.
     pub fn is_finished(&self) -> bool {
-        self.append_part.is_none()
+        self.append_part.is_none() && self.packed_rest.get_byte_count() == 0
     }
 
     /// Encodes the next chunk, which has at least `min_bytes` unless it is the last.
     pub fn encode_chunk(&mut self, min_bytes: usize) -> Vec<u8> {
+        if self.packed_rest.get_byte_count() > 0 {
+            return self.packed_rest.unpack_chunk(min_bytes);
+        }
+        let earlier_source_bytes = self.source_bytes;
         let mut output = Vec::with_capacity(min_bytes.min(self.source_bytes));
         while output.len() < min_bytes
             && let Some(append_part) = &mut self.append_part
         {
             match append_part(&mut output) {
                 Some(freed_bytes) => self.source_bytes -= freed_bytes,
-                None => *self = Self { source_bytes: 0, append_part: None },
+                None => (self.source_bytes, self.append_part) = (0, None),
             }
+        }
+        // Escapes make a text up to six times as large. Ordinary texts, and many small items, stay below this bound.
+        let freed_bytes = earlier_source_bytes - self.source_bytes;
+        if output.len().saturating_sub(min_bytes) > freed_bytes {
+            self.packed_rest = PackedJson::new(&output[min_bytes..]);
+            return output[..min_bytes].to_vec();
         }
         output
     }
@@ -104,5 +117,25 @@ impl io::Write for BoundedWriter {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_of_escapes_are_small_and_join_to_the_same_json() {
+        let text = String::from_iter(('\0'..='\u{80}').chain("é\u{10ffff}\\u0001\\\\n\\\"\\".chars())).repeat(3);
+        let expected = serde_json::to_vec(&text).unwrap();
+        for min_bytes in 1..expected.len() - text.len() {
+            let (mut chunks, mut json) = (JsonChunks::from_value(text.clone(), text.len()), Vec::new());
+            while !chunks.is_finished() {
+                let chunk = chunks.encode_chunk(min_bytes);
+                assert!(chunk.len() < min_bytes + 6 && chunks.get_source_bytes() < text.len() + 8);
+                json.extend(chunk);
+            }
+            assert_eq!((json, chunks.get_source_bytes()), (expected.clone(), 0));
+        }
     }
 }

@@ -17,6 +17,7 @@ mod facet_request;
 mod feed;
 mod filter;
 mod filter_format;
+mod packed;
 mod parse;
 mod patch;
 mod search;
