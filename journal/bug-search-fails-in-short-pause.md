@@ -11,7 +11,8 @@ A pause of 1 s gives the same error after 0.4 s, also in both earlier releases. 
 
 **Test.** `linearizable_search_outlasts_a_short_pause_of_an_only_replica`.
 
-**Cost and limit.** In the first 3 s of a lost majority, such a search fails later. Writes and document reads still fail at once.
+**Cost and limit.** In the first 3 s of a lost majority, such a search fails later.
 
 **Independent test.** A model that did not write the fix paused an only replica. Totals, counts, scrolls and a deletion's dry run outlasted 1.5 s, and a short timeout held.
 `mget` and the change feed still get 503 after 0.4 s, as in the second release.
+That was [fixed later](bug-requests-fail-in-short-pause.md).

@@ -197,7 +197,7 @@ impl Coordinator {
         shards: Vec<ShardId>,
         deadline: Instant,
     ) -> Result<Vec<(ShardId, LogIndex)>> {
-        let indexes = self.get_read_indexes(routes, &shards, deadline).await?;
+        let indexes = self.get_read_indexes_across_pause(routes, &shards, deadline).await?;
         let pairs = shards.into_iter().zip(indexes);
         let unreachable_shards = pairs.clone().filter_map(|(shard, index)| index.is_none().then_some(shard));
         let indexes = pairs.map(|(shard, index)| Some((shard, index?))).collect::<Option<_>>();

@@ -29,7 +29,7 @@ impl Coordinator {
                 Error::invalid_request(format!("`cursor` is \"{cursor:.80}\", which no export returned"))
             })?,
             None => {
-                let index = self.get_read_indexes(routes, &[shard], deadline).await?[0];
+                let index = self.get_read_indexes_across_pause(routes, &[shard], deadline).await?[0];
                 let minimum_index = index.ok_or_else(create_unreachable_error)?;
                 let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
                 nodes.sort_by_key(|&node| node != self.node_id);

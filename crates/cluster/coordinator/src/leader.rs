@@ -27,6 +27,8 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
 const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A repeated entry is replicated again. So the first attempt also waits for a transfer at this rate, up to half of its time.
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 125e3;
+/// A write waits for a silent node until its silence has lasted this long. A lost majority must refuse writes within 2 s.
+const MAX_WRITE_SILENCE: Duration = Duration::from_millis(1750);
 
 /// How to reach one Raft group.
 pub struct GroupRoute {
@@ -150,7 +152,37 @@ impl Coordinator {
         Err(if is_unresolved { LeaderFailure::Unknown } else { failure })
     }
 
-    /// Like [`Coordinator::call_leader`], but offers `action` to an overloaded leader again until `last_offer`.
+    /// Like [`Coordinator::call_leader`], but waits for a majority that lacks only a node in a short pause.
+    pub(crate) async fn call_leader_across_pause(
+        &self,
+        route: &GroupRoute,
+        action: LeaderAction,
+        deadline: Instant,
+    ) -> Result<LeaderReply, LeaderFailure> {
+        let is_read = matches!(action, LeaderAction::ReadIndex | LeaderAction::Get(_));
+        let max_silence = if is_read { Duration::MAX } else { MAX_WRITE_SILENCE };
+        loop {
+            // The node may resume during the call.
+            let was_silent = self.has_silent_node(route, max_silence);
+            match self.call_leader(route, action.clone(), deadline).await {
+                Err(LeaderFailure::NoQuorum)
+                    if (was_silent || self.has_silent_node(route, max_silence))
+                        && self.runtime.now() + MAX_BACKOFF + MAX_RETRY_MARGIN < deadline =>
+                {
+                    self.runtime.sleep(MAX_BACKOFF).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns whether a node of `route` is still connected, and has been silent for less than `max_silence`.
+    pub(crate) fn has_silent_node(&self, route: &GroupRoute, max_silence: Duration) -> bool {
+        let is_silent = |&node: &NodeId| self.cluster.get_silence_duration(node).is_some_and(|it| it < max_silence);
+        route.get_placement().nodes.iter().any(is_silent)
+    }
+
+    /// Like [`Coordinator::call_leader_across_pause`], but offers `action` to an overloaded leader again until `last_offer`.
     pub(crate) async fn offer_to_leader(
         &self,
         route: &GroupRoute,
@@ -160,7 +192,7 @@ impl Coordinator {
     ) -> Result<LeaderReply, LeaderFailure> {
         let start = self.runtime.now();
         loop {
-            match self.call_leader(route, action.clone(), deadline).await {
+            match self.call_leader_across_pause(route, action.clone(), deadline).await {
                 Err(LeaderFailure::Overloaded) if self.runtime.now() + OVERLOAD_BACKOFF < last_offer => {
                     let now = self.runtime.now();
                     self.runtime.sleep(((now - start) / 4).min(last_offer - now).max(OVERLOAD_BACKOFF)).await;

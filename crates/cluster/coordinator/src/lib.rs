@@ -31,6 +31,7 @@ mod synonyms;
 mod write;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
@@ -88,8 +89,8 @@ pub trait Cluster: Send + Sync {
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;
 
-    /// Returns whether the connections to `node` are open. They outlast its silence by about 3 s, but not its process.
-    fn is_node_connected(&self, node: NodeId) -> bool;
+    /// Returns for how long `node` has been silent, if it is not alive but still connected, as in a short pause.
+    fn get_silence_duration(&self, node: NodeId) -> Option<Duration>;
 
     /// Has the failure detector check `node` soon, because a call to it is late.
     fn probe_node(&self, node: NodeId);

@@ -23,7 +23,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Document> {
         let shard = key.compute_shard(routes.settings.shards);
-        match self.call_leader(routes.get_group(shard), LeaderAction::Get(key.clone()), deadline).await {
+        match self.call_leader_across_pause(routes.get_group(shard), LeaderAction::Get(key.clone()), deadline).await {
             Ok(reply) => reply.document.map(|document| *document).ok_or_else(|| create_absence_error(key)),
             Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
             Err(LeaderFailure::Overloaded) => {

@@ -7,7 +7,7 @@ use raftsearch_model::{LogIndex, Result, ShardId};
 use raftsearch_runtime::Instant;
 use tokio::sync::Mutex;
 
-use crate::protocol::LeaderAction;
+use crate::protocol::{LeaderAction, LeaderReply};
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
 /// A search waits for the rounds of others for at most this part of its remaining time. A round that waits for a
@@ -52,6 +52,24 @@ impl Coordinator {
         self.ask_leaders(routes, shards, deadline).await
     }
 
+    /// Like [`Self::get_read_indexes`], for a request that fails without any of `shards`. It outlasts a short pause.
+    pub(crate) async fn get_read_indexes_across_pause(
+        &self,
+        routes: &CollectionRoutes,
+        shards: &[ShardId],
+        deadline: Instant,
+    ) -> Result<Vec<Option<LogIndex>>> {
+        let indexes = self.get_read_indexes(routes, shards, deadline).await?;
+        let calls = shards.iter().zip(indexes).map(|(&shard, index)| async move {
+            if index.is_some() {
+                return Ok(index);
+            }
+            let call = self.call_leader_across_pause(routes.get_group(shard), LeaderAction::ReadIndex, deadline);
+            extract_read_index(routes, Box::pin(call).await)
+        });
+        join_all(calls).await.into_iter().collect()
+    }
+
     async fn ask_leaders(
         &self,
         routes: &CollectionRoutes,
@@ -60,10 +78,16 @@ impl Coordinator {
     ) -> Result<Vec<Option<LogIndex>>> {
         let calls =
             shards.iter().map(|&shard| self.call_leader(routes.get_group(shard), LeaderAction::ReadIndex, deadline));
-        let results = join_all(calls).await.into_iter().map(|result| match result {
-            Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
-            result => Ok(result.ok().map(|reply| reply.index)),
-        });
-        results.collect()
+        join_all(calls).await.into_iter().map(|result| extract_read_index(routes, result)).collect()
+    }
+}
+
+fn extract_read_index(
+    routes: &CollectionRoutes,
+    result: Result<LeaderReply, LeaderFailure>,
+) -> Result<Option<LogIndex>> {
+    match result {
+        Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
+        result => Ok(result.ok().map(|reply| reply.index)),
     }
 }

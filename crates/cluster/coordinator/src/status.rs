@@ -45,7 +45,7 @@ impl Coordinator {
     /// before this call. Neither a replica's role nor a majority of reports proves that, so it takes read indexes.
     pub async fn count_documents(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<u64> {
         let shards: Vec<ShardId> = (0..routes.settings.shards).collect();
-        let read_indexes = self.get_read_indexes(routes, &shards, deadline).await?;
+        let read_indexes = self.get_read_indexes_across_pause(routes, &shards, deadline).await?;
         loop {
             let (_, reports) = self.collect_reports(routes, false, deadline).await?;
             let mut document_count = 0;

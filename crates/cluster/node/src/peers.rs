@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -100,8 +101,8 @@ impl Cluster for Peers {
         self.0.multiraft.is_node_alive(node)
     }
 
-    fn is_node_connected(&self, node: NodeId) -> bool {
-        self.0.multiraft.get_transport().is_connected(node)
+    fn get_silence_duration(&self, node: NodeId) -> Option<Duration> {
+        self.0.multiraft.get_silence_duration(node)
     }
 
     fn probe_node(&self, node: NodeId) {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_model::{LogIndex, NodeId};
@@ -166,6 +167,15 @@ impl MultiRaft {
     /// Returns true for this node, and for a connected peer that was heard within the election timeout.
     pub fn is_node_alive(&self, node: NodeId) -> bool {
         node == self.shared.node || self.registry.live_peers.load().contains(&node)
+    }
+
+    /// Returns for how long `node` has been silent, if it has timed out but its connections are open. They outlast its
+    /// silence by about 3 s, but not its process.
+    pub fn get_silence_duration(&self, node: NodeId) -> Option<Duration> {
+        if self.is_node_alive(node) || !self.get_transport().is_connected(node) {
+            return None;
+        }
+        self.registry.silences.lock().get(&node).map(|&(time, silence)| silence + (self.shared.runtime.now() - time))
     }
 
     /// Returns the live nodes, this one included, that are stopping or have a slow or full disk.

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use raftsearch_model::NodeId;
-use raftsearch_runtime::{DiskBudget, HashMap, HashSet, Runtime};
+use raftsearch_runtime::{DiskBudget, HashMap, HashSet, Instant, Runtime};
 use tokio::sync::mpsc;
 
 use crate::driver::{Command, NodeProblems, Proposal};
@@ -65,6 +66,8 @@ impl Shared {
 pub(crate) struct Registry {
     pub replicas: ArcSwap<HashMap<GroupId, Arc<ReplicaHandle>>>,
     pub live_peers: ArcSwap<HashSet<NodeId>>,
+    /// When each peer last timed out, and after how long a silence.
+    pub silences: Mutex<HashMap<NodeId, (Instant, Duration)>>,
     /// The live nodes, this one included, that decline leaderships.
     pub degraded_nodes: Mutex<BTreeSet<NodeId>>,
     /// The live peers whose disks are full.

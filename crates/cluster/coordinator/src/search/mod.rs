@@ -299,8 +299,7 @@ impl Search<'_> {
     /// Raises the minimum index of `shards` to their read index. Returns those that have no leader with a majority.
     /// A search that would fail without them waits for nodes that are silent but still connected, as after a short pause.
     async fn require_read_indexes(&mut self, shards: &[ShardId]) -> Result<Vec<ShardId>> {
-        let Coordinator { cluster, runtime, .. } = self.coordinator;
-        let is_silent = |&node: &NodeId| cluster.is_node_connected(node) && !cluster.is_node_alive(node);
+        let runtime = &self.coordinator.runtime;
         let mut leaderless_shards = self.try_require_read_indexes(shards).await?;
         // A node may resume between an attempt and the check, so one more attempt follows the last check.
         let mut has_silent_node = true;
@@ -311,7 +310,7 @@ impl Search<'_> {
             }
             has_silent_node = required_shards
                 .into_iter()
-                .any(|&shard| self.routes.get_group(shard).get_placement().nodes.iter().any(is_silent));
+                .any(|&shard| self.coordinator.has_silent_node(self.routes.get_group(shard), Duration::MAX));
             if has_silent_node {
                 runtime.clock.sleep_until(self.deadline.min(runtime.now() + SILENT_NODE_RETRY_INTERVAL)).await;
             }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use raftsearch_model::{
-    Change, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, SearchRequest, Text, WriteOptions,
+    Change, ChangesRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, SearchRequest, Text,
+    WriteOptions,
 };
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
@@ -90,5 +91,44 @@ fn linearizable_search_outlasts_a_short_pause_of_an_only_replica() {
             leader.host.resume();
         };
         assert_eq!(join(harness.find_hits(&coordinator, request), resume).await.0.len(), 1);
+    });
+}
+
+#[test]
+fn requests_outlast_a_short_pause_of_a_needed_replica() {
+    for replica_count in [1, 2] {
+        run_scenario(0..3, (1, replica_count), async |harness| {
+            let [leader, coordinator, _] = harness.list_roles().await;
+            harness.commit(&leader, [create_put(0, "open")]).await;
+            leader.host.pause();
+            harness.sleep_millis(1_100).await;
+            let write = harness.commit(&coordinator, [create_put(1, "open")]);
+            let reads = coordinator.call(TIMEOUT, |node: Node| async move {
+                let document = node.get_document("main", create_key(0), TIMEOUT);
+                join(document, node.read_changes("main", ChangesRequest::default())).await
+            });
+            let resume = async {
+                harness.sleep_millis(400).await;
+                leader.host.resume();
+            };
+            let (document, page) = join(reads, join(write, resume)).await.0.unwrap();
+            assert_eq!(document.unwrap().key, create_key(0));
+            assert!(!page.unwrap().changes.is_empty());
+        });
+    }
+}
+
+#[test]
+fn write_waits_less_than_two_seconds_for_a_paused_only_replica() {
+    run_scenario(0..3, (1, 1), async |harness| {
+        let [leader, coordinator, _] = harness.list_roles().await;
+        leader.host.pause();
+        harness.sleep_millis(600).await;
+        let write = harness.write(&coordinator, create_put(0, "open"), WriteOptions::default());
+        let resume = async {
+            harness.sleep_millis(1_400).await;
+            leader.host.resume();
+        };
+        assert_eq!(join(write, resume).await.0.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
     });
 }
