@@ -7,12 +7,15 @@ running peers, it acknowledged up to 7 writes that were then lost, in 3 of 5 run
 
 **Cause.** The [check at a start](bug-lost-node-serves-old-epoch.md) compared epochs, and a dropped shard has none.
 
-**Fix.** If a peer's metadata has dropped a local replica's group, the node serves only once its own metadata has caught up. Deleting the
-replica at once was rejected: a recovery with `--source-node` may still want it.
+**First fix.** If a peer's metadata had dropped a local replica's group, the start waited up to 3 s for the node's own metadata. Without a metadata
+leader, the old shard then served.
 
-**Test.** `test_returning_lost_node_does_not_write_to_a_dropped_collection`.
+**Fix.** The node keeps the newest metadata that a peer has reported until its own has caught up, and answers for the groups that it lacks as for
+dropped ones. The wait is gone. Deleting the replica at once was rejected: a recovery with `--source-node` may still want it.
 
-**Cost and limit.** Such a start waits for up to 3 s. If the metadata has not caught up by then, as without a leader, the old shard still serves.
+**Tests.** `test_returning_lost_node_does_not_write_to_a_dropped_collection` and `test_lost_node_serves_no_dropped_collection_while_the_metadata_has_no_leader`.
 
-**Independent test.** A model that did not write the fix returned the lost node 18 times, also beside one peer, beside restarting peers, and without a
+**Cost.** One more atomic load for each call to a replica.
+
+**Independent test.** A model that did not write the first fix returned the lost node 18 times, also beside one peer, beside restarting peers, and without a
 new collection. No write was lost.

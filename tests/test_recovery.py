@@ -5,7 +5,7 @@ from functools import partial
 
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
-from support.system import run_checked_command, wait_until
+from support.system import poll_until, run_checked_command, wait_until
 
 
 def test_recreated_shards_begin_at_the_cluster_version():
@@ -59,6 +59,31 @@ def test_returning_lost_node_does_not_write_to_a_dropped_collection():
             responses = (cluster.send(lost_node, "PUT", f"{collection}/documents/new", {}) for _ in range(100_000))
             assert any(response.status == 200 for response in responses)
             assert list(cluster.scroll_documents(collection, survivor)) == ["new"]
+
+
+def test_lost_node_serves_no_dropped_collection_while_the_metadata_has_no_leader():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection(replicas=1)
+        cluster.write_bulk(collection, [{"id": "old", "text": "refund"}])
+        cluster.wait_until_green()
+        lost_node = cluster.list_shards(collection)[0]["leader"]
+        survivor = 4 if lost_node == 5 else 5
+        cluster.stop_node(lost_node, signal.SIGTERM)
+        cluster.force_recovery(survivor, [lost_node])
+        wait_until(partial(is_dropped, cluster, survivor, collection))
+        cluster.create_collection(node=survivor, replicas=3)
+        for node in set(cluster.processes) - {survivor}:
+            cluster.stop_node(node)
+        cluster.start_node(lost_node)
+        requests = [("PUT", "documents/new", {}), ("GET", "documents/old", None)]
+
+        def is_served():
+            hits = cluster.send(lost_node, "POST", f"{collection}/search", {"text": "refund"})
+            responses = [cluster.send(lost_node, it[0], f"{collection}/{it[1]}", it[2]) for it in requests]
+            return any(response.status == 200 for response in [hits, *responses])
+
+        assert not poll_until(is_served, 6)
+        assert not cluster.get_exit_codes()
 
 
 def test_metadata_that_missed_the_raise_to_version_3_and_a_reindex_keeps_the_new_shards():

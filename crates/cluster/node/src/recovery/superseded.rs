@@ -31,16 +31,8 @@ pub(crate) async fn check_epochs_at_start(member: &Member) {
         let is_no_voter = |&node: &NodeId| configuration.iter_voters().all(|voter| voter.node != node);
         nodes.extend(peers.iter().map(|&(node, _)| node).filter(is_no_voter));
     }
-    if nodes.is_empty() {
-        return;
-    }
-    let state = check_epochs(member, nodes.into_iter().chain([member.config.id])).await;
-    // A dropped shard has no epoch to compare, so the local metadata must first stop routing requests to it.
-    let has_dropped_group = multiraft.list_groups().into_iter().any(|group| state.is_group_dropped(group));
-    let is_behind = || multiraft.get_replica(GroupId::METADATA).is_none_or(|it| it.get_applied_index() < state.index);
-    let deadline = member.runtime.now() + REPLAY_TIMEOUT;
-    while has_dropped_group && is_behind() && member.runtime.now() < deadline {
-        member.runtime.sleep(RETRY_INTERVAL).await;
+    if !nodes.is_empty() {
+        check_epochs(member, nodes.into_iter().chain([member.config.id])).await;
     }
 }
 
@@ -58,11 +50,14 @@ pub(crate) async fn follow_epochs(member: &Member) -> Infallible {
     }
 }
 
-/// Removes each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`, and returns that.
-async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) -> Arc<ClusterState> {
+/// Removes each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`, and stops serving
+/// those that it has dropped. Their files stay, because a recovery with `source_node` may still keep them.
+async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) {
     let states = join_all(nodes.into_iter().map(|node| fetch_state(member, node))).await;
     let select_newer = |left, right| std::cmp::max_by_key(left, right, |state: &Arc<ClusterState>| state.index);
-    let state = states.into_iter().flatten().fold(member.catalog.get_state(), select_newer);
+    let (own_state, peer_state) = (member.catalog.get_state(), &member.service.peer_state);
+    let state = states.into_iter().flatten().chain(peer_state.load_full()).fold(own_state.clone(), select_newer);
+    peer_state.store((state.index > own_state.index).then(|| state.clone()));
     for collection in state.collections.values() {
         for (group, placement) in collection.iter_groups().filter(|(_, it)| it.get_epoch() > collection.first_epoch) {
             if let Some(handle) = member.multiraft.get_replica(group)
@@ -75,7 +70,6 @@ async fn check_epochs(member: &Member, nodes: impl IntoIterator<Item = NodeId>) 
             }
         }
     }
-    state
 }
 
 async fn fetch_state(member: &Member, node: NodeId) -> Option<Arc<ClusterState>> {

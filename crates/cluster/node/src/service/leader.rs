@@ -23,6 +23,9 @@ impl Service {
         action: LeaderAction,
         deadline: Instant,
     ) -> Result<Response, DroppedError> {
+        if self.is_dropped_by_peer(group) {
+            return Err(DroppedError);
+        }
         let Some(handle) = self.multiraft.get_replica(group) else {
             return if self.catalog.snapshot.load().state.is_group_dropped(group) {
                 Err(DroppedError)

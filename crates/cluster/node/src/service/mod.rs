@@ -15,9 +15,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use raftsearch_admission::{ExecutionError, SearchExecutor, WriteQuotas};
 use raftsearch_coordinator::protocol::{Request, Response};
+use raftsearch_metadata::ClusterState;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, Runtime};
 use raftsearch_shard::Stamper;
@@ -51,6 +53,8 @@ pub(crate) struct Service {
     start_time: Instant,
     /// The owner of this service, through which a purge reaches the metadata leader.
     pub member: OnceLock<Weak<Member>>,
+    /// The metadata that a peer has reported, while it is newer than that of `catalog`.
+    pub peer_state: ArcSwapOption<ClusterState>,
     /// The replicas that have finished the rewrites of a purge whose final round has yet to come.
     rewritten_replicas: Mutex<HashMap<GroupId, Weak<ReplicaHandle>>>,
 }
@@ -79,6 +83,7 @@ impl Service {
             start_time: runtime.now(),
             search_call_count: AtomicU64::new(0),
             member: OnceLock::new(),
+            peer_state: ArcSwapOption::empty(),
             rewritten_replicas: Mutex::default(),
             runtime,
             multiraft,
@@ -121,11 +126,18 @@ impl Service {
         }
     }
 
+    /// Returns whether metadata that this node has yet to apply has dropped `group`. A replica that a forced recovery has
+    /// replaced never receives the shard's final entry.
+    fn is_dropped_by_peer(&self, group: GroupId) -> bool {
+        self.peer_state.load().as_ref().is_some_and(|state| state.is_group_dropped(group))
+    }
+
     /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has
     /// not learned of the collection yet.
     fn get_replicas(&self, collection: u64) -> Result<Arc<LocalReplicas>, DroppedError> {
         let snapshot = self.catalog.snapshot.load();
         match snapshot.entries.get(&collection) {
+            _ if self.is_dropped_by_peer(GroupId(collection)) => Err(DroppedError),
             Some(entry) => Ok(entry.replicas.load_full()),
             None if snapshot.state.is_group_dropped(GroupId(collection)) => Err(DroppedError),
             None => Ok(Arc::default()),
