@@ -7,7 +7,7 @@ import json
 import random
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 import pytest
@@ -155,8 +155,16 @@ def test_lookup_of_an_api_key_ends_by_the_deadline(text_bytes):
             cluster.signal_node(node, signal.SIGSTOP)
         cluster.start_node(3)
         wait_until(lambda: cluster.send(3, "GET", "/health").status == 200)
-        request = {"text": "refund".ljust(text_bytes), "timeout_ms": 100}
-        assert min(cluster.send(3, "POST", path, request, api_key=secret).seconds for _ in range(3)) < 0.5
+        body = json.dumps({"text": "refund".ljust(text_bytes), "timeout_ms": 100}).encode()
+        for encode_body, headers in [
+            (bytes, {}),
+            (gzip.compress, {"Content-Encoding": "gzip"}),
+            (lambda body: b"%x\r\n%s\r\n0\r\n\r\n" % (len(body), body), {"Transfer-Encoding": "chunked"}),
+        ]:
+            request = (3, "POST", path, encode_body(body))
+            responses = [cluster.send(*request, api_key=secret, headers=headers) for _ in range(3)]
+            assert {response.status for response in responses} == {503}
+            assert min(response.seconds for response in responses) < 0.5, headers
 
 
 def test_unread_feed_pages_stay_within_the_memory_limit():
@@ -266,6 +274,18 @@ def test_gzipped_bulk_requests_wait_for_decompression_by_their_timeout():
         path = f"{cluster.create_collection()}/bulk?timeout_ms=120000"
         responses = pool.map(lambda _: cluster.send(1, "POST", path, body, headers=headers), range(60))
         assert not [response for response in responses if "in time" in response.error.get("message", "")]
+
+
+@pytest.mark.parametrize("body_bytes", [100, 500_000])
+def test_gzipped_search_waits_for_decompression_by_the_timeout_in_its_body(body_bytes):
+    bulk, headers = gzip.compress(b'{"id":1}'.ljust(30_000_000)), {"Content-Encoding": "gzip"}
+    search = gzip.compress(b'{"text":"refund","timeout_ms":120000}'.ljust(body_bytes))
+    with ThreadPoolExecutor(60) as pool, Cluster(1, arguments=("--cores", "2", "--memory-limit", "64GiB")) as cluster:
+        collection = cluster.create_collection()
+        # The wrong checksum fails each of them after its decompression.
+        request = (1, "POST", f"{collection}/bulk?timeout_ms=120000", bulk[:-8] + bytes(8))
+        next(as_completed([pool.submit(cluster.send, *request, headers=headers) for _ in range(60)]))
+        assert cluster.send(1, "POST", f"{collection}/search", search, headers=headers).status == 200
 
 
 def test_concurrent_export_pages_do_not_wait_for_their_deadline():

@@ -81,10 +81,24 @@ impl BodyPool {
 }
 
 /// Applies the `timeout_ms` of the JSON in `body`, if it has one, to a request that must wait before it is parsed.
-pub(crate) fn peek_timeout(body: &[u8]) {
+fn peek_timeout(body: &[u8]) {
     if body.len() <= MAX_PEEKED_BYTES {
         json::decode(body).map(TimeoutField::apply_to_request).ok();
     }
+}
+
+/// Like [`peek_timeout`], for a body in the `Content-Encoding` of `headers`.
+pub(crate) fn peek_encoded_timeout(headers: &HeaderMap, body: &[u8]) {
+    match is_gzipped(headers) {
+        Ok(true) => peek_timeout(&decompress_within(body, MAX_PEEKED_BYTES).unwrap_or_default()),
+        _ => peek_timeout(body),
+    }
+}
+
+/// Returns the content of the gzipped `body`, unless it is invalid or either form exceeds `max_bytes`.
+fn decompress_within(body: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
+    let (decoder, mut output) = ((body.len() <= max_bytes).then(|| MultiGzDecoder::new(body))?, Vec::new());
+    (decoder.take(max_bytes as u64 + 1).read_to_end(&mut output).ok()? <= max_bytes).then_some(output)
 }
 
 /// The `timeout_ms` of any body or query string.
@@ -185,6 +199,12 @@ impl RequestBody {
         }
         if !is_gzipped || body.bytes.is_empty() {
             return Ok(body);
+        }
+        if let Some(bytes) = decompress_within(&body.bytes, SMALL_BODY_BYTES) {
+            return Ok(Self { bytes: bytes.into(), ..body });
+        }
+        if pool.threads[0].available_permits() == 0 && RequestProgress::get_current(read_start).timeout.is_none() {
+            peek_timeout(&decompress_within(&body.bytes, MAX_PEEKED_BYTES).unwrap_or_default());
         }
         let runtime = pool.runtime.clone();
         Ok(Box::pin(pool.run_job(Pool::Encoding, MAX_BODY_BYTES, move || body.decompress(&runtime))).await?)

@@ -36,7 +36,9 @@ use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 use crate::authentication::{Encrypted, needs_key_lookup};
-use crate::body::{BODY_COPY_COUNT, BodyPool, SMALL_BODY_BYTES, TimeoutField, create_overload_error, peek_timeout};
+use crate::body::{
+    BODY_COPY_COUNT, BodyPool, SMALL_BODY_BYTES, TimeoutField, create_overload_error, peek_encoded_timeout,
+};
 use crate::config::{Security, ServerConfig};
 use crate::connection_memory::{ConnectionMemory, MAX_BUFFER_BYTES};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
@@ -163,7 +165,8 @@ impl ObservedBody {
     /// Reads a body for which the connection has reserved memory already.
     async fn prefetch_small_body(&mut self) {
         const MAX_BYTES: u64 = (SMALL_BODY_BYTES * BODY_COPY_COUNT) as u64;
-        while self.body.size_hint().exact().is_some_and(|length| (1..=MAX_BYTES).contains(&length))
+        while !self.body.is_end_stream()
+            && self.body.size_hint().lower().saturating_add(self.prefetched_bytes.len() as u64) <= MAX_BYTES
             && let Some(frame) = self.body.frame().await
         {
             match frame {
@@ -337,7 +340,7 @@ impl HttpServer {
         }
         if needs_lookup && !request.headers().contains_key(EXPECT) {
             Box::pin(timeout(PREFETCH_TIMEOUT, request.body_mut().prefetch_small_body())).await.ok();
-            peek_timeout(&request.body().prefetched_bytes);
+            peek_encoded_timeout(request.headers(), &request.body().prefetched_bytes);
         }
         let mut response = if let Some(collection) = match_plain_search(request.method(), uri) {
             // The box is memory that the thread has just used, whereas the connection's has left the CPU's caches.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, Request, Uri};
@@ -233,10 +234,13 @@ pub(super) async fn write_bulk(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<BulkQuery>,
     headers: HeaderMap,
-    mut body: RequestBody,
+    body: Body,
 ) -> ApiResult {
+    // The timeout also limits the wait for decompression. An error waits for the body, so the connection stays usable.
+    let options = parse_write_options(query.timeout_ms, &headers);
+    let mut body = RequestBody::receive(headers, body, &state).await?;
     caller.authorize_collection(&[Action::Write], &collection)?;
-    let options = parse_write_options(query.timeout_ms, &headers)?;
+    let options = options?;
     let lines = body.parse_lines(&state.bodies).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
     let empty_positions = empty_at.map(|cursor| cursor.positions).filter(|positions| !positions.is_empty());
