@@ -150,13 +150,21 @@ impl Planner<'_> {
     fn choose_repair(&self, placement: &ShardPlacement, domain_limit: usize) -> Option<(NodeId, NodeId)> {
         let voters = &placement.target.voters;
         let is_misplaced = |&node: &NodeId| {
-            // A move in progress is redirected only if it cannot finish.
-            (!placement.is_moving() || self.liveness.dead_nodes.contains(&node))
+            // A move in progress is redirected only if it may never finish, as to a node that is drained for lack of
+            // space. A running node must be among the current ones, which keeps it in the cluster until the next report.
+            let is_leaving = self.topology.get_domain(node).is_none() && placement.current_nodes.contains(&node);
+            (!placement.is_moving() || self.liveness.dead_nodes.contains(&node) || is_leaving)
                 && !self.topology.is_allowed(node, &list_others(voters, node), domain_limit)
         };
         let source =
             voters.iter().copied().filter(is_misplaced).max_by_key(|&node| self.replica_loads.get_load(node))?;
-        Some((source, self.choose_destination(voters, Some(source), domain_limit)?))
+        // The node that the move was to replace needs no transfer, so it waits for no other move.
+        let previous_node = placement.current_nodes.iter().copied().find(|node| {
+            !voters.contains(node)
+                && !self.liveness.down_nodes.contains(node)
+                && self.topology.is_allowed(*node, &list_others(voters, source), domain_limit)
+        });
+        Some((source, previous_node.or_else(|| self.choose_destination(voters, Some(source), domain_limit))?))
     }
 
     /// Moves a replica to a node that has fewer, unless the shard is already short of one.

@@ -249,3 +249,26 @@ fn small_placement_groups_give_up_their_full_copies_in_a_larger_cluster() {
     settle(&mut state, &Liveness::default());
     assert_even(&state);
 }
+
+#[test]
+fn drain_redirects_the_unfinished_moves_to_its_node() {
+    for (replica_count, node_count) in [(1, 4), (3, 4), (2, 5), (3, 5)] {
+        let (mut state, liveness) = (create_cluster(3, 0), Liveness::default());
+        create_collection(&mut state, Some(64), Some(replica_count)).unwrap();
+        (4..=node_count).for_each(|node| _ = register_node(&mut state, node, None));
+        // The shards report their learners, which never catch up.
+        let start_moves = |state: &mut ClusterState| {
+            let moves = plan_moves(state, &liveness, MAX_INCOMING_COUNT, usize::MAX);
+            apply(state, Command::ApplyMoves(moves)).unwrap();
+            let reports = Vec::from_iter(state.collections["tickets"].iter_groups().map(|(group, shard)| {
+                let nodes = Vec::from_iter(BTreeSet::from_iter(shard.iter_nodes()));
+                ConfigurationReport { group, index: state.index, nodes }
+            }));
+            apply(state, Command::ReportConfigurations(reports)).unwrap();
+            get_shards(state).iter().any(|shard| shard.target.voters.iter().any(|&node| node > 3))
+        };
+        assert!(start_moves(&mut state));
+        (4..=node_count).for_each(|node| _ = apply(&mut state, Command::DrainNode(node)).unwrap());
+        assert!(!start_moves(&mut state), "a shard with {replica_count} replicas still moves to a draining node");
+    }
+}
