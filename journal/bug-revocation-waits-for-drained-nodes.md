@@ -18,3 +18,7 @@ returned and held. After a forced recovery of one node of three and three joins,
 drained. The manual now says so.
 
 Another such model revoked a key with one of five real nodes down and one drained. That took 5.5 s, and the other three refused the key.
+
+**The wait for lost nodes stays open.** Leaving them out of the count was rejected. If they only are cut off, they are a majority of the list that they
+know, and renew each other's leases, so the revocation would return while they accept the key. The 504 now names the nodes and the remedy.
+`test_revocation_returns_after_a_recovery_and_joins` is an expected failure.

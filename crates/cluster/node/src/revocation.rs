@@ -165,11 +165,10 @@ impl Member {
                 break;
             }
             if now >= deadline {
+                let nodes = Vec::from_iter(state.nodes.keys().filter(|node| !votes.contains_key(node)));
                 let message = format!(
-                    "the last revocation is committed, but only {} of {} nodes have confirmed it; the others may accept \
-                     its key until they reach the metadata group",
-                    votes.len(),
-                    state.nodes.len()
+                    "the last revocation is committed, but the nodes {nodes:?} have not confirmed it, and may accept its \
+                     key until they reach the metadata group; drain those that are lost"
                 );
                 return Err(Error::new(ErrorCode::OutcomeUnknown, message));
             }
