@@ -8,7 +8,7 @@
 
 **Fix.** It is repeated until the deadline, and an error names each recovered group with its last kept version.
 
-**Test.** Only the finder's script, since the race is rare.
+**Test.** `last_step_waits_for_a_metadata_leader`, in which a voter crashes before that command reaches a log.
 
 **Cost.** A recovery whose metadata group stays without a leader fails only at its deadline.
 

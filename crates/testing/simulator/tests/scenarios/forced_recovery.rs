@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, join3};
 use raftsearch_model::{
     CollectionRequest, ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, ReindexRequest, Result,
     WriteOptions, get_epoch,
@@ -358,5 +358,34 @@ fn shard_whose_only_remaining_founder_never_created_it_is_reported_as_lost() {
             2,
             "{groups:?}"
         );
+    });
+}
+
+#[test]
+fn last_step_waits_for_a_metadata_leader() {
+    run_scenario(0..3, (1, 1), async |harness| {
+        let [lost, second, third] = harness.list_roles().await;
+        lost.host.kill();
+        lost.host.get_disk().wipe();
+        let recover = async {
+            harness.sleep_millis(1_000).await;
+            let planned_node = recover_groups(&second, &[lost.id], false).await.unwrap().groups[0].node;
+            let (asked, stalled) = if planned_node == second.id { (&second, &third) } else { (&third, &second) };
+            // An entry that no majority stores keeps the last step out of the log, so that it is refused after the crash.
+            stalled.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
+            let create = |node: Node| async move { node.create_collection("later", CollectionRequest::new(2)).await };
+            let recover = async {
+                harness.sleep_millis(3_000).await;
+                recover_groups(asked, &[lost.id], true).await
+            };
+            let crash = async {
+                harness.sleep_millis(3_500).await;
+                stalled.host.kill();
+                stalled.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+                harness.cluster.keep_stopped(stalled, harness.sleep_millis(1_000)).await;
+            };
+            join3(asked.call(TIMEOUT, create), recover, crash).await.1
+        };
+        assert_eq!(harness.cluster.keep_stopped(&lost, recover).await.unwrap().groups.len(), 1);
     });
 }
