@@ -14,3 +14,6 @@
 
 **Independent test.** A model that did not write the fix drained all three founders, restarted the members or gave them DNS names, and
 started the founders on empty directories. They joined.
+
+**Still open.** At another address, the emptied founder has no files, its settings name no peer, and no member knows where to greet it. That is exactly a
+first start, so nothing can detect it. `test_drained_sole_founder_founds_no_cluster_at_another_address` is an expected failure.

@@ -1,11 +1,15 @@
-# A failed thread start aborts a node (open)
+# A failed thread start aborted a node
 
 **Found by** a model that read the code. One that tested the storage fixes, and wrote none of them, reproduced it.
 
 **Symptom.** While `clone` returned `EAGAIN`, as at a limit of process ids, the first search aborted the node.
 
-**Cause.** The search pool and further workers start on demand, and a failed start panics.
+**Cause.** The search pool and further workers started on demand, and a failed start panicked. So does Tokio's blocking pool, which ran the
+metrics, the reload of the admin keys and name lookups.
 
-**Not fixed.** No fix was attempted.
+**Fix.** The search pool starts with the others, and metrics and key files use the encoding pool. A node goes on with the workers that it has,
+and tries again after 5 s. A lookup without a thread fails its connection attempt, or uses the last result.
 
-**Test.** `test_node_survives_a_failed_thread_start` is an expected failure.
+**Test.** `test_node_serves_while_no_thread_can_start`. It does not cover name lookups.
+
+**Cost.** A node that never searches has 20 more idle threads, and one per core. One that cannot start its pools still ends, at its start.

@@ -6,12 +6,16 @@
 
 **Cause.** Encoding waited while a use exceeded twice its share, even if only the waiting responses held that memory.
 
-**Fix.** It waits only if the unsent chunks also exceed their sources by a share. A response that has to wait sends what it has buffered.
+**First fix.** It waited only if the unsent chunks also exceeded their sources by a share. Then 60 unread responses of 3 MB of control
+characters, which JSON makes six times as large, stalled the other large responses on a node of 2 GiB.
 
-**Still open.** 60 unread responses of 3 MB of control characters stall the other large responses in progress on a node of 2 GiB.
-Whether a chunk will expand is unknown before it is encoded, and without the wait such responses exceed the memory limit.
+**Fix.** No response waits for another. A part that escapes have made much larger than its source is held with one byte for each escape, and expanded
+512 KiB at a time as its client reads. A response reserves at least one such chunk when it is admitted.
 
-**Tests.** `test_concurrent_export_pages_do_not_wait_for_their_deadline` in `tests/test_resource_bounds.py`, and `tests/known_issues/test_remaining_bounds.py`.
+**Tests.** `test_concurrent_export_pages_do_not_wait_for_their_deadline`, `test_unread_escapes_stall_no_other_response` and
+`chunks_of_escapes_are_small_and_join_to_the_same_json`.
 
-**Independent test.** A model that did not write the fix got all of 24 concurrent export pages. With 300 unread exports or documents full of escapes, a node with a limit of 2 GiB
+**Cost.** Two more passes over such a part. Unread responses still count toward their share, so enough of them get new large reads refused with 429.
+
+**Independent test.** A model that did not write the first fix got all of 24 concurrent export pages. With 300 unread exports or documents full of escapes, a node with a limit of 2 GiB
 peaked at 725 MiB and accepted writes.

@@ -20,4 +20,4 @@ def test_copies_of_all_founders_reach_a_member_that_has_not_moved(tmp_path):
             copy_directory(cluster.get_data_directory(node), tmp_path / "copy")
             copy_directory(tmp_path / "copy", cluster.get_data_directory(node))
         cluster.move_founders(founders)
-        assert poll_until(lambda: cluster.get_health(1).get("status") == "green", 15)
+        assert poll_until(lambda: cluster.get_health(1).get("status") == "green", 10)

@@ -3,7 +3,7 @@
 import pytest
 
 from support.cluster import Cluster
-from support.requests import encode_json, encode_lines
+from support.requests import encode_lines
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="appends coalesce only within an entry of 8 MiB")
