@@ -329,7 +329,7 @@ impl Handler for Probe<'_> {
         }
         if let Some((_, hasher)) = self.columns.last_mut().filter(|(name, _)| name == path)
             && length > 1
-            && !has_only_objects
+            && rank == (false, false)
         {
             length.hash(hasher.get_or_insert_default());
         }

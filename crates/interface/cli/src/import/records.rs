@@ -161,9 +161,16 @@ impl Record<'_> {
         }
         let (line_count, row_count) = (are_rows.len(), are_rows.iter().filter(|&&is_row| is_row).count());
         let has_rows = 2 * row_count > line_count && (row_count >= 3 || matches!(are_rows[..], [true, .., true]));
-        let is_regular = complete_count.min(column_count) >= 3 && 10 * complete_count >= 9 * line_count;
+        let is_regular =
+            complete_count.min(column_count) >= 3 && 10 * complete_count >= 9 * line_count && !self.has_only_prose();
         ensure!(!has_rows && !is_regular, self.describe_joined_rows());
         Ok(())
+    }
+
+    /// Returns whether each cell of several lines is prose.
+    fn has_only_prose(&self) -> bool {
+        let Dialect { delimiter, terminator, .. } = self.dialect;
+        self.cells.iter().all(|cell| memchr(terminator, cell.trim_ascii()).is_none() || is_prose(cell, delimiter))
     }
 
     /// Returns the cells that each line that is not blank would have as a row.
@@ -197,9 +204,7 @@ impl QuotingEvidence {
         let Dialect { delimiter, terminator, .. } = record.dialect;
         let id_class = id_index.and_then(|index| record.cells.get(index)).map_or(0, classify_id);
         self.id_classes |= id_class;
-        let mut multiline_cells = record.cells.iter().filter(|cell| memchr(terminator, cell.trim_ascii()).is_some());
-        let has_rows = multiline_cells.any(|cell| !is_prose(cell, delimiter))
-            && record.split_lines().all(|cells| cells.len() == column_count);
+        let has_rows = !record.has_only_prose() && record.split_lines().all(|cells| cells.len() == column_count);
         let add_class = |classes, cells: Vec<&[u8]>| classes | id_index.map_or(0, |index| classify_id(cells[index]));
         match has_rows.then(|| record.split_lines().fold(0, add_class)) {
             Some(classes) => {
@@ -233,6 +238,7 @@ fn is_prose(cell: &[u8], delimiter: u8) -> bool {
     memchr_iter(delimiter, cell).all(|offset| {
         let (before, after) = (&cell[..offset], &cell[offset + 1..]);
         after.first().is_none_or(u8::is_ascii_whitespace)
+            || after.starts_with("\u{a0}".as_bytes())
             || (delimiter == b','
                 && before.last().is_some_and(u8::is_ascii_digit)
                 && after.iter().take_while(|byte| byte.is_ascii_digit()).count() == 3)

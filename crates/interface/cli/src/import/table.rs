@@ -50,6 +50,9 @@ impl Table {
         let is_inferred = |column: &Column| column.role == Role::MetadataEntry && !mapping.has_type(&column.name);
         let mut profiles =
             Vec::from_iter(table.columns.iter().map(|column| is_inferred(column).then(ColumnProfile::default)));
+        // Without ids, the values of another column show whether a line could be a row.
+        let first_value_index =
+            table.columns.iter().find(|column| column.role != Role::Text).map(|column| column.indexes[0]);
         let mut quoting = QuotingEvidence::default();
         while let Some(record) = records.read_record()? {
             let is_rejected = record.has_misplaced_quote()? || table.check_cell_count(record.cells).is_err();
@@ -60,7 +63,7 @@ impl Table {
             );
             if !trusts_quotes {
                 record.check_single_row(names.len(), id_index)?;
-                quoting.add_record(&record, names.len(), id_index);
+                quoting.add_record(&record, names.len(), id_index.or(first_value_index));
             }
             for (column, profile) in table.columns.iter().zip(&mut profiles).filter(|_| !is_rejected) {
                 let Some(profile) = profile else { continue };

@@ -233,6 +233,9 @@ fn other_quoted_cells_do_not_hide_stray_quotes() {
         "id,text,status\nkim,\"Hello,\nThanks, Kim\",open\npi,parcel,new\n",
         "id,text\nkim,\"Total\n$1,250\"\npi,parcel\n",
         "id,text\nkim,\"Hello\nit broke,again\"\npi,\"late, again\"\n",
+        "text,status\n\"Hello,it broke\nagain\",open\n\"late, again\",new\n",
+        "id,text,status\nkim,\"Hello, Al\nred, green, blue\nThanks, Kim\",open\npi,parcel,new\n",
+        "id,text\nkim,\"Hello\nThanks,\u{a0}Kim\"\npi,parcel\n",
         "id,text\n1,\"Hello\nThanks,Kim\"\n2,parcel\n",
     ] {
         assert_eq!(convert_text(table, "").unwrap().len(), 2);
@@ -243,7 +246,7 @@ fn other_quoted_cells_do_not_hide_stray_quotes() {
 fn a_data_frame_is_not_taken_for_one_row() {
     for frame in [
         r#"{"text": {"alpha": "a", "be": "b"}}"#,
-        r#"{"text": ["a", "b"], "status": ["open", "new"]}"#,
+        r#"{"text": ["a", "b"], "status": ["open", "new"], "owner": [{"name": "Kim"}, {"name": "Al"}]}"#,
         r#"{"status": {"jo@x.example": "open", "be": null}, "Text": {"jo@x.example": "a", "be": "b"}}"#,
         r#"{"id": {"alpha": 1, "be": 2}, "text": {"alpha": "a", "be": "b"}}"#,
         r#"{"text": {"0": "a", "1": "b"}}{"text": {"0": "c"}}"#,
