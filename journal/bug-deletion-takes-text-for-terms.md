@@ -19,5 +19,7 @@ Dropping the [rules for doubtful neighbors](bug-deletion-guesses-boundaries.md) 
 under each analyzer version. It has no stems, quotations, exclusions, or numbers that only a space separates. While the fix was written, it found
 `44477` selecting `44477/7月`, `*a*` selecting `**a**个`, and a missed Thai prefix. The last three tests of `features/deletion_text.rs` have the reported texts.
 
+A comparison of 32 texts before and after the fix found two faults of it, since corrected: `100元` selected `1,100元`, and a quotation missed a line break.
+
 **Cost.** `[SPAM]` no longer deletes `spam`, `3月` spares `3 月`, and `48213` spares `48213/482140`. Such words are never fuzzy. A text whose only
 word has no certain term, such as one Thai character, reads the whole tenant.

@@ -140,9 +140,12 @@ impl FieldText {
         let edge = identifier.chars().next().unwrap_or_default();
         let is_path = identifier.contains(['/', '\\']) && identifier.contains(char::is_alphabetic);
         let is_address = identifier.contains('@') && is_word_character(edge);
-        let is_amount = is_digit(edge) && !identifier.ends_with(is_word_character);
+        let has_unspaced_unit = self.spelling.text[range.end..].starts_with(is_unspaced)
+            && identifier.chars().take_while(char::is_ascii_digit).count() <= 3
+            && count_digits(identifier) < *PHONE_DIGITS.start();
+        let is_amount = is_digit(edge) && (!identifier.ends_with(is_word_character) || has_unspaced_unit);
         match side.gap.as_str() {
-            // `19,99€` and `.5%`
+            // `19,99€`, `1,100元` and `.5%`
             "," if is_amount && side.word.starts_with(is_digit) => true,
             "." if is_amount && side.word.is_empty() => true,
             // `0,1234567` is a fraction, unlike the cells of `12,1234567` or `1,1234567,open`.
@@ -199,7 +202,7 @@ impl FieldText {
             }
             // `$100,000` and `48213,50` are amounts, unlike the cells of `48213,2,19.99`.
             "," if !has_letter && side.word.chars().all(is_digit) => match side.word.len() {
-                1 | 2 => !side.rest.contains(is_word_character),
+                1 | 2 => !side.rest.contains(is_word_character) || side.rest.starts_with(is_unspaced),
                 length => {
                     length == 3
                         && identifier.chars().rev().take_while(char::is_ascii_digit).count() <= 3

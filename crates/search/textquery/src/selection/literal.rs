@@ -37,10 +37,12 @@ impl Literal {
             let mut ranges = iterate_starts(text, &digits[..1]).filter_map(|start| find_digits(text, start, digits));
             ranges.any(|range| field.is_whole(range, false))
         };
-        let is_whole = |start| field.is_whole(start..start + self.text.len(), self.is_prefix);
+        let first_word = self.text.split_whitespace().next().unwrap_or_default();
+        let is_whole =
+            |start| find_words(text, start, &self.text).is_some_and(|range| field.is_whole(range, self.is_prefix));
         !should_stop(text.len())
             && (self.digits.as_ref().is_some_and(has_number)
-                || ((self.digits.is_none() || self.is_prefix) && iterate_starts(text, &self.text).any(is_whole)))
+                || ((self.digits.is_none() || self.is_prefix) && iterate_starts(text, first_word).any(is_whole)))
     }
 }
 
@@ -51,6 +53,18 @@ fn iterate_starts(text: &str, pattern: &str) -> impl Iterator<Item = usize> {
         Some(offset + text[offset..].find(pattern)?)
     };
     std::iter::successors(text.find(pattern), find_next).take_while(|_| !should_stop(500 + pattern.len()))
+}
+
+/// Returns the range from `start` in which `text` has `words`, with any whitespace between them.
+fn find_words(text: &str, start: usize, words: &str) -> Option<Range<usize>> {
+    let mut rest = &text[start..];
+    for (index, word) in words.split_whitespace().enumerate() {
+        if index > 0 {
+            rest = rest.strip_prefix(char::is_whitespace).filter(|_| !should_stop(word.len()))?.trim_start();
+        }
+        rest = rest.strip_prefix(word)?;
+    }
+    Some(start..text.len() - rest.len())
 }
 
 /// Returns the range from `start` in which `text` has `digits`, in any groups.
