@@ -14,8 +14,9 @@ A file's only JSON object is refused if all of its values are objects with the s
 
 A quoted cell whose delimiters all precede spaces, and any in a file of one column, is still read as RFC 4180 says: refusing those would refuse ordinary mail.
 
-The four data sets were written as CSV with a line for each sentence, with words as ids and without ids. The first version of the fix refused one
-of those 12 files, so a file without ids now uses the classes of another column. The older check for regular lines refused another, and now spares prose too.
+The four data sets were written as CSV with a line for each sentence, with words as ids and without ids. Two of those 12 files need `--trust-quotes`,
+against one before: each has a cell whose lines are all valid rows, by `5,3%` and by `&amp,fix`. To refuse fewer, a file without ids uses the classes of
+another column, and the older check for regular lines spares prose too.
 
 **Test.** `other_quoted_cells_do_not_hide_stray_quotes` and `a_data_frame_is_not_taken_for_one_row` in `import_values.rs`. An older test had asserted the joined rows.
 
