@@ -1,4 +1,4 @@
-# A bulk retry is not recognized if its shard gets other lines of the same body
+# A bulk retry was not recognized if its shard got other lines of the same body
 
 **Found by** a model that tested the fixes of retries, and wrote none of them.
 
@@ -7,7 +7,14 @@ release, or is a 409. A request that applied partly before and partly after an a
 
 **Cause.** The fingerprint and the key's prefix cover the lines that reach a shard. Those exclude forbidden lines, and those that an earlier collection remembers.
 
-**Why it is open.** A shard would have to record which lines of the body it has evaluated. No fix was tried.
+**Fix.** From version 3 on, a keyed bulk entry has a hash of the header and of all parsed lines, and the numbers of its own lines. The shard records their results
+under that hash. An entry that the fingerprint does not recognize applies only the lines without a result, and returns the others with their first versions. A caller
+gets and sets results only for lines that it may write. A new line that precedes an applied line of its document in one entry is a 409.
 
-**Tests.** The expected failures `test_bulk_retry_applies_once_if_one_api_key_may_not_write_all_lines` and
-`test_bulk_request_that_two_collections_applied_returns_its_result_after_the_alias_moves_back`.
+Placeholders for the forbidden lines were rejected: a wider key could never apply those lines, and the fingerprint would differ from that of earlier releases.
+
+**Tests.** `test_bulk_retry_applies_each_line_once_whichever_lines_its_api_key_permits` and
+`test_bulk_request_that_two_collections_applied_keeps_its_results_after_a_move_back_and_a_drop`.
+
+**Cost.** The coordinator encodes and hashes a keyed bulk request once more; the time was not measured. Each of its entries takes one more record, with 3 to 5 bytes
+for a written line. After a drop of the old collection, a retry applies the lines that only that collection had, as it does for any other request.

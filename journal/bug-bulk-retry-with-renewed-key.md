@@ -24,5 +24,5 @@ for the unprefixed key, and ignores a record of other lines there.
 **Independent test.** A model that did not write the fix retried a part of a request for two tenants, and found [a
 regression](bug-partial-bulk-retry-applies-twice.md), whose fix changed the prefix.
 
-Another such model later used one idempotency key with different tenants' API keys, and none saw or blocked another's result. A retry still applies again if
-[one key may not write all lines](bug-bulk-retry-has-other-lines.md).
+Another such model later used one idempotency key with different tenants' API keys, and none saw or blocked another's result. A retry still applied again if
+[one key could not write all lines](bug-bulk-retry-has-other-lines.md).

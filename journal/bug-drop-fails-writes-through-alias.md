@@ -1,4 +1,4 @@
-# Dropping an alias's old collection can fail keyed writes
+# Dropping an alias's old collection could fail keyed writes
 
 **Found by** a model that tested the last fixes, and wrote none of them.
 
@@ -7,6 +7,9 @@ requests got `outcome_unknown` long before their deadline. The message names a s
 
 **Cause.** [The lookup in the old collection](bug-retry-after-alias-move-denies-write.md) is a proposal, and its failure is returned as that of the write.
 
-**Why it is open.** It was found too late to test a fix. A retry with the same key is safe.
+**Fix.** A lookup has no effect, so an attempt without a response no longer makes its outcome unknown. It is repeated as a read is, and a dropped shard has no record.
 
-**Test.** The expected failure `test_keyed_writes_through_an_alias_succeed_while_its_old_collection_is_dropped`. It depends on a race, so it is not strict.
+**Test.** The simulator's `an_unanswered_lookup_in_a_dropped_collection_leaves_no_outcome_unknown`. It replaces a process test that depended on a race.
+On a busy machine that test passed six times with the fix, but also three times without it.
+
+**Cost.** None.

@@ -7,13 +7,14 @@ write is a 200 with the old collection's token, and the new collection lacks the
 
 **Cause.** [The lookup in the old collection](bug-retry-after-alias-move-denies-write.md) finds any record of the key, because a record lacks the name through which its write came.
 
-**Fix.** A write through an alias is also recorded under a second key, and the lookup asks only for that.
+**Failed attempt.** A write through any alias was also recorded under a second key, and the lookup asked only for that. It doubled those records. A model that did not
+write it found that a second alias, or a reindex of the old collection, still made a first write count as a retry. A write at cluster version 2 had no second key, so
+its retry after the upgrade and a move applied again.
 
-**Test.** `test_first_write_through_a_moved_alias_applies_although_the_old_collection_knows_its_key` in `tests/test_retries.py`.
+**Fix.** From version 3 on, a record has a hash of each name that its write or a retry came through. A lookup ignores the records of other names, also in the old
+collection's retired shards. A record of an earlier version has no names and matches every lookup.
 
-**Cost.** Twice the records for keyed writes through an alias. Two aliases of one collection still share their keys, and so does the collection's
-own name for the writes before a reindex of the last 15 minutes.
+**Tests.** Those in `tests/test_retries.py` whose names begin with `test_first_write`, and `test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move`.
 
-**Independent test.** A model that did not write the fix repeated the case, and the write applied. With a second alias, or a reindex of the old collection, it was still
-acknowledged without effect, unlike in the second release. That is open; see `test_first_write_through_a_moved_alias_applies_although_another_alias_used_its_key`.
-A write at cluster version 2 has no second key, so its retry after the upgrade and a move applied again.
+**Cost.** About 12 bytes in each keyed entry and in its record. If an alias leaves a collection within 15 minutes of the rise to version 3, a write through it counts
+as the retry of one from before the rise with the same key and document, whatever name that used.

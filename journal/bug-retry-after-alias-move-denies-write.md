@@ -22,4 +22,4 @@ collection discards its keys. Versions 1 and 2 have neither the record nor the e
 **Independent test.** A model that did not write the fix repeated the case, and got the first result.
 
 Another such model retried and replayed 34,000 keyed requests through a moving alias, with three API keys in turn, reindexes, kills, pauses and partitions.
-Each line applied once. On an idle node the lookups ended after 901 s. Single cases showed [a regression](bug-first-write-through-alias-counts-as-retry.md) and [a gap](bug-bulk-retry-has-other-lines.md), which are open.
+Each line applied once. On an idle node the lookups ended after 901 s. Single cases showed [a regression](bug-first-write-through-alias-counts-as-retry.md) and [a gap](bug-bulk-retry-has-other-lines.md), which are fixed.

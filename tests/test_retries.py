@@ -6,6 +6,7 @@ from raftsearch import ApiError, Client
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
+from support.system import run_checked_command
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
 ALIAS = "/v1/collections/current"
@@ -109,3 +110,83 @@ def test_first_write_through_a_moved_alias_applies_although_the_old_collection_k
         for name in ("old", "current"):
             cluster.send_checked(1, "PUT", f"/v1/collections/{name}/documents/1", {}, headers=IDEMPOTENCY_HEADERS)
         assert list(cluster.scroll_documents("/v1/collections/current")) == ["1"]
+
+
+def put_keyed_document(cluster, name):
+    return cluster.send_checked(1, "PUT", f"/v1/collections/{name}/documents/1", {}, headers=IDEMPOTENCY_HEADERS)
+
+
+@pytest.mark.parametrize("first_name", ["previous", "old"])
+def test_first_write_through_a_moved_alias_applies_although_its_key_was_used_before_a_reindex(first_name):
+    with Cluster(1) as cluster:
+        for name in ("old", "new"):
+            cluster.create_collection(name)
+            move_alias(cluster, name)
+        cluster.send_checked(1, "PUT", "/v1/aliases/previous", {"collection": "old"})
+        put_keyed_document(cluster, first_name)
+        run_checked_command("reindex", "old", "--shards", "2", "--url", cluster.get_url())
+        put_keyed_document(cluster, "current")
+        assert list(cluster.scroll_documents(ALIAS)) == ["1"]
+
+
+def test_first_write_through_a_moved_alias_applies_although_another_alias_used_its_key():
+    with Cluster(1) as cluster:
+        for name in ("old", "new"):
+            cluster.create_collection(name, shards=4)
+            move_alias(cluster, name)
+        cluster.send_checked(1, "PUT", "/v1/aliases/previous", {"collection": "old"})
+        for name in ("previous", "current"):
+            put_keyed_document(cluster, name)
+        assert list(cluster.scroll_documents(ALIAS)) == ["1"]
+
+
+@pytest.mark.parametrize(("version", "names"), [("2", ["current"]), ("3", ["old", "current"])])
+def test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move(version, names):
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
+        for name in ("new", "old"):
+            cluster.create_collection(name)
+        move_alias(cluster, "old")
+        responses = [put_keyed_document(cluster, name) for name in names]
+        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+        move_alias(cluster, "new")
+        assert put_keyed_document(cluster, "current") == responses[0]
+        assert not cluster.scroll_documents(ALIAS)
+
+
+@pytest.mark.parametrize("scopes", [("a", "ab", "ab"), ("b", "ab", "a"), ("ab", "a", "b"), ("a", "b", "ab")])
+def test_bulk_retry_applies_each_line_once_whichever_lines_its_api_key_permits(scopes):
+    # More documents than one entry patches, so that the request is committed in parts.
+    keys = [{"id": str(index), "tenant": tenant} for index in range(1100) for tenant in "ab"]
+    body = encode_lines({"op": "patch", "append": "comment", **key} for key in keys)
+    with Cluster(1, use_tls=True) as cluster:
+        collection, first_items = cluster.create_collection(multi_tenant=True, shards=1), {}
+        cluster.write_bulk(collection, [{"text": "subject", **key} for key in keys])
+        for tenants in scopes:
+            grant = {"actions": ["write"], "tenants": list(tenants)}
+            secret = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
+            path = f"{collection}/bulk?timeout_ms=30000"
+            items = cluster.send_checked(1, "POST", path, body, api_key=secret, headers=IDEMPOTENCY_HEADERS)["items"]
+            for index, (key, item) in enumerate(zip(keys, items, strict=True)):
+                if key["tenant"] in tenants:
+                    assert "error" not in item
+                    assert item == first_items.setdefault(index, item)
+                else:
+                    assert item["error"]["code"] == "forbidden"
+        for tenant in "ab":
+            documents = cluster.scroll_documents(collection, tenant=tenant).values()
+            assert {document["text"] for document in documents} == {"subject\ncomment"}
+
+
+def test_bulk_request_that_two_collections_applied_keeps_its_results_after_a_move_back_and_a_drop():
+    request = (1, "POST", f"{ALIAS}/bulk", encode_lines([{"id": "1"}, {"id": "2", "vector": [1, 0, 0]}]))
+    with Cluster(1) as cluster:
+        old_collection, responses = cluster.create_collection("old"), []
+        cluster.create_collection("new", dimensions=3)
+        for name in ("old", "new", "old", "new"):
+            move_alias(cluster, name)
+            responses.append(cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS))
+        assert responses[1] == responses[2] == responses[3]
+        cluster.send_checked(1, "DELETE", old_collection)
+        response = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
+        assert not response["errors"]
+        assert response["items"][1] == responses[1]["items"][1]

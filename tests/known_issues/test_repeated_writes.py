@@ -46,28 +46,3 @@ def test_deletion_with_two_negated_keys_continues_after_a_partly_applied_last_wr
         # This leaves the state of an attempt whose last write applied in only one of two shards.
         cluster.send_checked(1, "DELETE", f"{collection}/documents/hold")
         assert cluster.send(1, "POST", path, request).status == 200
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the key's prefix and the fingerprint cover only the permitted lines")
-@pytest.mark.parametrize("scopes", [(["acme"], ["acme", "globex"]), (["acme", "globex"], ["acme"])])
-def test_bulk_retry_applies_once_if_one_api_key_may_not_write_all_lines(scopes):
-    body = encode_lines([APPEND, {"id": "2", "tenant": "globex"}])
-    with Cluster(1, use_tls=True) as cluster:
-        collection = create_ticket(cluster)
-        for tenants in scopes:
-            secret = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["write"], "tenants": tenants})["secret"]
-            cluster.send_checked(1, "POST", f"{collection}/bulk", body, api_key=secret, headers=IDEMPOTENCY_HEADERS)
-        assert cluster.scroll_documents(collection, tenant="acme")["1"]["text"] == "subject\ncomment"
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the new collection's fingerprint covers only the lines that it got")
-def test_bulk_request_that_two_collections_applied_returns_its_result_after_the_alias_moves_back():
-    body = encode_lines([{"id": "1"}, {"id": "2", "vector": [1, 0, 0]}])
-    with Cluster(1) as cluster:
-        cluster.create_collection("old")
-        cluster.create_collection("new", dimensions=3)
-        responses = []
-        for name in ("old", "new", "old"):
-            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
-            responses.append(cluster.send(1, "POST", "/v1/collections/current/bulk", body, headers=IDEMPOTENCY_HEADERS))
-        assert responses[2].body == responses[1].require_success()

@@ -16,7 +16,7 @@ use raftsearch_shard::{
     Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes, create_placeholder,
 };
 
-use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure, RequestKey, is_fenced};
 
 /// A bulk write up to this size is an application's edit and not a load.
 const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
@@ -36,7 +36,7 @@ const MIN_SPLITTING_TIME: Duration = Duration::from_secs(2);
 struct BulkWrite<'a> {
     coordinator: &'a Coordinator,
     routes: &'a CollectionRoutes,
-    idempotency_key: Option<&'a str>,
+    idempotency_key: Option<RequestKey<'a>>,
     is_throttled: bool,
     /// Whether a vector for each line would fit one entry.
     has_room_for_vectors: bool,
@@ -45,27 +45,31 @@ struct BulkWrite<'a> {
 }
 
 impl Coordinator {
-    /// Commits `operations`, those of each shard in order, and returns their results in order. An operation that
-    /// `check_operation` rejects gets that error.
+    /// Commits the `operations` at the ascending `line_numbers`, those of each shard in order, and returns their results in
+    /// order. An operation that `check_operation` rejects gets that error.
     pub async fn write_bulk(
         &self,
         routes: &CollectionRoutes,
-        operations: &[&Operation],
+        operations: &[Operation],
+        line_numbers: &[usize],
         check_operation: impl Fn(&Operation) -> Result<()>,
-        idempotency_key: Option<&str>,
+        idempotency_key: Option<RequestKey<'_>>,
         deadline: Instant,
     ) -> Vec<Result<WriteResult>> {
         let retired_routes = &routes.generation.retired_routes;
         if idempotency_key.is_none() || retired_routes.is_empty() {
-            return self.write_lines(routes, operations, check_operation, idempotency_key, deadline).await;
+            return self
+                .write_lines(routes, operations, line_numbers, check_operation, idempotency_key, deadline)
+                .await;
         }
         // The lines that no retired shard remembers go on to the next generation. They are the same in every attempt, as
         // their fingerprint has to be, unless a shard fails to answer.
-        let mut results = vec![Err(routes.create_dropped_error()); operations.len()];
+        let mut results = vec![Err(routes.create_dropped_error()); line_numbers.len()];
         for generation in retired_routes.iter().map(AsRef::as_ref).chain([routes]) {
             let lines = Vec::from_iter((0..results.len()).filter(|&line| is_fenced(&results[line])));
-            let remaining = Vec::from_iter(lines.iter().map(|&line| operations[line]));
-            let answers = self.write_lines(generation, &remaining, &check_operation, idempotency_key, deadline).await;
+            let remaining = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
+            let answers =
+                self.write_lines(generation, operations, &remaining, &check_operation, idempotency_key, deadline).await;
             let is_outage = |error: &&Error| error.code == ErrorCode::Overloaded || error.code.get_http_status() >= 500;
             let outage = answers.iter().filter_map(|answer| answer.as_ref().err()).find(is_outage);
             let outage = outage.filter(|_| generation.generation.is_retired).cloned();
@@ -79,15 +83,16 @@ impl Coordinator {
     async fn write_lines(
         &self,
         routes: &CollectionRoutes,
-        operations: &[&Operation],
+        operations: &[Operation],
+        line_numbers: &[usize],
         check_operation: impl Fn(&Operation) -> Result<()>,
-        idempotency_key: Option<&str>,
+        idempotency_key: Option<RequestKey<'_>>,
         deadline: Instant,
     ) -> Vec<Result<WriteResult>> {
-        let is_throttled = operations.len() > MAX_UNTHROTTLED_OPERATIONS && !routes.generation.is_retired;
+        let is_throttled = line_numbers.len() > MAX_UNTHROTTLED_OPERATIONS && !routes.generation.is_retired;
         let start = self.runtime.now();
         let has_room_for_vectors =
-            operations.len() * routes.settings.dimensions as usize * size_of::<f32>() <= MAX_ENTRY_WORK_BYTES;
+            line_numbers.len() * routes.settings.dimensions as usize * size_of::<f32>() <= MAX_ENTRY_WORK_BYTES;
         let write = &BulkWrite {
             coordinator: self,
             routes,
@@ -97,9 +102,10 @@ impl Coordinator {
             start,
             deadline,
         };
-        let mut results = Vec::with_capacity(operations.len());
+        let mut results = Vec::with_capacity(line_numbers.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
-        for (line, &operation) in operations.iter().enumerate() {
+        for &line in line_numbers {
+            let operation = &operations[line];
             let check = match routes.generation.is_retired {
                 true => routes.settings.check_operation(operation).map_err(|_| routes.create_dropped_error()),
                 false => check_operation(operation),
@@ -114,7 +120,8 @@ impl Coordinator {
             }
         }
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            lines.into_iter().zip(write.write_batch(shard, &operations).await)
+            let results = write.write_batch(shard, &operations, &lines).await;
+            lines.into_iter().zip(results)
         });
         results.extend(join_all(writes).await.into_iter().flatten());
         results.sort_unstable_by_key(|&(line, _)| line);
@@ -154,7 +161,12 @@ fn create_shard_key(key: &str, last_line: &Operation) -> String {
 impl BulkWrite<'_> {
     /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::check_meaning`] refuses may differ
     /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
-    async fn write_batch(&self, shard: ShardId, lines: &[&Operation]) -> Vec<Result<WriteResult>> {
+    async fn write_batch(
+        &self,
+        shard: ShardId,
+        lines: &[&Operation],
+        line_numbers: &[usize],
+    ) -> Vec<Result<WriteResult>> {
         let version = self.coordinator.get_cluster_version();
         let refusals =
             Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
@@ -163,7 +175,7 @@ impl BulkWrite<'_> {
         let (mut operations, mut results) = (lines.to_vec(), Vec::with_capacity(lines.len()));
         refusals.iter().for_each(|(index, _, placeholder)| operations[*index] = placeholder);
         let fingerprint = (!refusals.is_empty()).then(|| compute_fingerprint(lines));
-        if let Err(error) = self.commit_batch(shard, operations, fingerprint, &mut results).await {
+        if let Err(error) = self.commit_batch(shard, operations, line_numbers, fingerprint, &mut results).await {
             results.resize(lines.len(), Err(error));
         }
         for (index, refusal, _) in refusals {
@@ -194,6 +206,7 @@ impl BulkWrite<'_> {
         &self,
         shard: ShardId,
         operations: Vec<&Operation>,
+        line_numbers: &[usize],
         mut fingerprint: Option<u64>,
         results: &mut Vec<Result<WriteResult>>,
     ) -> Result<()> {
@@ -214,14 +227,15 @@ impl BulkWrite<'_> {
                 // The first release can continue a keyed request only at the start of a part.
                 end = end.min(offset + if self.idempotency_key.is_some() { part_size } else { count });
             }
-            let idempotency = self.idempotency_key.map(|key| {
+            let identity = self.idempotency_key.map(|key| {
                 let mut get_fingerprint = || *fingerprint.get_or_insert_with(|| compute_fingerprint(&operations));
                 let scope = match offset {
                     0 if end == total_count && !has_placeholders => IdempotencyScope::Shard,
                     0 => IdempotencyScope::FirstPart { fingerprint: get_fingerprint() },
                     _ => IdempotencyScope::LaterPart { fingerprint: get_fingerprint(), offset: offset as u64 },
                 };
-                Idempotency { key: create_shard_key(key, operations[total_count - 1]), scope }
+                let idempotency = Idempotency { key: create_shard_key(key.text, operations[total_count - 1]), scope };
+                (idempotency, key.origin.with_line_numbers(&line_numbers[offset..end]))
             });
             let _permit = if self.is_throttled {
                 let latest_start = self.draw_latest_start(offset, end, total_count);
@@ -230,7 +244,7 @@ impl BulkWrite<'_> {
                 None
             };
             let part = &operations[offset..end];
-            let part_results = coordinator.write_shard(routes, shard, part, idempotency, true, deadline).await?;
+            let part_results = coordinator.write_shard(routes, shard, part, identity, true, deadline).await?;
             let count = part_results.len();
             if !(1..=total_count - offset).contains(&count) {
                 return Err(routes.describe_write_failure(shard, LeaderFailure::Unknown));

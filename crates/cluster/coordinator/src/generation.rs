@@ -22,7 +22,7 @@ pub struct Generation {
     pub is_closed: bool,
     /// Whether the shards have been replaced, so that a write only asks what they remember of it.
     pub is_retired: bool,
-    /// Whether they are retired only for an alias. Their idempotency keys still change, so a lookup passes through the log.
+    /// Whether an alias has left their collection. Their idempotency keys may still change, so a lookup is proposed.
     pub is_earlier_alias_target: bool,
     /// Whether the shards began at format version 1.
     pub began_at_version_1: bool,
@@ -53,9 +53,11 @@ impl CollectionRoutes {
     pub fn derive_alias_routes<'a>(&self, earlier_targets: impl IntoIterator<Item = &'a Self>) -> Result<Self> {
         let mut retired_routes = Vec::new();
         for target in earlier_targets {
-            retired_routes.extend_from_slice(&target.generation.retired_routes);
-            let generation = Generation { is_retired: true, is_earlier_alias_target: true, ..Generation::default() };
-            retired_routes.push(Arc::new(Self { generation, ..target.derive_routes(target.settings.clone())? }));
+            for routes in target.generation.retired_routes.iter().map(AsRef::as_ref).chain([target]) {
+                let generation =
+                    Generation { is_retired: true, is_earlier_alias_target: true, ..Generation::default() };
+                retired_routes.push(Arc::new(Self { generation, ..routes.derive_routes(routes.settings.clone())? }));
+            }
         }
         retired_routes.extend_from_slice(&self.generation.retired_routes);
         let generation = Generation { retired_routes, ..self.generation.clone() };

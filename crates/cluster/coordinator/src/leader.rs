@@ -7,6 +7,7 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::Instant;
+use raftsearch_shard::is_lookup_entry;
 use smallvec::SmallVec;
 
 use crate::protocol::{LeaderAction, LeaderReply, Refusal, Request, Response};
@@ -91,7 +92,8 @@ impl Coordinator {
         deadline: Instant,
         mut may_retry: impl FnMut() -> bool,
     ) -> Result<LeaderReply, LeaderFailure> {
-        let is_proposal = matches!(action, LeaderAction::Propose(_));
+        // A lookup has no effect, so it fails as a read does, whatever became of its earlier attempts.
+        let is_proposal = matches!(&action, LeaderAction::Propose(entry) if !is_lookup_entry(entry));
         let retry_margin = MAX_RETRY_MARGIN.min((deadline - self.runtime.now()) / 10);
         let mut is_unresolved = false;
         let entry_bytes = if let LeaderAction::Propose(entry) = &action { entry.len() } else { 0 };

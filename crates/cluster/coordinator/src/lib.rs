@@ -43,6 +43,7 @@ pub use leader::{GroupRoute, LeaderFailure};
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;
+pub use write::RequestKey;
 
 use crate::protocol::{CallTimes, Request, Response};
 

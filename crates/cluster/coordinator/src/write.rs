@@ -4,12 +4,21 @@ use futures::future::join_all;
 use raftsearch_model::{Change, Error, ErrorCode, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
-    AttemptId, Command, Fence, Idempotency, IdempotencyScope, create_placeholder, decode_output, encode_lookup,
-    encode_write,
+    AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, create_placeholder, decode_output,
+    encode_keyed_write, encode_lookup,
 };
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
+
+/// The idempotency key of a client's request.
+#[derive(Clone, Copy)]
+pub struct RequestKey<'a> {
+    /// See [`raftsearch_model::WriteOptions::idempotency_key`].
+    pub text: &'a str,
+    /// What else identifies the request.
+    pub origin: &'a WriteOrigin,
+}
 
 impl Coordinator {
     /// Checks and commits one operation. The inner result is that of the shard, if one has evaluated the operation.
@@ -17,7 +26,7 @@ impl Coordinator {
         &self,
         routes: &CollectionRoutes,
         operation: Operation,
-        idempotency_key: Option<&str>,
+        idempotency_key: Option<RequestKey<'_>>,
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
         let write = async |routes| match idempotency_key {
@@ -48,7 +57,7 @@ impl Coordinator {
         &self,
         routes: &CollectionRoutes,
         patch: &Operation,
-        key: &str,
+        key: RequestKey<'_>,
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
         let is_conflict =
@@ -67,20 +76,22 @@ impl Coordinator {
         }
         probe.and(check)?;
         // No header has a NUL.
-        self.write_document(routes, patch, Some(&format!("{key}\0")), deadline).await
+        let text = &format!("{}\0", key.text);
+        self.write_document(routes, patch, Some(RequestKey { text, ..key }), deadline).await
     }
 
     async fn write_document(
         &self,
         routes: &CollectionRoutes,
         operation: &Operation,
-        idempotency_key: Option<&str>,
+        idempotency_key: Option<RequestKey<'_>>,
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
         let shard = operation.key.compute_shard(routes.settings.shards);
-        let idempotency =
-            idempotency_key.map(|key| Idempotency { key: key.to_owned(), scope: IdempotencyScope::Document });
-        let mut results = self.write_shard(routes, shard, &[operation], idempotency, false, deadline).await?;
+        let identity = idempotency_key.map(|key| {
+            (Idempotency { key: key.text.to_owned(), scope: IdempotencyScope::Document }, key.origin.clone())
+        });
+        let mut results = self.write_shard(routes, shard, &[operation], identity, false, deadline).await?;
         results.pop().ok_or_else(|| routes.describe_write_failure(shard, LeaderFailure::Unknown))
     }
 
@@ -126,7 +137,7 @@ impl Coordinator {
         routes: &CollectionRoutes,
         shard: ShardId,
         operations: &[&Operation],
-        idempotency: Option<Idempotency>,
+        identity: Option<(Idempotency, WriteOrigin)>,
         is_bulk: bool,
         deadline: Instant,
     ) -> Result<Vec<Result<WriteResult>>> {
@@ -137,7 +148,8 @@ impl Coordinator {
         let pending = route.pending_writes.begin_write(&self.attempt_sequence);
         let attempt =
             AttemptId { node: self.node_id, session: self.session, sequence: pending.sequence, floor: pending.floor };
-        let entry = encode_write(self.get_cluster_version(), attempt, idempotency.as_ref(), operations);
+        let identity = identity.as_ref().map(|(idempotency, origin)| (idempotency, origin));
+        let entry = encode_keyed_write(self.get_cluster_version(), attempt, identity, operations);
         let action = match routes.generation.is_earlier_alias_target.then(|| encode_lookup(&entry)).flatten() {
             Some(lookup) => LeaderAction::Propose(lookup),
             None if routes.generation.is_retired => LeaderAction::FindOutput(entry),

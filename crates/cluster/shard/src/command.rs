@@ -14,8 +14,7 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::idempotency::derive_alias_key;
-use crate::{DeletedVersion, Fence, Import, VersionOrigin};
+use crate::{DeletedVersion, Fence, Import, VersionOrigin, WriteOrigin};
 
 const STAMP_OFFSET: usize = 2;
 const HEADER_BYTES: usize = 22;
@@ -156,27 +155,34 @@ pub fn encode_write(
     idempotency: Option<&Idempotency>,
     operations: &[impl Borrow<Operation> + Serialize],
 ) -> Bytes {
-    let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
-    encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations))
+    encode_keyed_write(version, attempt, idempotency.zip(Some(&WriteOrigin::default())), operations)
 }
 
-/// Ends the idempotency key of a write through an alias, from version 3 on. It is no part of the key, and no header has a NUL.
-pub const ALIAS_KEY_SUFFIX: &str = "\0alias";
+/// Like [`encode_write`], for a write whose idempotency key has an origin.
+pub fn encode_keyed_write(
+    version: FormatVersion,
+    attempt: AttemptId,
+    identity: Option<(&Idempotency, &WriteOrigin)>,
+    operations: &[impl Borrow<Operation> + Serialize],
+) -> Bytes {
+    let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
+    let (idempotency, origin) = identity.unzip();
+    match origin.filter(|&origin| version >= FormatVersion::V3 && *origin != WriteOrigin::default()) {
+        Some(origin) => encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations, origin)),
+        None => encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations)),
+    }
+}
 
-/// Returns an entry without effect whose output is that of an earlier write through an alias with the idempotency key of
+/// Returns an entry without effect whose output is that of an earlier write with the alias and the idempotency key of
 /// `entry`, or else that of a fenced write. Returns `None` if `entry` has no such key.
 pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
     let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
     let write = write.decode().ok()?;
     let (scoped_key, fingerprint) = write.compute_identity()?;
     let fingerprint = (!write.accepts_any_fingerprint).then_some(fingerprint);
-    let scope = IdempotencyScope::Lookup {
-        scoped_key: derive_alias_key(scoped_key),
-        fingerprint,
-        shared_keys: write.compute_shared_keys().map(|key| key.map(derive_alias_key)),
-    };
+    let scope = IdempotencyScope::Lookup { scoped_key, fingerprint, shared_keys: write.compute_shared_keys() };
     let idempotency = Idempotency { key: String::new(), scope };
-    Some(encode_write(FormatVersion::V3, write.attempt, Some(&idempotency), &[] as &[Operation]))
+    Some(encode_keyed_write(FormatVersion::V3, write.attempt, Some((&idempotency, &write.origin)), &[] as &[Operation]))
 }
 
 /// Only a shard of version 3 records origins, so an import that has any may be of that version.
@@ -290,7 +296,7 @@ pub(crate) struct EncodedWrite<'a> {
 }
 
 pub(crate) struct DecodedWrite {
-    pub(crate) is_through_alias: bool,
+    pub(crate) origin: WriteOrigin,
     pub(crate) version: FormatVersion,
     pub(crate) attempt: AttemptId,
     /// The client's key, and a hash of the operations.
@@ -352,19 +358,22 @@ impl EncodedWrite<'_> {
     }
 
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
-        let ((attempt, mut idempotency), operations) =
+        let ((attempt, idempotency), mut operation_bytes) =
             postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
-        let key = idempotency.as_mut().map(|idempotency| &mut idempotency.key);
-        let alias_key = key.filter(|key| self.version >= FormatVersion::V3 && key.ends_with(ALIAS_KEY_SUFFIX));
-        let is_through_alias = alias_key.map(|key| key.truncate(key.len() - ALIAS_KEY_SUFFIX.len())).is_some();
+        let (operations, origin_bytes) = postcard::take_from_bytes(operation_bytes)?;
+        let mut origin = WriteOrigin::default();
+        if self.version >= FormatVersion::V3 && !origin_bytes.is_empty() {
+            origin = postcard::from_bytes(origin_bytes)?;
+            operation_bytes = &operation_bytes[..operation_bytes.len() - origin_bytes.len()];
+        }
         let add_fingerprint = |idempotency: Idempotency| match idempotency.scope {
             IdempotencyScope::FirstPart { fingerprint }
             | IdempotencyScope::Lookup { fingerprint: Some(fingerprint), .. } => (idempotency, fingerprint),
-            _ => (idempotency, xxh3_64(operations)),
+            _ => (idempotency, xxh3_64(operation_bytes)),
         };
         Ok(DecodedWrite {
             version: self.version,
-            is_through_alias,
+            origin,
             attempt,
             accepts_any_fingerprint: self.version >= FormatVersion::V3
                 && matches!(
@@ -372,7 +381,7 @@ impl EncodedWrite<'_> {
                     Some(IdempotencyScope::LaterPart { .. } | IdempotencyScope::Lookup { fingerprint: None, .. })
                 ),
             idempotency: idempotency.map(add_fingerprint),
-            operations: postcard::from_bytes(operations)?,
+            operations,
         })
     }
 }

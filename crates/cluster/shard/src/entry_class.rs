@@ -4,7 +4,7 @@ use raftsearch_model::{Change, Operation};
 use raftsearch_multiraft::EntryClass;
 
 use crate::command::Entry;
-use crate::{AttemptId, Idempotency};
+use crate::{AttemptId, Idempotency, IdempotencyScope};
 
 /// Returns the class of `entry`. It decodes no operation after the first one that is not a delete.
 pub fn classify_entry(entry: &[u8]) -> EntryClass {
@@ -25,10 +25,20 @@ pub fn writes_documents(entry: &[u8]) -> bool {
     matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
 }
 
+/// Returns whether `entry` is a result of [`crate::encode_lookup`], and so has no effect.
+pub fn is_lookup_entry(entry: &[u8]) -> bool {
+    matches!(decode_idempotency(entry), Some(Idempotency { scope: IdempotencyScope::Lookup { .. }, .. }))
+}
+
 /// Returns whether `entry` is a write with an idempotency key.
 pub(crate) fn has_idempotency_key(entry: &[u8]) -> bool {
-    let Some((_, Entry::Write(write))) = Entry::parse(entry) else { return false };
-    matches!(postcard::take_from_bytes::<(AttemptId, Option<Idempotency>)>(write.body), Ok(((_, Some(_)), _)))
+    decode_idempotency(entry).is_some()
+}
+
+fn decode_idempotency(entry: &[u8]) -> Option<Idempotency> {
+    let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+    let ((_, idempotency), _) = postcard::take_from_bytes::<(AttemptId, Option<Idempotency>)>(write.body).ok()?;
+    idempotency
 }
 
 /// Returns whether `entry` deletes a document with an external version, or adds other records to their table.

@@ -3,23 +3,19 @@
 //! Records form a queue in log order, cut into chunks. A full chunk never changes, so a checkpoint writes it once, as a
 //! file, and the cost of a checkpoint does not grow with the number of remembered keys.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use bytes::Bytes;
-use raftsearch_model::{DocumentKey, FormatVersion, LogIndex, WriteOptions};
+use raftsearch_model::{DocumentKey, LogIndex};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::chunk::Chunk;
-use crate::command::{DecodedWrite, Stamp};
-use crate::key_table::KeyTable;
-use crate::output::Output;
-use crate::{Idempotency, IdempotencyScope, compute_fingerprint};
+use crate::command::Stamp;
+use crate::{Idempotency, IdempotencyScope};
 
 pub(crate) const FILE_PREFIX: &str = "idempotency-";
 /// The most that one entry advances the table's time, so that one wrong stamp cannot expire a key early.
@@ -69,82 +65,6 @@ pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&Do
         IdempotencyScope::Lookup { scoped_key, .. } => return *scoped_key,
     };
     xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()
-}
-
-/// Returns the second key of a write through an alias. A lookup must not find a write to the collection's own name.
-pub(crate) fn derive_alias_key(key: ScopedKey) -> ScopedKey {
-    key.map(|byte| !byte)
-}
-
-impl DecodedWrite {
-    pub(crate) fn is_lookup(&self) -> bool {
-        matches!(self.idempotency, Some((Idempotency { scope: IdempotencyScope::Lookup { .. }, .. }, _)))
-    }
-
-    /// Returns the scoped key and the fingerprint of a write that has an idempotency key.
-    pub(crate) fn compute_identity(&self) -> Option<(ScopedKey, u64)> {
-        let (idempotency, fingerprint) = self.idempotency.as_ref()?;
-        Some((compute_scoped_key(idempotency, self.operations.first().map(|operation| &operation.key)), *fingerprint))
-    }
-
-    /// Returns the keys under which the same bulk lines of another caller are recorded, from version 3 on. The first
-    /// stands for all private keys. It covers the lines and a tenant, so only a caller that may write them can use it.
-    /// The second is that of a caller without `tenants`, if this write's key is private.
-    pub(crate) fn compute_shared_keys(&self) -> [Option<ScopedKey>; 2] {
-        let Some((Idempotency { key, scope }, fingerprint)) = &self.idempotency else { return [None; 2] };
-        let lines = match *scope {
-            _ if self.version < FormatVersion::V3 => return [None; 2],
-            IdempotencyScope::Document => return [None; 2],
-            IdempotencyScope::Lookup { shared_keys, .. } => return shared_keys,
-            IdempotencyScope::Shard | IdempotencyScope::FirstPart { .. } => (*fingerprint, 0),
-            IdempotencyScope::LaterPart { fingerprint, offset } => (fingerprint, offset),
-        };
-        let private_header = key.rsplit_once(WriteOptions::TENANT_SCOPE_PREFIX).map(|(_, header)| header);
-        let tenant = self.operations.first().map(|operation| &operation.key.tenant);
-        // No scoped key's encoding has a 2 after its first string.
-        let bytes = postcard::to_stdvec(&(private_header.unwrap_or(key), 2_u8, tenant, lines));
-        [
-            Some(xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()),
-            private_header.map(|key| compute_scoped_key(&Idempotency { key: key.to_owned(), scope: *scope }, None)),
-        ]
-    }
-
-    /// Returns the output of an earlier request with the write's key, or a conflict if that had other operations.
-    pub(crate) fn find_output(&self, table: &KeyTable) -> anyhow::Result<Option<Bytes>> {
-        let Some((key, fingerprint)) = self.compute_identity() else { return Ok(None) };
-        let get_output = |record: Record<'_>| {
-            let is_retry = self.accepts_any_fingerprint
-                || record.fingerprint == fingerprint
-                || self.compute_version_1_fingerprint() == Some(record.fingerprint);
-            is_retry.then(|| Bytes::copy_from_slice(record.output))
-        };
-        if let Some(output) = table.find_record(&key, get_output)? {
-            return Ok(Some(output.unwrap_or_else(|| Output::IdempotencyConflict.encode())));
-        }
-        for key in self.compute_shared_keys().iter().flatten() {
-            if let Some(output) = table.find_record(key, get_output)?.flatten() {
-                return Ok(Some(output));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns the fingerprint that release 0.1.0, which rounds integers beyond 64 bits, gave the same request.
-    fn compute_version_1_fingerprint(&self) -> Option<u64> {
-        let is_whole =
-            matches!(self.idempotency.as_ref()?.0.scope, IdempotencyScope::Document | IdempotencyScope::Shard);
-        let rounded = self.operations.iter().map(|it| it.round_wide_integers().map_or(Cow::Borrowed(it), Cow::Owned));
-        (is_whole && self.version >= FormatVersion::V3).then(|| compute_fingerprint(&Vec::from_iter(rounded)))
-    }
-
-    /// Returns the keys under which to record the write's output, and its fingerprint.
-    pub(crate) fn list_record_keys(&self) -> impl Iterator<Item = (ScopedKey, u64)> + use<> {
-        let (identity, [shared_key, public_key]) = (self.compute_identity(), self.compute_shared_keys());
-        let keys =
-            identity.into_iter().chain(public_key.and(shared_key).zip(identity.map(|(_, fingerprint)| fingerprint)));
-        let alias_keys = self.is_through_alias.then(|| keys.clone()).into_iter().flatten();
-        keys.chain(alias_keys.map(|(key, fingerprint)| (derive_alias_key(key), fingerprint)))
-    }
 }
 
 /// The first write under a key.

@@ -26,18 +26,20 @@ mod operation;
 mod output;
 mod recent_writes;
 mod reindex;
+mod retries;
 mod running_hash;
 mod state_machine;
 
 pub use chunk::verify_file;
 pub use command::{
-    ALIAS_KEY_SUFFIX, AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_lookup,
+    AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_keyed_write, encode_lookup,
     encode_write, may_write_key,
 };
 pub use descriptor::ShardDescriptor;
-pub use entry_class::{classify_entry, is_drop_entry, writes_documents};
+pub use entry_class::{classify_entry, is_drop_entry, is_lookup_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};
 pub use reindex::{Fence, Import, RetiredAnswer};
+pub use retries::WriteOrigin;
 pub use state_machine::{MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes};

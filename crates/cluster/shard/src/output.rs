@@ -33,7 +33,12 @@ pub(crate) enum Output {
     /// The attempt's sequence number is below its session's floor.
     Abandoned,
     Malformed,
+    /// The results of bulk lines that several entries have evaluated. A line without one is fenced. It needs version 3.
+    Lines(Vec<Option<LineResult>>),
 }
+
+/// The entry that has evaluated a bulk line, and the outcome.
+pub(crate) type LineResult = (Token, Outcome);
 
 /// The result of one operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +58,14 @@ pub(crate) enum Outcome {
 }
 
 impl Output {
+    pub(crate) fn into_line_results(self) -> Vec<Option<LineResult>> {
+        match self {
+            Self::Applied { token, outcomes } => outcomes.into_iter().map(|outcome| Some((token, outcome))).collect(),
+            Self::Lines(results) => results,
+            _ => Vec::new(),
+        }
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("an output has a known length").into()
     }
@@ -61,12 +74,19 @@ impl Output {
 /// Returns the result of each operation of an applied entry, or the error that applies to all of them. Only a write
 /// has results.
 pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
+    let create_dropped_error = || Error::new(ErrorCode::CollectionNotFound, "the collection was dropped");
     let (code, message) = match postcard::from_bytes(output) {
         Ok(Output::Applied { token, outcomes }) => {
             return Ok(outcomes.into_iter().map(|outcome| convert_outcome(outcome, token)).collect());
         }
+        Ok(Output::Lines(results)) => {
+            let convert_result = |result: Option<LineResult>| {
+                result.ok_or_else(create_dropped_error).and_then(|(token, outcome)| convert_outcome(outcome, token))
+            };
+            return Ok(results.into_iter().map(convert_result).collect());
+        }
         Ok(Output::Done) => return Ok(Vec::new()),
-        Ok(Output::Dropped) => (ErrorCode::CollectionNotFound, "the collection was dropped"),
+        Ok(Output::Dropped) => return Err(create_dropped_error()),
         Ok(Output::IdempotencyConflict) => {
             (ErrorCode::IdempotencyConflict, "the `Idempotency-Key` was already used with another request body")
         }

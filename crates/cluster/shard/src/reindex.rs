@@ -134,7 +134,9 @@ impl RetiredTables {
         let (output, is_keyed) = match self.attempts.get_state(&write.attempt) {
             AttemptState::Applied(output) => (Some(output), false),
             AttemptState::Abandoned => (Some(Output::Abandoned.encode()), false),
-            AttemptState::New => (write.find_output(&self.idempotency)?, true),
+            AttemptState::New => {
+                (write.find_earlier_results(&self.idempotency)?.into_output().map(|output| output.encode()), true)
+            }
         };
         let is_from_earlier_request = is_keyed && output.is_some();
         Ok(RetiredAnswer { output: output.unwrap_or_else(|| Output::Dropped.encode()), is_from_earlier_request })

@@ -348,7 +348,7 @@ impl ShardStateMachine {
             AttemptState::Abandoned => Ok(Output::Abandoned.encode()),
             AttemptState::New if self.is_dropped => Ok(Output::Dropped.encode()),
             AttemptState::New => {
-                let output = self.apply_first_attempt(log_index, write, decoded)?;
+                let output = self.apply_first_attempt(log_index, write, decoded)?.encode();
                 self.attempts.open_session(&attempt).record_output(attempt.sequence, output.clone());
                 Ok(output)
             }
@@ -359,21 +359,25 @@ impl ShardStateMachine {
         &mut self,
         log_index: LogIndex,
         entry: &EncodedWrite<'_>,
-        write: DecodedWrite,
-    ) -> anyhow::Result<Bytes> {
-        if let Some(output) = write.find_output(&self.idempotency)? {
+        mut write: DecodedWrite,
+    ) -> anyhow::Result<Output> {
+        let earlier = write.find_earlier_results(&self.idempotency)?;
+        if write.is_lookup() {
+            return Ok(earlier.into_output().unwrap_or(Output::Dropped));
+        }
+        if let Some(output) = earlier.find_final_output(&write.operations) {
             self.deduplicated_writes.increment(1);
+            write.record_name(&mut self.idempotency, earlier);
             return Ok(output);
         }
-        if write.is_lookup() || matches!(self.reindex.fence, Fence::Frozen(_)) {
-            return Ok(Output::Dropped.encode());
+        if matches!(self.reindex.fence, Fence::Frozen(_)) {
+            return Ok(Output::Dropped);
         }
         self.reindex.has_writes = true;
-        let record_keys = write.list_record_keys();
-        let output = self.apply_operations(log_index, entry, write.operations)?;
-        for (key, fingerprint) in record_keys {
-            self.idempotency.insert_record(key, fingerprint, &output);
-        }
+        let records = write.prepare_records(&earlier);
+        earlier.retain_new_operations(&mut write.operations);
+        let output = earlier.merge_output(self.apply_operations(log_index, entry, write.operations)?);
+        records.iter().for_each(|record| record.insert(&mut self.idempotency, &output));
         Ok(output)
     }
 
@@ -438,12 +442,12 @@ impl ShardStateMachine {
         log_index: LogIndex,
         entry: &EncodedWrite<'_>,
         operations: Vec<Operation>,
-    ) -> anyhow::Result<Bytes> {
+    ) -> anyhow::Result<Output> {
         let descriptor = &self.reader.descriptor;
         // Coordinators check operations too. One that the index rejects would otherwise stop every replica.
         let dimensions = descriptor.settings.dimensions as usize;
         if !operations.iter().all(|operation| has_valid_vector(operation.change.get_content(), dimensions)) {
-            return Ok(Output::Malformed.encode());
+            return Ok(Output::Malformed);
         }
         self.reader.deleted_versions.lock().0.advance_time(entry.stamp);
         let writer = EntryWriter::new(
@@ -460,7 +464,7 @@ impl ShardStateMachine {
         self.applied_operations.increment(outcomes.len() as u64);
         let token = Token { collection: descriptor.collection, shard: descriptor.shard, index: log_index };
         self.record_deletions(log_index, &deleted_keys);
-        Ok(Output::Applied { token, outcomes }.encode())
+        Ok(Output::Applied { token, outcomes })
     }
 
     fn record_deletions(&mut self, log_index: LogIndex, keys: &[DocumentKey]) {

@@ -126,7 +126,8 @@ impl Coordinator {
             |Document { key, version, .. }| Operation { key, change: Change::Delete, if_version: Some(version) };
         let deletes = Vec::from_iter(documents.into_iter().map(create_delete));
         progress.has_written.fetch_or(!deletes.is_empty(), Ordering::Relaxed);
-        let results = self.write_bulk(routes, &Vec::from_iter(&deletes), |_| Ok(()), None, deadline).await;
+        let results =
+            self.write_bulk(routes, &deletes, &Vec::from_iter(0..deletes.len()), |_| Ok(()), None, deadline).await;
         let deleted_count = results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count();
         progress.deleted_count.fetch_add(deleted_count as u64, Ordering::Relaxed);
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());

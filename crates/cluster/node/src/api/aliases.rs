@@ -3,14 +3,12 @@
 //! A request that names an alias always brings the catalog up to date first, so a change takes effect on all nodes at
 //! one instant.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_coordinator::{CollectionRoutes, RequestKey};
 use raftsearch_metadata::{ClusterState, Command};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, Result, check_collection_name};
-use raftsearch_shard::ALIAS_KEY_SUFFIX;
+use raftsearch_model::{Error, ErrorCode, Result, check_collection_name};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -59,20 +57,12 @@ impl Node {
 }
 
 impl Context<'_> {
-    /// Adds [`ALIAS_KEY_SUFFIX`] to the idempotency `key` if `name` is an alias of `routes`.
-    pub(super) fn mark_alias_key<'a>(&self, name: &str, routes: &CollectionRoutes, key: &'a str) -> Cow<'a, str> {
-        match name != routes.name && self.member.catalog.get_cluster_version() >= FormatVersion::V3 {
-            true => [key, ALIAS_KEY_SUFFIX].concat().into(),
-            false => key.into(),
-        }
-    }
-
     /// Returns the `routes` of `name`. For a keyed write, they include the collections that `name` has recently stood for.
     pub(super) fn select_write_routes(
         &self,
         name: &str,
         routes: &Arc<CollectionRoutes>,
-        idempotency_key: Option<&str>,
+        idempotency_key: Option<RequestKey<'_>>,
     ) -> Result<Arc<CollectionRoutes>> {
         let snapshot = self.member.catalog.snapshot.load();
         let moves = snapshot.state.extension_3.alias_moves.get(name).filter(|_| idempotency_key.is_some());

@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_coordinator::is_fenced;
+use raftsearch_coordinator::{RequestKey, is_fenced};
 use raftsearch_model::{
     Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
     WriteResult,
 };
+use raftsearch_shard::WriteOrigin;
 
 use super::{Access, Context, depends_on_collection};
 use crate::Node;
@@ -27,11 +28,11 @@ impl Node {
     pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
         let _permit = context.admit_request(collection, &operation.key.tenant).await?;
-        let (operation, key) = (&operation, options.idempotency_key.as_deref());
+        let (operation, origin) = (&operation, &WriteOrigin::new(collection));
+        let key = options.idempotency_key.as_deref().map(|text| RequestKey { text, origin });
         let write = |entry: Entry| async move {
             let routes = context.select_write_routes(collection, &entry.routes, key)?;
-            let key = key.map(|key| context.mark_alias_key(collection, &routes, key));
-            member.coordinator.write(&routes, operation.clone(), key.as_deref(), deadline).await
+            member.coordinator.write(&routes, operation.clone(), key, deadline).await
         };
         context.run_on_collection(collection, |_| false, write).await?
     }
@@ -43,9 +44,23 @@ impl Node {
         operations: Vec<Operation>,
         options: WriteOptions,
     ) -> Result<Vec<Result<WriteResult>>> {
+        self.write_lines(collection, &operations, &Vec::from_iter(0..operations.len()), options).await
+    }
+
+    /// Like [`Node::write_bulk`], for the `operations` at the ascending `line_numbers`. The others only identify the request,
+    /// so that a retry may select different ones.
+    pub async fn write_lines(
+        &self,
+        collection: &str,
+        operations: &[Operation],
+        line_numbers: &[usize],
+        options: WriteOptions,
+    ) -> Result<Vec<Result<WriteResult>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
         let _permit = member.admission.admit_bulk_request()?;
-        let (operations, key) = (&operations, options.idempotency_key.as_deref());
+        let key = options.idempotency_key.as_deref();
+        let origin = key.map(|text| WriteOrigin::from_bulk_request(collection, text, operations));
+        let key = key.zip(origin.as_ref()).map(|(text, origin)| RequestKey { text, origin });
         // The results so far, once a reindex or a drop has fenced some lines.
         let known_results = &Mutex::new(Vec::<Result<WriteResult>>::new());
         // A shard's own refusals hold whatever the state of the catalog.
@@ -54,15 +69,13 @@ impl Node {
             let mut results = known_results.lock().clone();
             // A key stands for all lines of a shard, and makes repeating the applied ones harmless.
             let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
-            let lines: Vec<_> = (0..operations.len()).filter(is_due).collect();
-            let due_operations = Vec::from_iter(lines.iter().map(|&line| &operations[line]));
+            let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
+            let due_numbers = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let check = |operation: &Operation| {
                 entry.routes.settings.check_operation(operation).inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
             let routes = context.select_write_routes(collection, &entry.routes, key)?;
-            let key = key.map(|key| context.mark_alias_key(collection, &routes, key));
-            let outcomes =
-                member.coordinator.write_bulk(&routes, &due_operations, check, key.as_deref(), deadline).await;
+            let outcomes = member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
             if results.is_empty() {
                 results = outcomes;
             } else {

@@ -244,29 +244,29 @@ pub(super) async fn write_bulk(
     let lines = body.parse_lines(&state.bodies).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
     let empty_positions = empty_at.map(|cursor| cursor.positions).filter(|positions| !positions.is_empty());
-    let accept_operation = |mut operation: Operation| {
+    let accept_operation = |operation: &mut Operation| {
         if let (Change::Copied { empty_index, .. }, Some(positions)) = (&mut operation.change, &empty_positions) {
             *empty_index = positions[operation.key.compute_shard(positions.len() as u32) as usize].version;
         }
         if query.allow_dot_segments != Some(true) {
-            check_dot_segments(&operation)?;
+            check_dot_segments(operation)?;
         }
-        caller.authorize_tenant(&operation.key.tenant).map(|()| operation)
+        caller.authorize_tenant(&operation.key.tenant)
     };
     let mut line_errors: Vec<Option<Box<Error>>> = Vec::with_capacity(lines.len());
-    let take_operation = |line: Result<Operation>| {
-        let (operation, error) = match line.and_then(accept_operation) {
-            Ok(operation) => (Some(operation), None),
-            Err(error) => (None, Some(Box::new(error))),
-        };
-        line_errors.push(error);
-        operation
+    let (mut accepted_numbers, mut operation_count) = (Vec::new(), 0);
+    let take_operation = |mut line: Result<Operation>| {
+        let error = line.as_mut().map_err(|error| error.clone()).and_then(accept_operation).err();
+        accepted_numbers.extend(error.is_none().then_some(operation_count));
+        operation_count += usize::from(line.is_ok());
+        line_errors.push(error.map(Box::new));
+        line.ok()
     };
     // The operations reuse the memory of the lines.
     let operations: Vec<_> = lines.into_iter().filter_map(take_operation).collect();
     let options = caller.isolate_bulk_options(options, &state.node);
     state.suspension.check_write()?;
-    let outcomes = state.node.write_bulk(&collection, operations, options).await?;
+    let outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
     }

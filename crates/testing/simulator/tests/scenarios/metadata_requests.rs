@@ -203,3 +203,32 @@ fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() 
         assert_ne!(call_node(harness, write_ticket).await.unwrap().token.collection, first_result.token.collection);
     });
 }
+
+#[test]
+fn an_unanswered_lookup_in_a_dropped_collection_leaves_no_outcome_unknown() {
+    run_scenario(0..3, (4, 3), async |harness| {
+        let move_alias = async |node: Node| {
+            let request = CollectionRequest::new(node.get_collection("main").await?.settings.dimensions);
+            node.create_collection("other", request).await?;
+            node.set_alias("alias", "other").await?;
+            node.set_alias("alias", "main").await
+        };
+        call_node(harness, move_alias).await.unwrap();
+        let [leader, writer, _] = harness.list_metadata_roles();
+        let write_ticket = async |id: usize| {
+            harness.cluster.simulation.sleep(Duration::from_micros(500) * id as u32).await;
+            let options = WriteOptions { idempotency_key: Some("key".into()), timeout: TIMEOUT };
+            let write = async move |node: Node| node.write("alias", create_put(id, "open"), options).await;
+            let result = writer.call(2 * TIMEOUT, write).await.unwrap();
+            assert!(result.as_ref().err().is_none_or(|error| error.code == ErrorCode::NoQuorum), "{result:?}");
+        };
+        let drop_collection = async {
+            harness.sleep_millis(10).await;
+            harness.isolate_node(writer.id as usize);
+            leader.call(TIMEOUT, async |node: Node| node.drop_collection("other").await).await.unwrap().unwrap();
+            harness.sleep_millis(3000).await;
+            harness.cluster.simulation.get_network().heal();
+        };
+        futures::join!(drop_collection, futures::future::join_all((0..20).map(write_ticket)));
+    });
+}
