@@ -1,4 +1,4 @@
-# A forced recovery recreates a retired shard without its fence
+# A forced recovery recreated a retired shard without its fence
 
 **Found by** the simulator (`--seed 12002984 --reindex` at `3ae0475`), run by a model that reviewed the checks.
 
@@ -9,6 +9,9 @@ acknowledged that is then lost. No run has shown such a response.
 **Cause.** The retirement is an entry of the old shard's log, and is lost with it. `plan_cleanup` in `background/reindex/mod.rs` commits it again,
 but only at its next check, every 250 ms. Until then `act_as_leader` serves the shard, because it consults only the fence.
 
-**Open.** No fix was tried, for lack of time. The recreated replica should start retired, or refuse requests while its node's metadata calls it retired.
+**Fix.** The plan recovers such a shard with `Call::RecoverRetired`, which sets the fence in the new epoch's first checkpoint. That also covers a surviving replica
+whose log lacks the retirement. A check of the serving node's metadata was rejected, because that node may be the one that missed the reindex.
 
-**Test.** `a_retired_shard_that_a_forced_recovery_recreates_never_serves`, a scenario of the simulator that is expected to panic.
+**Test.** `a_retired_shard_that_a_forced_recovery_recreates_never_serves`.
+
+**Cost.** One more peer message. A node that still runs an earlier release recovers the shard as before.

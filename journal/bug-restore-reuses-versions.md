@@ -11,10 +11,11 @@ write and overwrote it.
 A stale `if_version` equals a document's version with a chance of at most 2^-39, under any name and in any cluster. A counter of epochs
 in the metadata was rejected: restore drills would exhaust the 4,095 epochs, and a new cluster would not know it.
 
-**Test.** `restores_and_reindexes_in_one_epoch_share_no_version`.
+A forced recovery at first still began at the first index of its epoch, so two restores shared versions again after one recovery each. It now uses the same offset.
+
+**Tests.** `restores_and_reindexes_in_one_epoch_share_no_version`, `test_recovered_restores_of_one_backup_share_no_version`.
 
 **Cost.** Such an epoch has room for at least 2^39 entries instead of 2^40. The versions of two restores are distinct, but not ordered.
-A forced recovery still begins at the first index of its epoch.
 
 **Independent test.** A model that did not write the fix restored one backup three times while a node was down, and
 restarted nodes afterward. The replicas recovered, and no version repeated.

@@ -105,3 +105,28 @@ def test_metadata_that_missed_the_raise_to_version_3_and_a_reindex_keeps_the_new
         request = {"lost_nodes": [1, 3, 5], "source_node": 2, "accept_data_loss": True}
         wait_until(lambda: cluster.send(4, "POST", "/v1/cluster/recovery", request).status == 200)
         assert list(cluster.scroll_documents(collection, 4)) == ["new"]
+
+
+def recover_only_replica(cluster, collection):
+    """Stop the node of `collection`'s only replica, and recover the shard. Return that node and another."""
+    lost_node = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+    survivor = lost_node % 3 + 1
+    cluster.stop_node(lost_node, signal.SIGTERM)
+    cluster.force_recovery(survivor, [lost_node])
+    return lost_node, survivor
+
+
+def test_recovered_restores_of_one_backup_share_no_version(tmp_path):
+    with Cluster() as cluster:
+        collection, versions = cluster.create_collection(replicas=1), []
+        run_checked_command("backup", tmp_path, "--url", cluster.get_url())
+        for _ in range(2):
+            cluster.send_checked(1, "DELETE", collection)
+            run_checked_command("restore", tmp_path, "--url", cluster.get_url())
+            lost_node, survivor = recover_only_replica(cluster, collection)
+            versions.append({cluster.write_bulk(collection, [{"id": "1"}], survivor)[0]["version"] for _ in range(30)})
+            cluster.erase_directory(lost_node)
+            cluster.start_node(lost_node)
+            cluster.wait_until_ready()
+            cluster.wait_until_green()
+        assert not versions[0] & versions[1]

@@ -1,21 +1,10 @@
 """Open bugs of `recover`."""
 
-import signal
-
 import pytest
 
 from support.cluster import Cluster
 from support.network import PartitionableCluster
-from support.system import poll_until, run_checked_command, wait_until
-
-
-def recover_only_replica(cluster, collection):
-    """Stop the node of `collection`'s only replica, and recover the shard. Return that node and another."""
-    lost_node = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
-    survivor = lost_node % 3 + 1
-    cluster.stop_node(lost_node, signal.SIGTERM)
-    cluster.force_recovery(survivor, [lost_node])
-    return lost_node, survivor
+from support.system import poll_until, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="only its peers tell the lost node of the new epoch")
@@ -27,23 +16,6 @@ def test_lost_node_acknowledges_no_write_to_a_recovered_shard_of_one_replica():
         cluster.isolate_node(lost_node)
         cluster.force_recovery(lost_node % 3 + 1, [lost_node])
         assert not poll_until(lambda: cluster.send(lost_node, "PUT", f"{collection}/documents/2", {}).status == 200, 10)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a forced recovery begins at the first index of its epoch")
-def test_recovered_restores_of_one_backup_share_no_version(tmp_path):
-    with Cluster() as cluster:
-        collection, versions = cluster.create_collection(replicas=1), []
-        run_checked_command("backup", tmp_path, "--url", cluster.get_url())
-        for _ in range(2):
-            cluster.send_checked(1, "DELETE", collection)
-            run_checked_command("restore", tmp_path, "--url", cluster.get_url())
-            lost_node, survivor = recover_only_replica(cluster, collection)
-            versions.append({cluster.write_bulk(collection, [{"id": "1"}], survivor)[0]["version"] for _ in range(30)})
-            cluster.erase_directory(lost_node)
-            cluster.start_node(lost_node)
-            cluster.wait_until_ready()
-            cluster.wait_until_green()
-        assert not versions[0] & versions[1]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the lost nodes are a majority of an earlier list of members")

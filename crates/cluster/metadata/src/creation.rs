@@ -60,10 +60,15 @@ impl ClusterState {
     /// even in clusters that know nothing of each other, and so do their reindexes. From version 3 on, the collection's
     /// random id therefore selects an index in the first half of that epoch.
     pub fn compute_first_index(&self, collection: &Collection) -> LogIndex {
-        let has_offset = collection.first_epoch > 0 && self.get_initial_version(collection) >= FormatVersion::V3;
-        let offset = if has_offset { collection.id % (1 << (EPOCH_SHIFT - 1)) } else { 0 };
+        let has_offset = self.get_initial_version(collection) >= FormatVersion::V3;
+        let offset = if has_offset { compute_index_offset(collection.id, collection.first_epoch) } else { 0 };
         (collection.first_epoch << EPOCH_SHIFT) + offset
     }
+}
+
+/// Returns the offset of the first log index in each epoch of a generation that began at version 3 or later.
+pub fn compute_index_offset(id: CollectionId, first_epoch: u64) -> LogIndex {
+    if first_epoch > 0 { id % (1 << (EPOCH_SHIFT - 1)) } else { 0 }
 }
 
 /// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.

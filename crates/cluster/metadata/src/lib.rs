@@ -28,7 +28,7 @@ mod topology;
 mod voters;
 
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
-pub use creation::{check_equal_settings, plan_collection};
+pub use creation::{check_equal_settings, compute_index_offset, plan_collection};
 pub use rebalance::{Liveness, plan_moves};
 pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,

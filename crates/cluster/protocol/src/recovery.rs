@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, LogIndex};
+use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, Lineage, LogIndex};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,8 @@ pub struct Progress {
     pub first_groups: (u64, u64),
     /// See [`raftsearch_metadata::StateExtension::founding_settings`].
     pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
+    /// See [`raftsearch_metadata::StateExtension::lineages`].
+    pub lineages: BTreeMap<String, Arc<Lineage>>,
 }
 
 /// A request to one node.
@@ -97,6 +99,15 @@ pub enum Call {
     GetProgress,
     /// Marks a replica as damaged, so that [`Call::Recreate`] may replace it.
     Discard(GroupId, ReplicaId),
+    /// Recovers a shard that a reindex has replaced, so that it begins the new epoch retired.
+    RecoverRetired {
+        /// The group.
+        group: GroupId,
+        /// The new recovery epoch.
+        epoch: u64,
+        /// The descriptor and the target of a [`Call::Recreate`], if no replica is kept.
+        new_replica: Option<(Bytes, Target)>,
+    },
 }
 
 /// The response to a [`Call`].

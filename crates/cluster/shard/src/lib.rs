@@ -42,4 +42,6 @@ pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};
 pub use reindex::{Fence, Import, RetiredAnswer};
 pub use retries::WriteOrigin;
-pub use state_machine::{MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes};
+pub use state_machine::{
+    MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, retire_checkpoint,
+};

@@ -235,6 +235,17 @@ fn deserialize_last_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<
     Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
+/// Returns `checkpoint` as that of a retired shard. It is empty if `checkpoint` is absent, or predates fences.
+pub fn retire_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
+    let decode = |Checkpoint { data, files }| {
+        let (version, manifest, extension) = decode_extended::<Manifest, ManifestExtension>(&data).ok()?;
+        (version >= FormatVersion::V2).then_some((version, manifest, extension, files))
+    };
+    let (version, manifest, mut extension, files) = checkpoint.and_then(decode).unwrap_or_default();
+    extension.reindex.advance_fence(Fence::Retired);
+    Checkpoint { data: encode_extended(version.max(FormatVersion::V2), &manifest, &extension).into(), files }
+}
+
 /// The state of one replica of a shard.
 pub struct ShardStateMachine {
     /// The highest version of the descriptor and the applied entries. It selects the rules by which entries are applied.

@@ -19,8 +19,8 @@ use crate::snapshot::register_snapshot_service;
 use crate::subscription::Subscribers;
 use crate::wire::FRAME_SERVICE;
 use crate::{
-    Configuration, DiskId, ForcedRecoveryError, GroupId, ReplicaHandle, StateMachineFactory, Subscription, Target,
-    Tuning,
+    Configuration, DiskId, EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle, StateMachineFactory, Subscription,
+    Target, Tuning,
 };
 
 /// The bytes of proposals, and separately of frames, that may wait for the driver.
@@ -250,26 +250,26 @@ impl MultiRaft {
 
     /// Makes the local replica the only voter of `group`, after the permanent loss of a majority or a divergence.
     ///
-    /// The whole local log is applied, and the log continues at the first index of `epoch`. Entries that this replica
+    /// The whole local log is applied, and the log continues at `start`. Entries that this replica
     /// lacks are lost, and all other replicas are replaced. Returns the last index of the old epoch that was kept. The
     /// caller must run this on one node only, with an epoch that the group has never had.
-    pub async fn force_recovery(&self, group: GroupId, epoch: u64) -> Result<LogIndex, ForcedRecoveryError> {
+    pub async fn force_recovery(&self, group: GroupId, start: EpochStart) -> Result<LogIndex, ForcedRecoveryError> {
         let (sender, receiver) = oneshot::channel();
-        self.shared.send(Command::ForceRecovery { group, epoch, sender });
+        self.shared.send(Command::ForceRecovery { group, start, sender });
         receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
     }
 
-    /// Creates an empty replica as the only voter of `group`, at the first index of `epoch`, after the loss of all
+    /// Creates an empty replica as the only voter of `group`, at `start`, after the loss of all
     /// replicas. The conditions of [`Self::force_recovery`] apply. Returns 0, because no entry is kept.
     pub async fn recreate_group(
         &self,
         group: GroupId,
-        epoch: u64,
+        start: EpochStart,
         descriptor: Bytes,
         target: Target,
     ) -> Result<LogIndex, ForcedRecoveryError> {
         let (sender, receiver) = oneshot::channel();
-        self.shared.send(Command::RecreateGroup { group, epoch, descriptor, target: Box::new(target), sender });
+        self.shared.send(Command::RecreateGroup { group, start, descriptor, target: Box::new(target), sender });
         receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
     }
 

@@ -24,6 +24,23 @@ pub struct Checkpoint {
     pub files: Vec<String>,
 }
 
+/// How a forced recovery begins its epoch.
+#[derive(Clone, Copy)]
+pub struct EpochStart {
+    /// An epoch that the group has never had.
+    pub epoch: u64,
+    /// The offset of the first log index in the epoch.
+    pub index_offset: LogIndex,
+    /// Returns the epoch's first state for the one that is kept.
+    pub convert_state: fn(Option<Checkpoint>) -> Option<Checkpoint>,
+}
+
+impl From<u64> for EpochStart {
+    fn from(epoch: u64) -> Self {
+        Self { epoch, index_offset: 0, convert_state: std::convert::identity }
+    }
+}
+
 /// Whether a state machine's background work keeps up with its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Pressure {

@@ -70,14 +70,23 @@ pub(super) async fn create_progress(member: &Member) -> Progress {
     });
     let reindex_sources = state.extension.reindexes.values().map(|reindex| reindex.source).collect();
     let first_groups = (state.extension.first_version_2_group, state.extension_3.first_version_3_group);
-    let founding_settings = state.extension.founding_settings.clone();
-    Progress { replicas, import_indexes, reindex_sources, version: state.version, first_groups, founding_settings }
+    let (founding_settings, lineages) = (state.extension.founding_settings.clone(), state.extension.lineages.clone());
+    Progress {
+        replicas,
+        import_indexes,
+        reindex_sources,
+        version: state.version,
+        first_groups,
+        founding_settings,
+        lineages,
+    }
 }
 
-/// Restores the fields that determine a shard's descriptor and first index, which the encoding of `inventory` lacks.
+/// Restores the fields that determine a shard's descriptor, first index and retirement, which the encoding of `inventory` lacks.
 pub(super) fn complete_inventory(inventory: &mut Inventory, progress: &Progress) {
     let state = Arc::make_mut(&mut inventory.state);
     state.version = progress.version;
     (state.extension.first_version_2_group, state.extension_3.first_version_3_group) = progress.first_groups;
     state.extension.founding_settings.clone_from(&progress.founding_settings);
+    state.extension.lineages.clone_from(&progress.lineages);
 }

@@ -11,18 +11,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use raftsearch_metadata::Command;
+use raftsearch_metadata::{Command, compute_index_offset};
 use raftsearch_model::{Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result};
-use raftsearch_multiraft::ForcedRecoveryError;
+use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{Call, Inventory, Progress, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
+use raftsearch_shard::retire_checkpoint;
 use raftsearch_transport::Lane;
 
 use self::inventory::{complete_inventory, create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
 pub(crate) use self::superseded::{check_epochs_at_start, follow_epochs};
+use crate::catalog::decode_descriptor;
 use crate::member::Member;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,12 +51,31 @@ async fn handle_call(member: &Member, call: Call) -> Reply {
             multiraft.get_replica(group).filter(|it| it.get_replica_id() == replica).inspect(|it| it.discard_state());
             Ok(0)
         }
-        Call::Recover { group, epoch } => multiraft.force_recovery(group, epoch).await,
+        Call::Recover { group, epoch } => {
+            let shard = multiraft.get_replica(group).filter(|_| group != GroupId::METADATA);
+            let start = create_epoch_start(epoch, shard.as_deref().map(ReplicaHandle::get_descriptor));
+            multiraft.force_recovery(group, start).await
+        }
         Call::Recreate { group, epoch, descriptor, target } => {
-            multiraft.recreate_group(group, epoch, descriptor, target).await
+            multiraft.recreate_group(group, create_epoch_start(epoch, Some(&descriptor)), descriptor, target).await
+        }
+        Call::RecoverRetired { group, epoch, new_replica } => {
+            let start = EpochStart { convert_state: |state| Some(retire_checkpoint(state)), ..epoch.into() };
+            match new_replica {
+                Some((descriptor, target)) => multiraft.recreate_group(group, start, descriptor, target).await,
+                None => multiraft.force_recovery(group, start).await,
+            }
         }
     };
     Reply::Recovered(result.map_err(|error| error.to_string()))
+}
+
+/// Every epoch of a restored or reindexed shard begins at the same offset, so that two restores of one backup share no version.
+fn create_epoch_start(epoch: u64, descriptor: Option<&Bytes>) -> EpochStart {
+    let decoded = descriptor.and_then(|bytes| decode_descriptor(bytes));
+    let index_offset =
+        decoded.map_or(0, |(shard, (_, first_epoch))| compute_index_offset(shard.collection, first_epoch));
+    EpochStart { index_offset, ..epoch.into() }
 }
 
 async fn call_node(member: &Member, node: NodeId, call: Call, deadline: Instant) -> Option<Reply> {

@@ -106,14 +106,31 @@ pub(super) fn plan_recovery(
             }
         }
     }
-    for (step, call) in &plan.shard_steps {
+    for (step, call) in &mut plan.shard_steps {
         if let Call::Recreate { group, .. } = *call
             && let Some(replica) = inventories[&step.node].replicas.get(&group)
         {
             plan.discards.push((step.node, Call::Discard(group, replica.replica)));
         }
+        // An earlier release knows no such call, and commits the retirement only after the recovery.
+        if progresses.contains_key(&step.node) {
+            preserve_retirement(&restored_state, call);
+        }
     }
     Ok(plan)
+}
+
+/// Changes the recovery `call` of a shard that a reindex has replaced, because its log may have lost the retirement.
+fn preserve_retirement(state: &ClusterState, call: &mut Call) {
+    let (group, epoch, new_replica) = match call.clone() {
+        Call::Recover { group, epoch } => (group, epoch, None),
+        Call::Recreate { group, epoch, descriptor, target } => (group, epoch, Some((descriptor, target))),
+        _ => return,
+    };
+    let generations = state.extension.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+    if generations.flat_map(Collection::iter_groups).any(|(retired_group, _)| retired_group == group) {
+        *call = Call::RecoverRetired { group, epoch, new_replica };
+    }
 }
 
 impl Planner<'_> {

@@ -13,7 +13,9 @@ use crate::record::StoredCheckpoint;
 use crate::shared::Reservation;
 use crate::snapshot::{Fetch, Snapshot};
 use crate::tail::ProposalSender;
-use crate::{Configuration, ForcedRecoveryError, GroupId, Member, ReadError, ReplicaHandle, ReplicaId, Target};
+use crate::{
+    Configuration, EpochStart, ForcedRecoveryError, GroupId, Member, ReadError, ReplicaHandle, ReplicaId, Target,
+};
 
 pub(crate) type ReadSender = oneshot::Sender<Result<LogIndex, ReadError>>;
 pub(crate) type ForcedRecoverySender = oneshot::Sender<Result<LogIndex, ForcedRecoveryError>>;
@@ -62,12 +64,12 @@ pub(crate) enum Command {
     SetTarget(GroupId, Box<Target>),
     ForceRecovery {
         group: GroupId,
-        epoch: u64,
+        start: EpochStart,
         sender: ForcedRecoverySender,
     },
     RecreateGroup {
         group: GroupId,
-        epoch: u64,
+        start: EpochStart,
         descriptor: Bytes,
         target: Box<Target>,
         sender: ForcedRecoverySender,

@@ -12,11 +12,11 @@ use super::command::ForcedRecoverySender;
 use crate::group::{check_next_epoch, create_epoch_checkpoint};
 use crate::record::StoredCheckpoint;
 use crate::snapshot::Snapshot;
-use crate::{ForcedRecoveryError, GroupId, ReplicaHandle, Target};
+use crate::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle, Target};
 
 /// A recovery that waits for its checkpoint, and then for the verification of that checkpoint's files.
 pub(super) struct ForcedRecovery {
-    epoch: u64,
+    start: EpochStart,
     sender: ForcedRecoverySender,
     /// It closes when the verification has ended.
     verification: Option<oneshot::Receiver<()>>,
@@ -39,12 +39,12 @@ fn start_verification(handle: Arc<ReplicaHandle>, checkpoint: Arc<StoredCheckpoi
 }
 
 impl Driver {
-    pub(super) fn begin_forced_recovery(&mut self, id: GroupId, epoch: u64, sender: ForcedRecoverySender) {
+    pub(super) fn begin_forced_recovery(&mut self, id: GroupId, start: EpochStart, sender: ForcedRecoverySender) {
         let Some(group) = self.groups.get_mut(&id) else { return };
-        match group.begin_forced_recovery(&mut self.context, epoch) {
+        match group.begin_forced_recovery(&mut self.context, start.epoch) {
             Ok(()) => {
                 let verification = self.forced_recoveries.remove(&id).and_then(|repeated| repeated.verification);
-                self.forced_recoveries.insert(id, ForcedRecovery { epoch, sender, verification });
+                self.forced_recoveries.insert(id, ForcedRecovery { start, sender, verification });
             }
             Err(error) => _ = sender.send(Err(error)),
         }
@@ -62,9 +62,9 @@ impl Driver {
             if group.handle.is_damaged() {
                 let _ = recovery.sender.send(Err(ForcedRecoveryError::Damaged));
             } else if is_verified {
-                let ForcedRecovery { epoch, sender, .. } = recovery;
+                let ForcedRecovery { start, sender, .. } = recovery;
                 let (previous, target) = (group.get_checkpoint(), group.get_target().clone());
-                let checkpoint = create_epoch_checkpoint(&self.context.shared, epoch, previous.state.clone(), target);
+                let checkpoint = create_epoch_checkpoint(&self.context.shared, start, previous.state.clone(), target);
                 self.start_epoch(id, group.handle.get_descriptor().clone(), checkpoint, previous.index, sender);
             } else {
                 self.forced_recoveries.insert(id, recovery);
@@ -75,18 +75,18 @@ impl Driver {
     pub(super) fn recreate_group(
         &mut self,
         id: GroupId,
-        epoch: u64,
+        start: EpochStart,
         descriptor: Bytes,
         target: Target,
         sender: ForcedRecoverySender,
     ) {
         let has_intact_replica = self.groups.get(&id).is_some_and(|group| !group.handle.is_damaged());
         let is_vacant = if has_intact_replica { Err(ForcedRecoveryError::ReplicaExists) } else { Ok(()) };
-        if let Err(error) = is_vacant.and(check_next_epoch(0, epoch)) {
+        if let Err(error) = is_vacant.and(check_next_epoch(0, start.epoch)) {
             let _ = sender.send(Err(error));
             return;
         }
-        let checkpoint = create_epoch_checkpoint(&self.context.shared, epoch, None, target);
+        let checkpoint = create_epoch_checkpoint(&self.context.shared, start, None, target);
         self.start_epoch(id, descriptor, checkpoint, 0, sender);
     }
 

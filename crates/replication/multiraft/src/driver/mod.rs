@@ -237,9 +237,9 @@ impl Driver {
                 }
             }
             Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
-            Command::ForceRecovery { group, epoch, sender } => self.begin_forced_recovery(group, epoch, sender),
-            Command::RecreateGroup { group, epoch, descriptor, target, sender } => {
-                self.recreate_group(group, epoch, descriptor, *target, sender);
+            Command::ForceRecovery { group, start, sender } => self.begin_forced_recovery(group, start, sender),
+            Command::RecreateGroup { group, start, descriptor, target, sender } => {
+                self.recreate_group(group, start, descriptor, *target, sender);
             }
             Command::FinishCheckpoint(handle, checkpoint) => {
                 if let Some(group) = self.groups.get_mut(&handle.get_group()).filter(|_| !handle.is_closed()) {

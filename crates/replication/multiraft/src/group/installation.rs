@@ -11,7 +11,7 @@ use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
 use crate::shared::Shared;
 use crate::snapshot::Snapshot;
 use crate::wire::SnapshotAdvice;
-use crate::{Checkpoint, Configuration, ForcedRecoveryError, Member, ReplicaId, Target};
+use crate::{Checkpoint, Configuration, EpochStart, ForcedRecoveryError, Member, ReplicaId, Target};
 
 /// The replica ids of an epoch start at `epoch << REPLICA_EPOCH_SHIFT`, above any id that a lost leader has allocated.
 const REPLICA_EPOCH_SHIFT: u32 = 24;
@@ -115,13 +115,13 @@ pub(crate) fn check_next_epoch(last_index: LogIndex, epoch: u64) -> Result<(), F
 /// Returns the checkpoint that starts `epoch` with `state`. Its only voter is a new replica on this disk.
 pub(crate) fn create_epoch_checkpoint(
     shared: &Shared,
-    epoch: u64,
+    EpochStart { epoch, index_offset, convert_state }: EpochStart,
     state: Option<Checkpoint>,
     target: Target,
 ) -> StoredCheckpoint {
-    let (index, replica) = (epoch << EPOCH_SHIFT, epoch << REPLICA_EPOCH_SHIFT);
+    let (index, replica) = ((epoch << EPOCH_SHIFT) + index_offset, epoch << REPLICA_EPOCH_SHIFT);
     let voters = vec![Member { replica, node: shared.node, disk: shared.disk }];
     let configuration = Configuration { index, voters, target, next_replica: replica + 1, ..Configuration::default() };
     // Like the index, the term starts above any that the old epoch can have reached.
-    StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state }
+    StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state: convert_state(state) }
 }

@@ -6,7 +6,7 @@ use raftsearch_multiraft::{ForcedRecoveryError, ProposeError, Tuning};
 use crate::harness::{Cluster, GROUP, run_cluster, run_group};
 
 async fn force_recovery(cluster: &Cluster, node: u64, epoch: u64) -> Result<u64, ForcedRecoveryError> {
-    cluster.find_node(node).unwrap().force_recovery(GROUP, epoch).await
+    cluster.find_node(node).unwrap().force_recovery(GROUP, epoch.into()).await
 }
 
 #[test]

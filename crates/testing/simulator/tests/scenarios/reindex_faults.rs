@@ -252,9 +252,7 @@ fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contac
     });
 }
 
-/// An expected failure; see journal/bug-recovery-recreates-retired-shard.md.
 #[test]
-#[should_panic(expected = "the recreated shard leads without its fence")]
 fn a_retired_shard_that_a_forced_recovery_recreates_never_serves() {
     run_recovery_scenario(1, async |cluster, _| {
         let [lost, survivor, _] = list_replica_roles(cluster);
