@@ -1,13 +1,19 @@
-# A feed cursor omits changes after all directories return to a copy
+# A feed cursor omitted changes after all directories returned to a copy
 
 **Found by** a model that reviewed the manual's caveats, and wrote none of the code.
 
 **How it shows.** On a real node that was returned to a copy, a later cursor was accepted once the log had passed its position again.
 
-**Why it is open.** The [fault model](../docs/guarantees.md#fault-model) covers an old copy only while a peer that saw later state is reachable. Without one, acknowledged
-writes are lost and versions, terms and tokens repeat too, and a node cannot tell this from a restart. A cursor could detect it only by carrying a random id of each shard's
-history, which every shard would have to keep for all past positions. That was not built. A restore from a backup expires cursors.
+**Cause.** A position was only a log index, and indexes and terms repeat after such a return.
 
-A second model reviewed this as a limit, and listed it as a bug again: the feed promises a 410 instead of an omission, and no fix was tried.
+**Fix.** Every entry already has the random clock id of the process that stamped it. From version 3 on, a shard keeps its last 256 runs of consecutive entries of one
+id. For each shard, a cursor has a hash of the last such entry of the view that it was read from, and a page expires the cursor if the shard's hash at that index differs.
+The position's own index would not do: a lost write may have superseded a row before it. A node caches the hash of an idle shard, so polling needs no further call.
 
-**Test.** The expected failure `test_feed_cursor_expires_after_all_directories_return_to_a_copy`.
+**Tests.** `tests/test_feed_history.py`, and `later_entries_never_contradict_a_hash_but_a_lost_entry_does`.
+
+**Cost.** About 5 more characters of a cursor per shard, up to 7 KiB of a shard's checkpoint, and one call per shard for a node's first page at a new log index, as for `cursor=now`.
+
+**Limits.** The hash has 24 bits. A cursor from before version 3, or from before the last 256 runs, is not checked.
+
+Tokens were left unchanged. The clients parse them to keep the highest of each shard, so a hash would change their format, and a token's write is lost in any case.

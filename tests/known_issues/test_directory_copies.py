@@ -72,20 +72,6 @@ def test_drained_sole_founder_founds_no_cluster_at_another_address():
         assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a cursor's position has no term or hash")
-def test_feed_cursor_expires_after_all_directories_return_to_a_copy(tmp_path):
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection()
-        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
-        for index in range(10):
-            cluster.write_bulk(collection, [{"id": f"lost-{index}"}])
-        cursor = cluster.send_checked(1, "GET", f"{collection}/changes")["cursor"]
-        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
-        for index in range(30):
-            cluster.write_bulk(collection, [{"id": f"new-{index}"}])
-        assert cluster.send(1, "POST", f"{collection}/changes", {"cursor": cursor}).code == "cursor_expired"
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="identity files of version 2 lack the previous settings")
 def test_version_2_directory_of_another_cluster_does_not_serve_while_peers_are_down():
     with Cluster() as cluster, Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as other_cluster:

@@ -129,6 +129,32 @@ pub enum FeedExpiry {
     Recovery,
 }
 
+/// Identifies a shard's log up to an index. The default value stands for an unknown log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryHash([u8; 3]);
+
+impl HistoryHash {
+    /// Truncates `hash`, because a cursor has one for each shard.
+    pub fn new(hash: u64) -> Self {
+        let [first, second, third, ..] = hash.to_le_bytes();
+        Self([first.max(1), second, third])
+    }
+
+    /// Returns whether both hashes are known and differ.
+    pub fn contradicts(self, other: Self) -> bool {
+        self != other && ![self, other].contains(&Self::default())
+    }
+}
+
+/// The log of the last view that a reader's changes came from. That view may have superseded changes before its position.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedHistory {
+    /// The view's log index minus [`FeedPosition::get_minimum_index`].
+    pub index_offset: LogIndex,
+    /// The hash at the view's log index.
+    pub hash: HistoryHash,
+}
+
 /// A reader's position in all shards of a collection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedCursor {
@@ -142,11 +168,17 @@ pub struct FeedCursor {
     pub next_shard: ShardId,
     /// The position in each shard.
     pub positions: Vec<FeedPosition>,
+    /// The history of each position. It is empty below cluster version 3, and otherwise follows the other fields.
+    #[serde(skip)]
+    pub histories: Vec<FeedHistory>,
 }
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = postcard::to_stdvec(&(CURSOR_FORMAT, self)).map_err(|_| fmt::Error)?;
+        if !self.histories.is_empty() {
+            bytes = postcard::to_extend(&self.histories, bytes).map_err(|_| fmt::Error)?;
+        }
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -163,10 +195,13 @@ impl FromStr for FeedCursor {
 }
 
 fn decode_cursor(text: &str) -> Option<FeedCursor> {
-    const MAX_CURSOR_BYTES: usize = 1024 + 48 * MAX_SHARDS;
+    const MAX_CURSOR_BYTES: usize = 1024 + 64 * MAX_SHARDS;
     let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
     let (body, checksum) = bytes.split_last_chunk()?;
-    let (format, cursor) = postcard::from_bytes::<(u8, FeedCursor)>(body).ok()?;
+    let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(body).ok()?;
+    if !remainder.is_empty() {
+        cursor.histories = postcard::from_bytes(remainder).ok()?;
+    }
     (crc32fast::hash(body).to_le_bytes() == *checksum && format == CURSOR_FORMAT).then_some(cursor)
 }
 

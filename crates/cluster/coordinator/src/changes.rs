@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use raftsearch_model::{
-    ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedPosition, FeedStart,
-    FormatVersion, LogIndex, Result, ShardChanges, ShardId,
+    ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedHistory, FeedPosition,
+    FeedStart, FormatVersion, LogIndex, Result, ShardChanges, ShardId,
 };
 use raftsearch_runtime::{Instant, MemoryUse};
 
@@ -17,7 +17,7 @@ use crate::{CollectionRoutes, Coordinator};
 const MAX_PAGE_BYTES: usize = 8 << 20;
 /// It bounds the memory and the cores that a node's readers take from searches.
 pub(crate) const MAX_CONCURRENT_PAGES: usize = 8;
-const MAX_CONCURRENT_CALLS: usize = 64;
+pub(crate) const MAX_CONCURRENT_CALLS: usize = 64;
 /// A call asks for at least this many changes if the page has room, because each call scans the shard's memtable.
 const MIN_CALL_CHANGES: usize = 16;
 /// The wait before the replicas of a shard are asked again.
@@ -36,13 +36,17 @@ impl Coordinator {
         let mut cursor = open_cursor(routes, request)?;
         self.wait_for_feed_support(routes, deadline).await?;
         let mut read_indexes = self.get_all_read_indexes(routes, deadline).await?;
-        for (position, &read_index) in cursor.positions.iter_mut().zip(&read_indexes) {
+        if self.get_cluster_version() >= FormatVersion::V3 || !cursor.histories.is_empty() {
+            cursor.histories.resize(cursor.positions.len(), FeedHistory::default());
+        }
+        for (shard, (position, &read_index)) in cursor.positions.iter_mut().zip(&read_indexes).enumerate() {
+            let index_offset = cursor.histories.get(shard).map_or(0, |history| history.index_offset);
             if request.start == FeedStart::Now {
                 *position = FeedPosition::after_version(read_index);
             } else if *position == FeedPosition::default() {
                 // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
                 position.start = read_index;
-            } else if position.get_minimum_index() > read_index {
+            } else if position.get_minimum_index().saturating_add(index_offset) > read_index {
                 return Err(create_expiry_error(
                     "it is ahead of a shard's log, which has returned to an earlier state",
                 ));
@@ -52,8 +56,9 @@ impl Coordinator {
             position.get_order() < FeedPosition::after_version(read_indexes[shard as usize]).get_order()
         };
         let shards = (cursor.next_shard..routes.settings.shards).chain(0..cursor.next_shard);
-        let mut queue: VecDeque<_> =
-            shards.filter(|&shard| is_behind(&cursor.positions[shard as usize], shard)).collect();
+        let (mut queue, current_shards): (VecDeque<_>, _) =
+            shards.partition(|&shard| is_behind(&cursor.positions[shard as usize], shard));
+        self.check_current_histories(routes, &mut cursor, current_shards.into(), deadline).await?;
         if queue.is_empty() {
             return Ok(ChangesPage { changes: Vec::new(), cursor, has_more: false });
         }
@@ -92,10 +97,12 @@ impl Coordinator {
                     include_vector: request.include_vector,
                     include_deletions: request.include_deletions,
                 };
-                self.read_shard_changes(routes, shard, query, read_indexes[shard as usize], deadline)
+                let history = cursor.histories.get(shard as usize).copied();
+                self.continue_history(routes, shard, query, history, read_indexes[shard as usize], deadline)
             });
             for (&shard, reply) in shards.iter().zip(join_all(calls).await) {
-                let reply = reply?;
+                let (reply, history) = reply?;
+                cursor.histories.get_mut(shard as usize).into_iter().for_each(|stored| *stored = history);
                 cursor.positions[shard as usize] = reply.next;
                 // A position past the read index is not enough: an earlier write may be superseded by a later one.
                 queue.extend((!reply.is_complete).then_some(shard));
@@ -165,16 +172,7 @@ impl Coordinator {
         if !routes.generation.began_at_version_1 || routes.feed_support.get().is_some() {
             return Ok(());
         }
-        let query = ChangeQuery {
-            after: FeedPosition::default(),
-            tenant: None,
-            filter: None,
-            limit: 1,
-            max_bytes: 0,
-            requires_progress: false,
-            include_vector: false,
-            include_deletions: false,
-        };
+        let query = create_empty_query(FeedPosition::default());
         for shards in Vec::from_iter(0..routes.settings.shards).chunks(MAX_CONCURRENT_CALLS) {
             try_join_all(
                 shards.iter().map(|&shard| self.read_shard_changes(routes, shard, query.clone(), 0, deadline)),
@@ -216,7 +214,14 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
     let (collection, first_group, shard_count) = (routes.id, routes.first_group, routes.settings.shards);
     let FeedStart::Cursor(cursor) = &request.start else {
         let positions = vec![FeedPosition::default(); shard_count as usize];
-        return Ok(FeedCursor { collection, first_group, tenant: request.tenant.clone(), next_shard: 0, positions });
+        return Ok(FeedCursor {
+            collection,
+            first_group,
+            tenant: request.tenant.clone(),
+            next_shard: 0,
+            positions,
+            histories: Vec::new(),
+        });
     };
     if cursor.tenant != request.tenant {
         let describe =
@@ -233,7 +238,21 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
     Ok(cursor.clone())
 }
 
-fn create_expiry_error(cause: impl std::fmt::Display) -> Error {
+/// Returns a query that reads no change.
+pub(crate) fn create_empty_query(after: FeedPosition) -> ChangeQuery {
+    ChangeQuery {
+        after,
+        tenant: None,
+        filter: None,
+        limit: 1,
+        max_bytes: 0,
+        requires_progress: false,
+        include_vector: false,
+        include_deletions: false,
+    }
+}
+
+pub(crate) fn create_expiry_error(cause: impl std::fmt::Display) -> Error {
     let message = format!("`cursor` has expired, because {cause}; discard the copy and read again without a cursor");
     Error::new(ErrorCode::CursorExpired, message)
 }

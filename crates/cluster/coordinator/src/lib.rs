@@ -14,6 +14,7 @@ mod cover;
 mod deleted_versions;
 mod deletion;
 mod export;
+mod feed_history;
 mod forward;
 mod generation;
 mod leader;

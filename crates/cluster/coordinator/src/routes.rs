@@ -5,7 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{
-    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, NodeId, Result, ShardId, Token,
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, HistoryHash, LogIndex, NodeId, Result, ShardId,
+    Token,
 };
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
@@ -32,6 +33,8 @@ pub struct Placement {
 pub(crate) struct ShardRoute {
     pub group: GroupRoute,
     pub pending_writes: PendingWrites,
+    /// The last log index at which a page of changes has asked for the hash, and that hash.
+    pub history_hash: Mutex<Option<(LogIndex, HistoryHash)>>,
 }
 
 /// A coordinator's state for one collection. It numbers the writes, so a process creates it once for each collection.
@@ -62,7 +65,11 @@ impl CollectionRoutes {
     pub fn new(id: CollectionId, name: String, first_group: u64, settings: CollectionSettings) -> Result<Self> {
         let analyzer = Analyzer::new(&settings.analyzer, settings.analyzer_version)?;
         let shards = (first_group..first_group + u64::from(settings.shards))
-            .map(|group| ShardRoute { group: GroupRoute::new(group), pending_writes: PendingWrites::default() })
+            .map(|group| ShardRoute {
+                group: GroupRoute::new(group),
+                pending_writes: PendingWrites::default(),
+                history_hash: Mutex::default(),
+            })
             .collect();
         Ok(Self {
             id,

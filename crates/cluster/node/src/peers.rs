@@ -127,7 +127,10 @@ fn select_lane(request: &Request) -> Lane {
         {
             Lane::Bulk
         }
-        Request::Export(_) | Request::Changes(_) | Request::DeletedVersions { .. } => Lane::Bulk,
+        Request::Export(_)
+        | Request::Changes(_)
+        | Request::ChangesWithHistory(..)
+        | Request::DeletedVersions { .. } => Lane::Bulk,
         _ => Lane::Request,
     }
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress};
 use raftsearch_model::{
-    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, Hit, LogIndex,
-    NodeId, SearchRequest, SearchResponse, ShardChanges, ShardId,
+    ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
+    HistoryHash, Hit, LogIndex, NodeId, SearchRequest, SearchResponse, ShardChanges, ShardId,
 };
 use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,8 @@ pub enum Request {
         /// What the leader does.
         action: LeaderAction,
     },
+    /// Like [`Request::Changes`], and also asks for the history's hash at this log index. It needs version 3.
+    ChangesWithHistory(ChangesCall, LogIndex),
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
@@ -109,6 +111,8 @@ pub enum Response {
     /// The response to [`Request::DeletedVersions`] with the last log index that it covers, or `None` if the node has no
     /// view to read. It needs version 3.
     DeletedVersions(Option<(Vec<ExportedVersion>, LogIndex)>),
+    /// The response to [`Request::ChangesWithHistory`]: the changes, the requested hash, and the history of the next position.
+    ChangesWithHistory(Option<Result<(ShardChanges, HistoryHash, FeedHistory), FeedExpiry>>),
 }
 
 impl Response {
@@ -122,7 +126,9 @@ impl Response {
             Self::Forward(reply) => {
                 reply.result.iter().flat_map(|response| &response.hits).map(Hit::estimate_byte_count).sum()
             }
-            Self::Changes(Some(Ok(reply))) => reply.changes.iter().map(DocumentChange::estimate_byte_count).sum(),
+            Self::Changes(Some(Ok(reply))) | Self::ChangesWithHistory(Some(Ok((reply, ..)))) => {
+                reply.changes.iter().map(DocumentChange::estimate_byte_count).sum()
+            }
             _ => 0,
         }
     }

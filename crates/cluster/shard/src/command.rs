@@ -252,6 +252,11 @@ impl Stamper {
     }
 }
 
+/// Returns the [`Stamp::clock_id`] of an `entry` that [`Entry::parse`] accepts.
+pub(crate) fn get_clock_id(entry: &[u8]) -> u64 {
+    (&entry[STAMP_OFFSET..]).get_u64_le()
+}
+
 /// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
 /// This is true of a drop, of a retirement, and of any entry that this release cannot parse.
 pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {

@@ -20,6 +20,7 @@ mod draft;
 mod entry_class;
 mod external_versions;
 mod feed;
+mod history;
 mod idempotency;
 mod key_table;
 mod operation;

@@ -10,8 +10,8 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Evidence, Index, IndexOptions, IndexReader, View};
 use raftsearch_model::{
-    ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, LogIndex,
-    Operation, ShardChanges, Token, decode_extended, encode_extended,
+    ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, HistoryHash,
+    LogIndex, Operation, ShardChanges, Token, decode_extended, decode_with_extensions, encode_with_extensions,
 };
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
@@ -19,10 +19,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
-use crate::command::{DecodedWrite, EncodedWrite, Entry};
+use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id};
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
+use crate::history::History;
 use crate::idempotency::{self, Retention, TableManifest};
 use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES, count_work_bytes};
@@ -56,6 +57,7 @@ pub struct ShardReader {
     /// It also covers only those entries, and may be ahead of the published view.
     deletions: Mutex<DeletionLog>,
     deleted_versions: Mutex<DeletedVersions>,
+    history: Mutex<History>,
     /// It is never ahead of the published view.
     fence: Mutex<Fence>,
     retired_tables: OnceLock<RetiredTables>,
@@ -112,6 +114,11 @@ impl ShardReader {
             Err(_) if !self.deletions.lock().retains_chunks(&deletions) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Returns what identifies the log through `log_index`, which the replica must have applied.
+    pub fn compute_history_hash(&self, log_index: LogIndex) -> HistoryHash {
+        self.history.lock().compute_hash(log_index)
     }
 
     /// Returns the external versions of the documents that were deleted after `log_index`, in log order: all that
@@ -226,7 +233,7 @@ struct ManifestExtension {
     deleted_versions: TableManifest,
     reindex: ReindexState,
     /// The bytes that have expired at the start of `deleted_versions`, which a trim at version 2 makes unpredictable.
-    /// The release of that version neither writes nor reads this last field.
+    /// The release of that version neither writes nor reads this last field. Version 3 always has it, since a [`History`] follows.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
     front_offset: Option<u32>,
 }
@@ -243,7 +250,8 @@ pub fn retire_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
     };
     let (version, manifest, mut extension, files) = checkpoint.and_then(decode).unwrap_or_default();
     extension.reindex.advance_fence(Fence::Retired);
-    Checkpoint { data: encode_extended(version.max(FormatVersion::V2), &manifest, &extension).into(), files }
+    let data = encode_with_extensions(version.max(FormatVersion::V2), &manifest, &extension, &History::default());
+    Checkpoint { data: data.into(), files }
 }
 
 /// The state of one replica of a shard.
@@ -280,9 +288,11 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, extension) = match checkpoint {
-            Some(checkpoint) => decode_extended(&checkpoint.data).context("cannot decode the shard checkpoint")?,
-            None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default()),
+        let (format_version, manifest, extension, history) = match checkpoint {
+            Some(checkpoint) => {
+                decode_with_extensions(&checkpoint.data).context("cannot decode the shard checkpoint")?
+            }
+            None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default(), History::default()),
         };
         let ManifestExtension { running_hash, deletions, deleted_versions, reindex, front_offset } = extension;
         let options = IndexOptions { initial_version: format_version, ..options };
@@ -303,6 +313,7 @@ impl ShardStateMachine {
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),
             deleted_versions: Mutex::new(deleted_versions),
+            history: Mutex::new(history),
             fence: Mutex::new(reindex.fence),
             retired_tables: OnceLock::new(),
             has_key_memory: AtomicBool::new(false),
@@ -551,6 +562,9 @@ impl StateMachine for ShardStateMachine {
         if version > self.format_version {
             self.switch_format(version, log_index)?;
         }
+        if self.format_version >= FormatVersion::V3 {
+            self.reader.history.lock().record_entry(log_index, get_clock_id(data));
+        }
         let output = match entry {
             Entry::Write(write) => match self.reader.answer_retired_write(data) {
                 Some(answer) => answer?.output,
@@ -641,12 +655,16 @@ impl StateMachine for ShardStateMachine {
         let has_parity = self.index.needs_parity();
         let front_offset = self.reader.deleted_versions.lock().0.recent.get_front_offset();
         let extension = ManifestExtension {
-            front_offset: (format_version == FormatVersion::V2 && front_offset > 0).then_some(front_offset),
+            front_offset: match format_version >= FormatVersion::V3 {
+                true => Some(0),
+                false => (front_offset > 0).then_some(front_offset),
+            },
             running_hash: self.reader.running_hash.lock().clone(),
             deletions: self.reader.deletions.lock().create_manifest(),
             deleted_versions: self.reader.deleted_versions.lock().0.create_manifest(),
             reindex: self.reindex.clone(),
         };
+        let history = self.reader.history.lock().clone();
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
             attempts: self.attempts.clone(),
@@ -664,7 +682,10 @@ impl StateMachine for ShardStateMachine {
             manifest.index = Some(index_manifest);
             Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref), has_parity)?;
             files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));
-            Ok(Checkpoint { data: encode_extended(format_version, &manifest, &extension).into(), files })
+            Ok(Checkpoint {
+                data: encode_with_extensions(format_version, &manifest, &extension, &history).into(),
+                files,
+            })
         }))
     }
 

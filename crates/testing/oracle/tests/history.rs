@@ -467,7 +467,7 @@ fn version_1_refuses_a_retry_only_if_it_may_have_refused_the_first_attempt() {
 /// Returns a last page of the change feed, whose cursor follows `version`.
 fn create_feed_page(reader: &FeedReader, version: LogIndex, changes: Vec<DocumentChange>) -> Result<ChangesPage> {
     let (tenant, positions) = (reader.tenant.clone(), vec![FeedPosition::after_version(version)]);
-    let cursor = FeedCursor { collection: 1, first_group: 1, tenant, next_shard: 0, positions };
+    let cursor = FeedCursor { collection: 1, first_group: 1, tenant, next_shard: 0, positions, histories: Vec::new() };
     Ok(ChangesPage { changes, cursor, has_more: false })
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_coordinator::protocol::{ChangesCall, Response};
-use raftsearch_model::{LogIndex, MAX_IMPORTED_VERSIONS, ShardId};
+use raftsearch_model::{FeedHistory, LogIndex, MAX_IMPORTED_VERSIONS, ShardChanges, ShardId};
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{DeletedVersion, ShardReader};
 
@@ -17,6 +17,24 @@ impl Service {
         let ChangesCall { collection, shard, minimum_index, query } = call;
         let read = move |reader: &ShardReader| reader.read_changes(&query);
         self.read_replica(collection, shard, minimum_index, deadline, read).await.map(Response::Changes)
+    }
+
+    pub(super) async fn read_changes_with_history(
+        &self,
+        ChangesCall { collection, shard, minimum_index, query }: ChangesCall,
+        history_index: LogIndex,
+        deadline: Instant,
+    ) -> Result<Response, DroppedError> {
+        let read = move |reader: &ShardReader| {
+            let add_history = |reply: ShardChanges| {
+                let view_index = if reply.is_complete { reply.next.version } else { reader.get_view().get_log_index() };
+                let index_offset = view_index - reply.next.get_minimum_index();
+                let history = FeedHistory { index_offset, hash: reader.compute_history_hash(view_index) };
+                (reply, reader.compute_history_hash(history_index), history)
+            };
+            Ok(reader.read_changes(&query)?.map(|result| result.map(add_history)))
+        };
+        self.read_replica(collection, shard, minimum_index, deadline, read).await.map(Response::ChangesWithHistory)
     }
 
     pub(super) async fn list_deleted_versions(

@@ -101,6 +101,7 @@ impl Service {
             }
             Request::Export(call) => self.export_page(call).await,
             Request::Changes(call) => self.read_changes(call, deadline).await,
+            Request::ChangesWithHistory(call, index) => self.read_changes_with_history(call, index, deadline).await,
             Request::DeletedVersions { collection, shard, minimum_index, after } => {
                 self.list_deleted_versions(collection, shard, minimum_index, after, deadline).await
             }

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use raftsearch_model::FeedCursor;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -81,6 +82,10 @@ impl Fixture {
             Some(send(builder)).filter(|reply| reply.status < 500 && reply.status != 429)
         });
         reply.body.as_object_mut().unwrap().remove("took_ms");
+        // Earlier releases' feed cursors have the same positions, but no histories.
+        if let Some(Ok(cursor)) = reply.body["cursor"].as_str().map(str::parse::<FeedCursor>) {
+            reply.body["cursor"] = FeedCursor { histories: Vec::new(), ..cursor }.to_string().into();
+        }
         if reply.status == 200 { reply.body } else { reply.body["error"]["code"].take() }
     }
 
