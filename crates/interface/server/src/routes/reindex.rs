@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson, TokenListJson};
-use raftsearch_model::{Action, ReindexRequest, SettingsUpdate};
+use raftsearch_model::{Action, CollectionSettings, ReindexRequest, ReindexStatus, SettingsUpdate};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -13,6 +13,17 @@ use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
 use crate::state::SharedState;
+
+fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<ReindexStatus>) -> JsonBody {
+    JsonBody::encode(CollectionJson {
+        name,
+        settings,
+        document_count: None,
+        reindex,
+        reindex_error: None,
+        restore: None,
+    })
+}
 
 /// Begins to change the shard count or the analyzer online. Repeating it succeeds, and may change the rate limit.
 #[utoipa::path(post, path = "/v1/collections/{collection}/reindex", tag = "collections",
@@ -28,14 +39,7 @@ pub(super) async fn begin_reindex(
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let request: ReindexRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     let (settings, reindex) = node.begin_reindex(&collection, request).await?;
-    Ok(JsonBody::encode(CollectionJson {
-        name: collection,
-        settings,
-        document_count: None,
-        reindex,
-        reindex_error: None,
-        restore: None,
-    }))
+    Ok(encode_settings(collection, settings, reindex))
 }
 
 /// Cancels a reindex that has not switched yet, and discards its copy.
@@ -66,14 +70,7 @@ pub(super) async fn update_settings(
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let update: SettingsUpdate = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     let (settings, reindex) = node.update_settings(&collection, update).await?;
-    Ok(JsonBody::encode(CollectionJson {
-        name: collection,
-        settings,
-        document_count: None,
-        reindex,
-        reindex_error: None,
-        restore: None,
-    }))
+    Ok(encode_settings(collection, settings, reindex))
 }
 
 #[derive(Deserialize, IntoParams)]
