@@ -17,7 +17,7 @@
 **Cause.** Release 0.1.0 stored and hashed such an integer as a float.
 
 **Fix.** A deletion is a 400 that names the document if the exact and the rounded filter disagree on a stored float. From version 3 on, a
-shard also accepts the fingerprint of the rounded operations. Before that, a single write whose key is in use is sent rounded.
+shard also accepts the fingerprint of the rounded operations. Where that does not apply, a write or a shard's bulk lines whose key is in use are sent again rounded.
 
 **Tests.** The two in `tests/test_upgrade.py` whose names have `first_release_rounded`. **Cost.** One more search for a deletion with such an integer.
 
@@ -25,12 +25,8 @@ shard also accepts the fingerprint of the rounded operations. Before that, a sin
 
 ## Retries that still conflict
 
-No fix was tried for these. None applies a line twice, and they end 15 minutes after the last write through 0.1.0.
-
-- A line with a dot segment or a null text field is accepted by only one of the releases, so the shard's lines differ. The fix would be
-  to keep the old parser and to commit a lookup of its result.
-- A bulk request with a rounded integer conflicts below version 3, where the result of applying an entry cannot change, and if the retry's entry lacks
-  some of the shard's lines, as a part or a lookup after an alias's move does.
+A line with a dot segment or a null text field is accepted by only one of the releases, so the shard's lines differ. No line applies twice, and the
+conflicts end 15 minutes after the last write through 0.1.0. No fix was tried. It would keep the old parser, and commit a lookup of its result.
 
 **Independent test.** A model that did not write the fix stored 156 wide integers with 0.1.0, also in lists and objects. Every keyed retry returned its first result, and
 [a range passed the guard](bug-range-deletes-rounded-integer.md), which is fixed. It did not try cursors.

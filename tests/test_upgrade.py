@@ -193,7 +193,7 @@ def test_keyed_retry_of_an_integer_that_the_first_release_rounded_returns_the_fi
         requests = [
             (1, "PUT", f"{collection}/documents/1", content),
             (1, "POST", f"{collection}/bulk", encode_lines([{"id": "2", **content}])),
-        ][: 2 if version == 3 else 1]
+        ]
         headers = {"Idempotency-Key": "key"}
         expected = [cluster.send_checked(*request, headers=headers) for request in requests]
         cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = str(version)

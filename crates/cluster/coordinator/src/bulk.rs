@@ -120,7 +120,7 @@ impl Coordinator {
             }
         }
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            let results = write.write_batch(shard, &operations, &lines).await;
+            let results = write.write_or_repeat_batch(shard, &operations, &lines).await;
             lines.into_iter().zip(results)
         });
         results.extend(join_all(writes).await.into_iter().flatten());
@@ -159,6 +159,24 @@ fn create_shard_key(key: &str, last_line: &Operation) -> String {
 }
 
 impl BulkWrite<'_> {
+    /// Like [`BulkWrite::write_batch`], but also continues a request in which release 0.1.0 has rounded integers beyond 64 bits.
+    /// The idempotency key is then in use, so any other request gets a conflict for the rounded lines too.
+    async fn write_or_repeat_batch(
+        &self,
+        shard: ShardId,
+        lines: &[&Operation],
+        line_numbers: &[usize],
+    ) -> Vec<Result<WriteResult>> {
+        let results = self.write_batch(shard, lines, line_numbers).await;
+        let is_conflict = results[0].as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
+        if !is_conflict || lines.iter().all(|line| line.round_wide_integers().is_none()) {
+            return results;
+        }
+        let rounded = Vec::from_iter(lines.iter().map(|line| line.round_wide_integers()));
+        let lines = Vec::from_iter(rounded.iter().zip(lines).map(|(rounded, line)| rounded.as_ref().unwrap_or(line)));
+        self.write_batch(shard, &lines, line_numbers).await
+    }
+
     /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::check_meaning`] refuses may differ
     /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
     async fn write_batch(
