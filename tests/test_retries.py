@@ -1,5 +1,8 @@
 """Retries of requests between whose attempts an alias, a collection or the node changes."""
 
+import base64
+import zlib
+
 import pytest
 from raftsearch import ApiError, Client
 
@@ -190,3 +193,20 @@ def test_bulk_request_that_two_collections_applied_keeps_its_results_after_a_mov
         response = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
         assert not response["errors"]
         assert response["items"][1] == responses[1]["items"][1]
+
+
+def create_foreign_token(collection_id, shard):
+    """Return the token of log index 1. `collection_id` and `shard` must be below 128, so that each is one byte."""
+    body = bytes([1, collection_id, shard, 1])
+    return base64.urlsafe_b64encode(body + zlib.crc32(body).to_bytes(4, "little")).decode().rstrip("=")
+
+
+def test_session_searches_with_the_tokens_of_9000_earlier_shards():
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        cluster.create_collection()
+        move_alias(cluster, "tickets")
+        tokens = [create_foreign_token(*divmod(index, 100)) for index in range(9000)]
+        session = client.open_collection("current").start_session(tokens)
+        token = session.put("1", text="refund").token
+        assert [hit.id for hit in session.search(text="refund").hits] == ["1"]
+        assert session.tokens == [token]

@@ -459,13 +459,16 @@ class CollectionCalls:
         except ApiError as error:
             if not (self._session and tokens and (error.code == "invalid_token" or len(tokens) > _MAX_TOKENS)):
                 raise
+            resolved: list[str] = []
             try:
-                resolved = yield from self._send_token_resolution(tokens)
+                for start in range(0, len(tokens), _MAX_TOKENS):
+                    batch = resolved + tokens[start : start + _MAX_TOKENS]
+                    resolved = (yield from self._send_token_resolution(batch))["tokens"]
             except ApiError:
                 raise error from None
-            self._session.replace_tokens(tokens, resolved["tokens"])
+            self._session.replace_tokens(tokens, resolved)
         # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
-        return (yield from send_query(resolved["tokens"]))
+        return (yield from send_query(resolved))
 
     def _send_bulk(
         self,

@@ -61,7 +61,11 @@ impl Collection {
     /// Replaces `tokens` of the session by those of the current shards, and returns those. A token of another
     /// collection is left out if this handle names an alias, and else gives `invalid_token`.
     pub async fn resolve_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
-        let resolved = self.send_token_resolution("", tokens).await?;
+        let mut batches = tokens.chunks(MAX_TOKENS);
+        let mut resolved = self.send_token_resolution("", batches.next().unwrap_or_default()).await?;
+        for batch in batches {
+            resolved = self.send_token_resolution("", &[&resolved, batch].concat()).await?;
+        }
         if let Some(mut session_tokens) = self.session_tokens.as_ref().map(|tokens| tokens.lock()) {
             // `tokens` has the order of the map.
             let get_rank = |token: &Token| (token.collection, token.shard, token.index);

@@ -215,3 +215,14 @@ async fn session_reads_linearizably_after_it_has_dropped_tokens() {
         assert!(String::from_utf8_lossy(&node.requests.lock().last().unwrap().1).contains("linearizable"));
     }
 }
+
+#[tokio::test]
+async fn tokens_beyond_the_limit_of_one_request_are_resolved_in_batches() {
+    let resolved = vec![create_result(0, 5).token];
+    let node = start_mock_node(vec![(StatusCode::OK, json::encode(&json::TokenListJson::new(&resolved)))]).await;
+    let tokens = Vec::from_iter((2..9000).map(|collection| Token { collection, shard: 0, index: 1 }));
+    assert_eq!(open_collection(&[&node], LONG_TIMEOUT).resolve_tokens(&tokens).await, Ok(resolved.clone()));
+    let requests = node.requests.lock();
+    let sent_tokens = requests.iter().flat_map(|(_, body)| json::decode_tokens(body).unwrap());
+    assert!(sent_tokens.filter(|token| !resolved.contains(token)).eq(tokens));
+}
