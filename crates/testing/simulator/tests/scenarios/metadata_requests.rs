@@ -168,8 +168,9 @@ fn delayed_deletion_spares_what_was_written_after_another_attempt_returned() {
                     (retried.deleted_count, retried.tokens.len())
                 );
             }
-            let read =
-                async |node: Node| node.get_documents("other", vec![create_key(0), create_key(1)], TIMEOUT).await;
+            let read = async |node: Node| {
+                node.get_documents("other", vec![create_key(0), create_key(1)], |_| true, TIMEOUT).await
+            };
             let documents = second.call(TIMEOUT, read).await.unwrap().unwrap();
             assert!(matches!(documents[..], [None, Some(_)]), "{documents:?}");
         });

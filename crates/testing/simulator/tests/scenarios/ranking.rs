@@ -179,7 +179,7 @@ fn without_leaders_a_read_lists_all_shards_and_a_local_search_finds_similar_docu
             assert_eq!(list_ids(&search(Consistency::Local).await.unwrap().hits), [1, 2]);
             assert_eq!(search(Consistency::Linearizable).await.unwrap_err().unreachable_shards, [0, 1, 2]);
             let documents =
-                node.get_documents("main", (0..100).map(create_key).collect(), Duration::from_secs(1)).await;
+                node.get_documents("main", (0..100).map(create_key).collect(), |_| true, Duration::from_secs(1)).await;
             assert_eq!(documents.unwrap_err().unreachable_shards, [0, 1, 2]);
         };
         member.call(Duration::from_secs(10), read).await.unwrap();
