@@ -84,6 +84,14 @@ impl Context<'_> {
         }
     }
 
+    /// Returns the generation that the alias `name` stood for in the request's first attempt, which records that of `routes`.
+    async fn pin_collection(&self, name: &str, routes: &CollectionRoutes) -> Result<CollectionId> {
+        let needs_record = name != routes.name && self.member.catalog.get_cluster_version() >= FormatVersion::V3;
+        let Some(request_id) = self.scope.request_id.filter(|_| needs_record) else { return Ok(routes.id) };
+        let scope = &RequestScope { request_id: Some(xxh3_128(&request_id).to_le_bytes()), api_key_id: None };
+        Context { scope, ..*self }.finish_request(routes.id, None, |_| Ok(None)).await
+    }
+
     /// Deletes from the collection that `name` stands for at the first write, across its reindexes. Returns a
     /// generation of that collection.
     async fn delete_documents(
@@ -94,7 +102,16 @@ impl Context<'_> {
     ) -> Result<(CollectionId, Deletion)> {
         let Self { member, deadline, .. } = *self;
         loop {
-            let target = &self.run_on_collection(name, |_| false, async |entry| Ok(entry)).await?.routes;
+            let current = self.run_on_collection(name, |_| false, async |entry| Ok(entry)).await?;
+            let id = self.pin_collection(name, &current.routes).await?;
+            let snapshot = member.catalog.snapshot.load_full();
+            let target = match snapshot.state.find_successor(id).and_then(|it| snapshot.find_entry(&it.name)) {
+                Some(entry) => entry.routes.clone(),
+                None if id == current.routes.id => current.routes.clone(),
+                // The drop has deleted what an earlier attempt left.
+                None => return Ok((id, Deletion::default())),
+            };
+            drop(snapshot);
             let is_dropped = || member.catalog.get_state().find_successor(target.id).is_none();
             let delete = |entry: Arc<CollectionEntry>| async move {
                 if is_dropped() {

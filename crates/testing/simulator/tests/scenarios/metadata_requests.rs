@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Action, ApiKey, CollectionRequest, DeletionRequest, ErrorCode, FormatVersion, Grant, ReindexRequest, Result,
-    SearchRequest, WriteOptions,
+    Action, ApiKey, CollectionRequest, DeletionRequest, ErrorCode, Filter, FormatVersion, Grant, ReindexRequest,
+    Result, SearchRequest, WriteOptions,
 };
+use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, RequestScope, Tuning};
 use raftsearch_simulator::{Cluster, Member};
 use serde_json::json;
@@ -231,5 +232,42 @@ fn an_unanswered_lookup_in_a_dropped_collection_leaves_no_outcome_unknown() {
             harness.cluster.simulation.get_network().heal();
         };
         futures::join!(drop_collection, futures::future::join_all((0..20).map(write_ticket)));
+    });
+}
+
+#[test]
+fn the_retry_of_a_deletion_stays_in_its_collection_after_the_alias_moves() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, coordinator, _] = harness.list_metadata_roles();
+        let prepare = async |node: Node| {
+            let request = CollectionRequest::new(node.get_collection("main").await?.settings.dimensions);
+            node.create_collection("other", request).await?;
+            for name in ["main", "other"] {
+                node.write(name, create_put(0, "open"), WriteOptions::default()).await?;
+            }
+            node.set_alias("alias", "main").await
+        };
+        call_node(harness, prepare).await.unwrap();
+        let delete = async |node: Node| {
+            let filter = Some(Filter::And(Vec::new()));
+            let selection = SearchRequest { filter, timeout: TIMEOUT, ..SearchRequest::default() };
+            let node = node.with_scope(RequestScope { request_id: Some([1; 16]), api_key_id: None });
+            node.delete_by_query("alias", DeletionRequest { selection, is_dry_run: false }).await
+        };
+        let shard = harness.cluster.get_multiraft(leader.id).unwrap().get_replica(GroupId(1)).unwrap();
+        let last_entry = shard.get_last_term_and_index();
+        let kill_at_first_write = async {
+            while shard.get_last_term_and_index() == last_entry {
+                harness.cluster.simulation.sleep(Duration::from_micros(10)).await;
+            }
+            coordinator.host.kill();
+        };
+        assert!(futures::join!(coordinator.call(TIMEOUT, delete), kill_at_first_write).0.is_none());
+        harness.converge().await;
+        call_node(harness, async |node| node.set_alias("alias", "other").await).await.unwrap();
+        call_node(harness, delete).await.unwrap();
+        call_node(harness, async |node| node.get_document("other", create_key(0), TIMEOUT).await).await.unwrap();
+        let read_deleted = async |node: Node| node.get_document("main", create_key(0), TIMEOUT).await;
+        assert_eq!(call_node(harness, read_deleted).await, Err(ErrorCode::NotFound));
     });
 }
