@@ -4,7 +4,7 @@ import base64
 import zlib
 
 import pytest
-from raftsearch import ApiError, Client
+from raftsearch import ApiError, BulkError, Client
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
@@ -210,3 +210,43 @@ def test_session_searches_with_the_tokens_of_9000_earlier_shards():
         token = session.put("1", text="refund").token
         assert [hit.id for hit in session.search(text="refund").hits] == ["1"]
         assert session.tokens == [token]
+
+
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_rejection_through_an_alias_does_not_deny_an_earlier_attempt(is_bulk):
+    replies = [ProxyResponse(504)]
+    with (
+        Cluster(1) as cluster,
+        Proxy(cluster.get_port(1), lambda request, forward: replies.pop() if replies else forward(request)) as proxy,
+        # The second URL gets an attempt whatever the timeout.
+        Client([proxy.url, cluster.get_url()], retry_timeout=0) as client,
+    ):
+        cluster.create_collection()
+        move_alias(cluster, "tickets")
+        collection, codes = client.open_collection("current"), []
+        for _ in range(2):
+            with pytest.raises((ApiError, BulkError)) as raised:
+                collection.write_bulk([{"id": "1", "vector": [1]}]) if is_bulk else collection.put("1", vector=[1])
+            codes.append((raised.value.result.errors[0] if is_bulk else raised.value).code)
+        assert codes == ["outcome_unknown", "invalid_request"]
+
+
+def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves_at_version_2():
+    def drop_response_and_move_alias(request, forward):
+        response = forward(request)
+        if response.status != 200:
+            return response
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+        return None
+
+    with (
+        Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster,
+        Proxy(cluster.get_port(1), drop_response_and_move_alias) as proxy,
+        Client(proxy.url) as client,
+    ):
+        cluster.write_bulk(cluster.create_collection("old"), [{"id": "1"}])
+        cluster.create_collection("new", dimensions=3)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
+        with pytest.raises(ApiError) as raised:
+            client.open_collection("current").put("1", vector=[1, 0])
+        assert raised.value.code == "outcome_unknown"

@@ -40,6 +40,8 @@ _MAX_DELAY = 1.0
 # How many seconds a shard remembers an idempotency key at least.
 _KEY_RETENTION = 600.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+# Another attempt of a write with this rejection may fit another collection of its alias.
+_ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)"
 _PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
 
@@ -267,5 +269,6 @@ def _rank_outcome(outcome: Outcome) -> int:
     if isinstance(outcome, ProxyError):
         return 1
     if isinstance(outcome, ApiError):
-        return 3 if outcome.code in REJECTION_CODES else 2 if outcome.code == "outcome_unknown" else 1
+        is_final = outcome.code in REJECTION_CODES and not outcome.message.endswith(_ALIAS_REJECTION_SUFFIX)
+        return 3 if is_final else 2 if outcome.code == "outcome_unknown" else 1
     return 0

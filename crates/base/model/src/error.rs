@@ -90,6 +90,9 @@ pub struct Error {
 }
 
 impl Error {
+    /// Ends the message of a write that does not fit an alias's current collection. Another attempt may fit another one.
+    pub const ALIAS_REJECTION_SUFFIX: &str = " (in the alias's current collection)";
+
     /// The start of the message by which clients tell the `not_found` of a path from that of a document, in every release.
     pub const UNKNOWN_ROUTE_PREFIX: &str = "no route has the path";
 

@@ -87,7 +87,7 @@ async fn send_attempt<T>(
         && is_proxied
         && matches!(request.method, Method::PUT | Method::DELETE)
         && error.is_transient()
-        && rank_code(error.get_code()) == Evidence::Refused
+        && rank_error(error) == Evidence::Refused
     {
         let cause = error.to_string().replace("; the write was not applied", "");
         let message = format!("a proxy may have sent the write to another node before this refusal: {cause}");
@@ -148,7 +148,7 @@ pub(crate) async fn send_write(
             Err(failure) => (Err(mark_outcome_unknown(failure.error.clone())), Some(failure)),
         };
         let is_from_proxy = failure.as_ref().is_some_and(|failure| failure.is_from_proxy);
-        let is_refusal = |error: &ClientError| rank_code(error.get_code()) <= Evidence::Refused;
+        let is_refusal = |error: &ClientError| rank_error(error) <= Evidence::Refused;
         if !attempt.as_ref().is_err_and(is_refusal) {
             key_expiry.get_or_insert(start + KEY_RETENTION);
         }
@@ -191,9 +191,7 @@ fn merge_attempts(earlier: Result<Outcomes>, later: Result<Outcomes>) -> Result<
             Ok(outcomes.into_iter().map(|outcome| select(Err(error.clone()), outcome)).collect())
         }
         (Ok(outcomes), Err(_)) | (Err(_), Ok(outcomes)) => Ok(outcomes),
-        (Err(earlier), Err(later)) => {
-            Err(if rank_code(earlier.get_code()) > rank_code(later.get_code()) { earlier } else { later })
-        }
+        (Err(earlier), Err(later)) => Err(if rank_error(&earlier) > rank_error(&later) { earlier } else { later }),
     }
 }
 
@@ -209,14 +207,17 @@ enum Evidence {
 }
 
 fn rank_outcome(outcome: &raftsearch_model::Result<WriteResult>) -> Evidence {
-    outcome.as_ref().map_or_else(|error| rank_code(Some(error.code)), |_| Evidence::Committed)
+    outcome.as_ref().map_or_else(|error| rank_error(&ClientError::Api(error.clone())), |_| Evidence::Committed)
 }
 
-fn rank_code(code: Option<ErrorCode>) -> Evidence {
+fn rank_error(error: &ClientError) -> Evidence {
     use ErrorCode::*;
-    match code {
+    match error.get_code() {
         None => Evidence::NotSent,
         Some(OutcomeUnknown) => Evidence::Unknown,
+        _ if matches!(error, ClientError::Api(it) if it.message.ends_with(Error::ALIAS_REJECTION_SUFFIX)) => {
+            Evidence::Refused
+        }
         Some(InvalidRequest | NotFound | VersionConflict | IdempotencyConflict | TooLarge) => Evidence::Rejected,
         Some(_) => Evidence::Refused,
     }

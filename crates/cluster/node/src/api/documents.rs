@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_coordinator::{RequestKey, is_fenced};
+use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
     Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
     WriteResult,
@@ -32,7 +32,13 @@ impl Node {
         let key = options.idempotency_key.as_deref().map(|text| RequestKey { text, origin });
         let write = |entry: Entry| async move {
             let routes = context.select_write_routes(collection, &entry.routes, key)?;
-            member.coordinator.write(&routes, operation.clone(), key, deadline).await
+            let result = member.coordinator.write(&routes, operation.clone(), key, deadline).await;
+            result.map_err(|error| {
+                check_operation(collection, &routes, operation)
+                    .err()
+                    .filter(|it| it.code == error.code)
+                    .unwrap_or(error)
+            })
         };
         context.run_on_collection(collection, |_| false, write).await?
     }
@@ -72,7 +78,8 @@ impl Node {
             let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
             let due_numbers = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let check = |operation: &Operation| {
-                entry.routes.settings.check_operation(operation).inspect_err(|_| has_local_refusal.store(true, Relaxed))
+                check_operation(collection, &entry.routes, operation)
+                    .inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
             let routes = context.select_write_routes(collection, &entry.routes, key)?;
             let outcomes = member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
@@ -132,6 +139,14 @@ impl Node {
         permit.finish_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result
     }
+}
+
+/// Checks `operation` against the settings of `routes`, which have the name or alias `name`.
+fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation) -> Result<()> {
+    routes.settings.check_operation(operation).map_err(|error| match name == routes.name {
+        true => error,
+        false => Error::new(error.code, error.message + Error::ALIAS_REJECTION_SUFFIX),
+    })
 }
 
 /// If no shard has evaluated a line and some have timed out, nothing confirms the settings by which the others are invalid.
