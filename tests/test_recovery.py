@@ -3,9 +3,14 @@
 import signal
 from functools import partial
 
+import pytest
+from raftsearch import ApiError, Client, CursorExpiredError, reembed_documents
+
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
-from support.system import poll_until, run_checked_command, wait_until
+from support.proxy import Proxy, ProxyResponse
+from support.requests import encode_lines
+from support.system import poll_until, run_checked_command, run_command, wait_until
 
 
 def test_recreated_shards_begin_at_the_cluster_version():
@@ -130,3 +135,34 @@ def test_recovered_restores_of_one_backup_share_no_version(tmp_path):
             cluster.wait_until_ready()
             cluster.wait_until_green()
         assert not versions[0] & versions[1]
+
+
+def test_session_reembedding_and_import_notice_the_loss_of_one_shard(tmp_path):
+    def refuse_last_batch(request, forward):
+        return ProxyResponse(403) if b'"id":"99"' in request.body else forward(request)
+
+    def embed_documents(documents):
+        return [None] * len(documents)
+
+    lines = [{"id": str(index)} for index in range(100)]
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines(lines))
+    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=50"]
+    with Cluster() as cluster, Client(cluster.list_urls(), retry_timeout=60) as client:
+        collection = cluster.create_collection(shards=3, replicas=1)
+        cluster.write_bulk(cluster.create_collection("source"), lines)
+        source, target = client.open_collection("source"), client.open_collection("tickets")
+        cursor = reembed_documents(source, target, embed_documents)
+        session = target.start_session()
+        session.write_bulk(lines)
+        with Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
+            run_command(*command, "--url", proxy.url)
+
+        _, survivor = recover_only_replica(cluster, collection)
+        request = (survivor, "POST", f"{collection}/resolve_tokens", {"tokens": session.tokens})
+        assert cluster.send(*request).code == "invalid_token"
+        session.write_bulk(lines[:30])
+        with pytest.raises(ApiError, match="forced recovery"):
+            session.count()
+        with pytest.raises(CursorExpiredError):
+            reembed_documents(source, target, embed_documents, cursor=cursor)
+        assert "forced recovery" in run_command(*command, "--url", cluster.get_url(survivor)).stderr

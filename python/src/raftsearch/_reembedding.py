@@ -7,6 +7,7 @@ from functools import partial
 
 from ._clients import Collection
 from ._errors import ApiError, CursorExpiredError, VersionConflictError
+from ._session import SessionTokens
 from ._types import BulkLine, ChangesPage, Document, Identifier, Vector, WriteResult
 
 _CHECK_PAGE_SIZE = 256
@@ -20,7 +21,7 @@ class _Cursor:
     start: str = ""
     deleted_versions: str = ""
     target_empty_at: str = ""
-    target_token: str = ""
+    target_tokens: str = ""
 
     def __str__(self) -> str:
         return ":".join(astuple(self))
@@ -62,7 +63,9 @@ def reembed_documents(
         ApiError: If `target` refused a document, or is not the collection of `cursor`.
     """
     state = _Cursor(*cursor.split(":", 4)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
-    if state.target_token and not target._resolve_tokens([state.target_token])["tokens"]:
+    target_tokens = SessionTokens()
+    target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
+    if _has_lost_writes(target, target_tokens.list_tokens()):
         raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
 
@@ -70,8 +73,8 @@ def reembed_documents(
         """Return the version conflicts by line index, and raise any other error."""
         conflicts: dict[int, ApiError] = {}
         result = target._write_copies(lines, state.target_empty_at or None)
-        tokens = (item.token for item in result.items if isinstance(item, WriteResult))
-        state.target_token = next(tokens, state.target_token)
+        target_tokens.add_tokens(item.token for item in result.items if isinstance(item, WriteResult))
+        state.target_tokens = ",".join(target_tokens.list_tokens())
         for index, error in result.errors.items():
             if not isinstance(error, VersionConflictError):
                 raise error
@@ -134,6 +137,15 @@ def reembed_documents(
         if save_cursor:
             save_cursor(str(state))
     return str(state)
+
+
+def _has_lost_writes(target: Collection, tokens: list[str]) -> bool:
+    try:
+        return bool(tokens) and not target._resolve_tokens(tokens)["tokens"]
+    except ApiError as error:
+        if error.code == "invalid_token" and "forced recovery" in error.message:
+            return True
+        raise
 
 
 def _find_empty_position(collection: Collection, tenant: Identifier | None) -> str:

@@ -6,6 +6,7 @@ import threading
 from collections.abc import Iterable
 
 _TOKEN_CHECKSUM_BYTES = 4
+_EPOCH_SHIFT = 40
 _LOCK = threading.RLock()
 if hasattr(os, "register_at_fork"):
     # A child would otherwise inherit the lock from a thread that it does not have.
@@ -28,15 +29,17 @@ class SessionTokens:
     """The newest token of each shard. A reindex and the move of an alias give a name the shards of another id."""
 
     def __init__(self) -> None:
-        self._newest: dict[tuple[int, int], tuple[int, str]] = {}
+        self._newest: dict[tuple[int, int], tuple[tuple[int, int], str]] = {}
         # Tokens of an alias's earlier collection may be gone. Only a linearizable read reflects their writes' copies.
         self.is_incomplete = False
 
     def add_tokens(self, tokens: Iterable[str]) -> None:
         for token in tokens:
             collection, shard, index = _parse_token(token)
+            # No token stands for one from before a forced recovery, whose write may be lost.
+            ranked_token = (-(index >> _EPOCH_SHIFT), index), token
             with _LOCK:
-                self._newest[collection, shard] = max(self._newest.get((collection, shard), (0, "")), (index, token))
+                self._newest[collection, shard] = max(self._newest.get((collection, shard), ranked_token), ranked_token)
 
     def replace_tokens(self, old_tokens: Iterable[str], new_tokens: list[str]) -> None:
         removed = set(old_tokens)

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
@@ -14,6 +15,8 @@ use raftsearch_shard::{Command, Import, decode_output};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+const EPOCH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How a collection's shards relate to those that they replace.
 #[derive(Clone, Default)]
@@ -42,6 +45,13 @@ impl PartialEq for Generation {
 /// Returns whether `result` says that the shards have not applied the write, because they are dropped, frozen or replaced.
 pub fn is_fenced<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::CollectionNotFound)
+}
+
+fn create_recovery_error(token: &Token) -> Error {
+    Error::new(
+        ErrorCode::InvalidToken,
+        format!("`tokens` contains \"{token}\", which is from before a forced recovery"),
+    )
 }
 
 fn compute_greatest_common_divisor(left: u32, right: u32) -> u32 {
@@ -80,8 +90,7 @@ impl CollectionRoutes {
             if ancestor.epochs.get(token.shard as usize) != Some(&get_epoch(token.index))
                 || self.has_recovered_copy(token, ancestor)
             {
-                let message = format!("`tokens` contains \"{token}\", which is from before a forced recovery");
-                return Err(Error::new(ErrorCode::InvalidToken, message));
+                return Err(create_recovery_error(token));
             }
             // A shard is a hash modulo the shard count, so two shards share keys only if they are congruent modulo this.
             let modulus = compute_greatest_common_divisor(ancestor.epochs.len() as u32, self.settings.shards);
@@ -119,6 +128,19 @@ impl CollectionRoutes {
 }
 
 impl Coordinator {
+    /// Fails if a shard's leader has a later epoch than its token. `tokens` has at most one for each shard of `routes`.
+    pub async fn check_epochs(&self, routes: &CollectionRoutes, tokens: &[Token], deadline: Instant) -> Result<()> {
+        if let Some(token) = tokens.iter().find(|token| token.shard >= routes.settings.shards) {
+            return Err(routes.create_foreign_token_error(token));
+        }
+        let shards = Vec::from_iter(tokens.iter().map(|token| token.shard));
+        // A shard without a leader must not fail a session's search, which needs none.
+        let deadline = deadline.min(self.runtime.now() + EPOCH_CHECK_TIMEOUT);
+        let mut pairs = tokens.iter().zip(self.get_read_indexes(routes, &shards, deadline).await.unwrap_or_default());
+        let outdated = pairs.find(|(token, index)| index.map(get_epoch) > Some(get_epoch(token.index)));
+        outdated.map_or(Ok(()), |(token, _)| Err(create_recovery_error(token)))
+    }
+
     /// Returns whether a shard of `routes` refuses reads as replaced, or `None` if that is unknown.
     pub async fn has_retired_shard(&self, routes: &CollectionRoutes, deadline: Instant) -> Option<bool> {
         let action = LeaderAction::Get(DocumentKey::new("", ""));

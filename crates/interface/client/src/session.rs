@@ -1,11 +1,12 @@
 //! The tokens of a session.
 
+use std::cmp::{Reverse, max_by_key};
 use std::collections::BTreeMap;
 
 use hyper::Method;
 use raftsearch_model::json::{self, DEFAULT_SCAN_TIMEOUT, TokenListJson};
 use raftsearch_model::limits::MAX_TOKENS;
-use raftsearch_model::{CollectionId, Consistency, ErrorCode, SearchRequest, ShardId, Token};
+use raftsearch_model::{CollectionId, Consistency, ErrorCode, SearchRequest, ShardId, Token, get_epoch};
 
 use crate::retry::send_idempotent;
 use crate::transport::Request;
@@ -91,5 +92,6 @@ impl Collection {
 
 fn insert_token(tokens: &mut SessionTokens, token: Token) {
     let newest = tokens.newest.entry((token.collection, token.shard)).or_insert(token);
-    newest.index = newest.index.max(token.index);
+    // No token stands for one from before a forced recovery, whose write may be lost.
+    newest.index = max_by_key(newest.index, token.index, |&index| (Reverse(get_epoch(index)), index));
 }

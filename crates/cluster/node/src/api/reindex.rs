@@ -124,6 +124,7 @@ impl Node {
         // No token stands for one from before a forced recovery, whose write may be lost.
         tokens.sort_unstable_by_key(|token| (token.shard, get_epoch(token.index), std::cmp::Reverse(token.index)));
         tokens.dedup_by_key(|token| token.shard);
+        context.member.coordinator.check_epochs(routes, &tokens, context.deadline).await?;
         Ok(tokens)
     }
 

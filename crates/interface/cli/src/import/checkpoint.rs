@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Collection;
-use raftsearch_model::{ErrorCode, Token};
+use raftsearch_model::{ErrorCode, ShardId, Token};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -34,6 +34,9 @@ pub struct Checkpoint {
     pub counts: Counts,
     /// The token of the first write, which identifies the collection.
     pub token: Option<Token>,
+    /// The first token of each shard, which a forced recovery of that shard invalidates.
+    #[serde(default)]
+    pub shard_tokens: BTreeMap<ShardId, Token>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
     /// The requests of those batches, and the split ones of all unfinished batches, by idempotency key.
@@ -78,7 +81,8 @@ impl Checkpoint {
             return Ok(empty);
         }
         if let Some(token) = stored.token {
-            let tokens = match collection.resolve_tokens(&[token]).await {
+            let tokens = Vec::from_iter(stored.shard_tokens.values().copied().chain([token]));
+            let tokens = match collection.resolve_tokens(&tokens).await {
                 Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Vec::new(),
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                     bail!("a node of format version 1 cannot check its collection; pass only upgraded nodes in --url")

@@ -98,6 +98,7 @@ impl Report {
                 None => match outcomes.next().context("the bulk response has too few items")? {
                     Ok(result) => {
                         self.checkpoint.token.get_or_insert(result.token);
+                        self.checkpoint.shard_tokens.entry(result.token.shard).or_insert(result.token);
                         counts.imported += 1;
                         continue;
                     }
