@@ -51,6 +51,13 @@ impl<'a> HashedKey<'a> {
         Self { tenant, id, hash: DocumentKey::hash_id(tenant.hash, id) }
     }
 
+    /// Returns a hash whose high bits depend on all bits of `hash`. A reindex and the change feed deliver keys in order of
+    /// `hash`, so in a table that used its high bits they would form one cluster.
+    #[inline]
+    pub fn mix_hash(&self) -> u64 {
+        self.hash.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
     /// Returns what [`DocumentKey::compute_shard`] returns.
     #[inline]
     pub fn compute_shard(&self, shard_count: u32) -> ShardId {

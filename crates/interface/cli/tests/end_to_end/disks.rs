@@ -98,7 +98,7 @@ fn late_evidence_of_a_rollback_restarts_the_node_without_losing_a_write() {
 #[test]
 fn segment_that_changes_under_a_running_leader_decides_nothing_and_is_repaired() {
     let clear_key_table = |file: &fs::File, content: &[u8]| {
-        let (_, range) = locate_parts(content).into_iter().find(|(name, _)| name == "keys").unwrap();
+        let (_, range) = locate_parts(content).into_iter().find(|(name, _)| name == "mixed_keys").unwrap();
         file.write_all_at(&vec![0; range.len()], range.start as u64).unwrap();
     };
     let flip_index_bits = |file: &fs::File, content: &[u8]| {

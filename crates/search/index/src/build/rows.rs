@@ -23,6 +23,7 @@ const SAMPLE_BYTES_PER_ROW: usize = 1024;
 /// Writes the records, row headers, metadata columns and key table.
 pub(super) struct RowsWriter<'a> {
     order: &'a RowOrder<'a>,
+    has_mixed_keys: bool,
     stores_text: bool,
     /// For the metadata and the text.
     compressors: Option<[PartCompressor; 2]>,
@@ -50,6 +51,7 @@ impl<'a> RowsWriter<'a> {
         writer.begin_section(section::RECORDS)?;
         Ok(Self {
             order,
+            has_mixed_keys: version >= FormatVersion::V3,
             stores_text,
             compressors,
             headers: Vec::with_capacity(row_count + 1),
@@ -98,8 +100,9 @@ impl<'a> RowsWriter<'a> {
 
             self.columns.push_row(&stored.metadata, snapshot.get_parsed_metadata(input_row));
             self.column_bytes += estimate_column_bytes(&stored.metadata);
-            let hash = HashedKey::new(tenant, &stored.id).hash;
-            insert_slot(&mut self.key_slots, hash, tagged_slot::encode(hash, row), |&slot| slot == 0);
+            let key = HashedKey::new(tenant, &stored.id);
+            let slot_hash = if self.has_mixed_keys { key.mix_hash() } else { key.hash };
+            insert_slot(&mut self.key_slots, slot_hash, tagged_slot::encode(key.hash, row), |&slot| slot == 0);
         }
         Ok(())
     }
@@ -108,7 +111,7 @@ impl<'a> RowsWriter<'a> {
     pub fn finish(mut self, writer: &mut BlockFileWriter) -> io::Result<()> {
         self.headers.push(RowHeader::new(0, writer.get_section_length(), 0, 0, InlineString::new("")));
         writer.write_section(section::ROWS, &self.headers)?;
-        writer.write_section(section::KEYS, &self.key_slots)?;
+        writer.write_section(if self.has_mixed_keys { section::MIXED_KEYS } else { section::KEYS }, &self.key_slots)?;
         writer.begin_section(section::COLUMNS)?;
         self.columns.finish(writer)
     }

@@ -191,7 +191,7 @@ impl Memtable {
         let metadata = content.metadata;
         let id = key.id.into();
         self.rows.set_value(row, MemtableRow { id, tenant, previous_row, version, layout, text, metadata, parsed });
-        key_slot.store(tagged_slot::encode(key.hash, row), Release);
+        key_slot.store(tagged_slot::encode(key.mix_hash(), row), Release);
         let word = &self.tenant_rows.get_words(tenant)[row as usize / 64];
         word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);
         self.postings.insert_row(row, &mut buffers.keys);
@@ -286,12 +286,12 @@ impl Memtable {
     /// Returns the first row whose slot has the tag of `key`.
     #[inline]
     pub fn guess_row(&self, key: HashedKey<'_>) -> Option<u32> {
-        find_slot(&self.key_slots, key.hash, |_| true).1
+        find_slot(&self.key_slots, key.mix_hash(), |_| true).1
     }
 
     #[inline]
     pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
-        prefetch(&self.key_slots[get_home_slot(key.hash, self.key_slots.len())]);
+        prefetch(&self.key_slots[get_home_slot(key.mix_hash(), self.key_slots.len())]);
     }
 
     #[inline]
@@ -320,7 +320,7 @@ impl Memtable {
     }
 
     fn find_key_slot(&self, key: HashedKey<'_>) -> (&AtomicU32, Option<u32>) {
-        find_slot(&self.key_slots, key.hash, |row| {
+        find_slot(&self.key_slots, key.mix_hash(), |row| {
             let row = self.get_row(row);
             row.id == key.id && self.get_tenant_name(row.tenant) == key.tenant.name
         })
@@ -338,4 +338,23 @@ fn find_slot(slots: &[AtomicU32], hash: u64, is_match: impl Fn(u32) -> bool) -> 
         }
     }
     unreachable!("a memtable's hash tables are at most half full")
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_model::{DocumentKey, Metric};
+
+    use super::*;
+
+    #[test]
+    fn keys_with_adjacent_hashes_form_no_cluster() {
+        let memtable = Memtable::new(1000, 1000, VectorSpace::new(1, Metric::Dot));
+        let (analyzer, mut buffers) = (Analyzer::new("standard", 1).unwrap(), InsertBuffers::default());
+        let keys = (0..).map(|id| DocumentKey::new("", id.to_string())).filter(|key| key.compute_hash() >> 60 == 0);
+        for key in keys.take(1000) {
+            memtable.insert_row((&key).into(), Content::default(), 1, analyzer, &mut buffers);
+        }
+        let longest_cluster = memtable.key_slots.split(|slot| slot.load(Relaxed) == 0).map(<[_]>::len).max().unwrap();
+        assert!(longest_cluster < 100, "{longest_cluster}");
+    }
 }

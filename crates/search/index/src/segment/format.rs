@@ -26,6 +26,8 @@ pub(crate) mod section {
     pub const SYMBOLS: &str = "symbols";
     /// A linear-probing table of tagged rows, by key.
     pub const KEYS: &str = "keys";
+    /// It replaces [`KEYS`] from version 3 on. The mixed hash of a key selects its home slot.
+    pub const MIXED_KEYS: &str = "mixed_keys";
     /// Each partition's posting lists and dictionary.
     pub const POSTINGS: &str = "postings";
     /// The sorted terms, each after a length byte. A term's index is its ordinal.

@@ -52,6 +52,7 @@ pub(crate) struct Segment {
     records: Section,
     symbols: Option<Box<[SymbolTable; 2]>>,
     keys: Section,
+    has_mixed_keys: bool,
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
     /// By a tenant's first row and the hash of a language's term, the summed length of its rows, deleted or not.
@@ -81,6 +82,7 @@ impl Segment {
         let (vocabulary, symbols) = (Vocabulary::open(&blocks)?, blocks.get_section(section::SYMBOLS)?);
         let records = blocks.get_section(section::RECORDS)?;
         records.set_priority(Priority::Low);
+        let mixed_keys = blocks.get_section(section::MIXED_KEYS);
         Ok(Self {
             tenants: blocks.get_section(section::TENANTS)?,
             postings: blocks.get_section(section::POSTINGS)?,
@@ -95,7 +97,8 @@ impl Segment {
             tenant_names: blocks.get_section(section::TENANT_NAMES)?,
             records,
             symbols: (!symbols.is_empty()).then(|| symbols.read_value(0).map(Box::new)).transpose()?,
-            keys: blocks.get_section(section::KEYS)?,
+            has_mixed_keys: mixed_keys.is_ok(),
+            keys: mixed_keys.or_else(|_| blocks.get_section(section::KEYS))?,
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
             language_lengths: Default::default(),
@@ -197,7 +200,7 @@ impl Segment {
 
     #[inline]
     pub fn prefetch_key_slot(&self, key: HashedKey<'_>) {
-        self.keys.prefetch(get_home_slot(key.hash, self.keys.len() / size_of::<u32>()) * size_of::<u32>());
+        self.keys.prefetch(get_home_slot(self.hash_key(key), self.keys.len() / size_of::<u32>()) * size_of::<u32>());
     }
 
     #[inline]
@@ -211,7 +214,7 @@ impl Segment {
     /// Returns the first row whose slot has the tag of `key`.
     #[inline]
     pub fn guess_row(&self, key: HashedKey<'_>) -> Option<u32> {
-        let slots = probe_slots(key.hash, self.keys.len() / size_of::<u32>());
+        let slots = probe_slots(self.hash_key(key), self.keys.len() / size_of::<u32>());
         let mut values = slots.map_while(|slot| self.keys.read_element(slot).ok().filter(|&value: &u32| value != 0));
         values.find_map(|value| tagged_slot::decode(value, key.hash))
     }
@@ -234,9 +237,14 @@ impl Segment {
         self.row_shards.get_or_init(compute_shards).as_deref().map_err(Clone::clone)
     }
 
+    #[inline]
+    fn hash_key(&self, key: HashedKey<'_>) -> u64 {
+        if self.has_mixed_keys { key.mix_hash() } else { key.hash }
+    }
+
     /// Returns the row of `key`, which may be deleted, and its header.
     pub fn find_row(&self, key: HashedKey<'_>) -> Result<Option<(u32, &RowHeader)>, Corruption> {
-        for slot in probe_slots(key.hash, self.keys.len() / size_of::<u32>()) {
+        for slot in probe_slots(self.hash_key(key), self.keys.len() / size_of::<u32>()) {
             let slot: u32 = self.keys.read_element(slot)?;
             if slot == 0 {
                 break;
