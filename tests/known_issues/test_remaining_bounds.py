@@ -9,17 +9,17 @@ from support.requests import encode_lines
 from support.system import wait_until
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="appends coalesce only within an entry of 8 MiB")
-def test_interleaved_appends_cost_no_more_than_grouped_ones():
+@pytest.mark.xfail(raises=AssertionError, reason="edits coalesce only within an entry of 8 MiB")
+@pytest.mark.parametrize(
+    ("document_count", "content", "edit"),
+    [(12, {"text": " " * 840_000}, {"append": "sent"}), (1, {"metadata": {"k": [" " * 840_000]}}, {"add": {"k": [1]}})],
+)
+def test_bulk_request_stores_each_edited_document_once(document_count, content, edit):
     with Cluster(1) as cluster:
-        collection, ids, ticks = cluster.create_collection(), list(range(12)), []
-        cluster.write_bulk(collection, [{"id": id, "text": "refund " * 120_000} for id in ids])
-        for order in (sorted(ids * 20), ids * 20):
-            start = cluster.read_cpu_ticks(1)
-            body = encode_lines({"op": "patch", "id": id, "append": "sent"} for id in order)
-            cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=10000", body)
-            ticks.append(cluster.read_cpu_ticks(1) - start)
-        assert ticks[1] < 3 * ticks[0]
+        collection, ids = cluster.create_collection(), list(range(document_count))
+        cluster.write_bulk(collection, [{"id": id, **content} for id in ids])
+        items = cluster.write_bulk(collection, [{"op": "patch", "id": id, **edit} for id in ids * (24 // len(ids))])
+        assert len({item["version"] for item in items[::document_count]}) == 1
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the first release continues a keyed request only at its 32 parts")

@@ -81,22 +81,30 @@ impl Draft {
         let Edit { content: mut patch, removed_fields, appended_text, added_values, removed_values, removes_vector } =
             edit;
         let removed_fields = &removed_fields[..];
-        if let Some(appended_text) = appended_text {
-            match self.resolve_append(patch.text, appended_text) {
-                Ok(text) => patch.text = Some(text),
-                Err(refusal) => return Ok(refusal),
-            }
-        }
-        match (&patch.text, &patch.vector) {
-            (Some(_), None) if self.vector.is_some() && !removes_vector => return Ok(Outcome::TextWithoutVector),
-            (None, Some(_)) if !has_if_version => return Ok(Outcome::VectorWithoutVersion),
-            _ => {}
+        let field_lengths = self.compute_field_lengths(&patch.text, &appended_text);
+        let joined_bytes = match (&appended_text, &self.text) {
+            (None, _) => 0,
+            (Some(Text::Fields(_)), _) => field_lengths.values().sum(),
+            (_, Some(Text::Fields(old))) if !old.is_empty() => return Ok(Outcome::StringAppendedToFields),
+            (Some(Text::Plain(new)), old) => count_joined_bytes(old.as_ref().map_or(0, Text::get_byte_count), new),
+        };
+        // The second release copied the text, and the work decides where its entries end.
+        if entry_version < FormatVersion::V3 {
+            self.loaded_bytes += joined_bytes;
         }
         let merges_fields = entry_version > FormatVersion::V1;
-        if let (true, Some(Text::Fields(fields))) = (merges_fields, &patch.text)
-            && let Some(refusal) = self.find_field_refusal(fields, removed_fields)
-        {
-            return Ok(refusal);
+        match (appended_text.as_ref().or(patch.text.as_ref()), &patch.vector) {
+            (Some(Text::Plain(_)), _) if joined_bytes > MAX_TEXT_BYTES => {
+                return Ok(Outcome::TextTooLarge { field_count: 1, bytes: joined_bytes });
+            }
+            (Some(_), None) if self.vector.is_some() && !removes_vector => return Ok(Outcome::TextWithoutVector),
+            (None, Some(_)) if !has_if_version => return Ok(Outcome::VectorWithoutVersion),
+            (Some(Text::Fields(_)), _) if merges_fields => {
+                if let Some(refusal) = self.find_field_refusal(field_lengths, removed_fields) {
+                    return Ok(refusal);
+                }
+            }
+            _ => {}
         }
         let mut metadata_patch = parse_metadata(&patch.metadata)?;
         if added_values != Metadata::default() || removed_values != Metadata::default() {
@@ -111,6 +119,9 @@ impl Draft {
             return Ok(Outcome::MetadataTooLarge { bytes, limit: MAX_METADATA_BYTES });
         }
         self.is_changed = true;
+        if let Some(appended_text) = appended_text {
+            patch.text = Some(self.resolve_append(patch.text, appended_text));
+        }
         if patch.text.is_some() || patch.vector.is_some() || removes_vector {
             (self.is_row_changed, self.vector) = (true, patch.vector);
         }
@@ -123,43 +134,56 @@ impl Draft {
         Ok(Outcome::Written(WriteEffect::Updated))
     }
 
-    /// Returns the text of a patch that sets the named fields of `patch_text` and appends `appended_text`.
-    fn resolve_append(&mut self, patch_text: Option<Text>, appended_text: Text) -> Result<Text, Outcome> {
-        let join_lines = |old: &str, new: String| if old.is_empty() { new } else { [old, &new].join("\n") };
-        let (old_plain, old_fields) = match &self.text {
-            Some(Text::Plain(text)) => (text.as_str(), &[][..]),
-            Some(Text::Fields(fields)) => ("", &fields[..]),
-            None => ("", &[][..]),
+    fn get_fields(&self) -> &[(String, String)] {
+        if let Some(Text::Fields(fields)) = &self.text { fields } else { &[] }
+    }
+
+    /// Returns the new length of each field that `patch_text` or `appended_text` names.
+    fn compute_field_lengths<'a>(
+        &self,
+        patch_text: &'a Option<Text>,
+        appended_text: &'a Option<Text>,
+    ) -> BTreeMap<&'a str, usize> {
+        let mut lengths = BTreeMap::new();
+        if let Some(Text::Fields(fields)) = patch_text {
+            lengths.extend(fields.iter().map(|(name, text)| (name.as_str(), text.len())));
+        }
+        if let Some(Text::Fields(fields)) = appended_text {
+            for (name, new) in fields {
+                let old = self.get_fields().iter().find(|(old_name, _)| old_name == name);
+                lengths.insert(name, count_joined_bytes(old.map_or(0, |(_, old)| old.len()), new));
+            }
+        }
+        lengths
+    }
+
+    /// Returns the text of a patch that sets the named fields of `patch_text` and appends `appended_text`. It moves the
+    /// extended strings out of `self.text`, so that patch must be applied.
+    fn resolve_append(&mut self, patch_text: Option<Text>, appended_text: Text) -> Text {
+        let (old_plain, old_fields) = match &mut self.text {
+            Some(Text::Plain(text)) => (Some(text), &mut [][..]),
+            Some(Text::Fields(fields)) => (None, &mut fields[..]),
+            None => (None, &mut [][..]),
         };
-        let text = match appended_text {
-            Text::Plain(_) if !old_fields.is_empty() => return Err(Outcome::StringAppendedToFields),
+        match appended_text {
             Text::Plain(new) => Text::Plain(join_lines(old_plain, new)),
             Text::Fields(appended_fields) => {
                 let set_fields = if let Some(Text::Fields(fields)) = patch_text { fields } else { Vec::new() };
-                let joined_fields = appended_fields.into_iter().map(|(name, new)| {
-                    let old = old_fields.iter().find(|(old_name, _)| *old_name == name).map_or("", |(_, old)| old);
+                let joined_fields = merge_fields(appended_fields.into_iter(), &[]).into_iter().map(|(name, new)| {
+                    let old = old_fields.iter_mut().find(|(old_name, _)| *old_name == name).map(|(_, old)| old);
                     (name, join_lines(old, new))
                 });
                 Text::Fields(merge_fields(set_fields.into_iter().chain(joined_fields), &[]).into_iter().collect())
             }
-        };
-        self.loaded_bytes += text.get_byte_count();
-        match &text {
-            Text::Plain(text) if text.len() > MAX_TEXT_BYTES => {
-                Err(Outcome::TextTooLarge { field_count: 1, bytes: text.len() })
-            }
-            _ => Ok(text),
         }
     }
 
-    fn find_field_refusal(&self, fields: &[(String, String)], removed_fields: &[String]) -> Option<Outcome> {
-        let old_fields = match &self.text {
-            Some(Text::Fields(fields)) => &fields[..],
-            Some(Text::Plain(text)) if !text.is_empty() => return Some(Outcome::FieldsOfPlainText),
-            _ => &[],
-        };
-        let lengths = old_fields.iter().chain(fields).map(|(name, text)| (name.as_str(), text.len()));
-        let lengths = merge_fields(lengths, removed_fields);
+    fn find_field_refusal(&self, field_lengths: BTreeMap<&str, usize>, removed_fields: &[String]) -> Option<Outcome> {
+        if matches!(&self.text, Some(Text::Plain(text)) if !text.is_empty()) {
+            return Some(Outcome::FieldsOfPlainText);
+        }
+        let old_lengths = self.get_fields().iter().map(|(name, text)| (name.as_str(), text.len()));
+        let lengths = merge_fields(old_lengths.chain(field_lengths), removed_fields);
         let (field_count, bytes) = (lengths.len(), lengths.values().sum());
         (field_count > MAX_TEXT_FIELDS || bytes > MAX_TEXT_BYTES)
             .then_some(Outcome::TextTooLarge { field_count, bytes })
@@ -183,12 +207,26 @@ impl Draft {
                     parts.fold(hash, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash))
                 }
             };
-            index.put(key, Content { text: self.text, vector: self.vector, metadata }, version)?;
+            // The clone drops the spare capacity of appends, which a memtable would keep without counting it.
+            index.put(key, Content { text: self.text.clone(), vector: self.vector, metadata }, version)?;
         } else {
             index.set_metadata(key, metadata, version)?;
         }
         Ok(hash)
     }
+}
+
+/// Takes `old`, and appends `new` on a new line.
+fn join_lines(old: Option<&mut String>, new: String) -> String {
+    match old {
+        Some(old) if !old.is_empty() => std::mem::take(old) + "\n" + &new,
+        _ => new,
+    }
+}
+
+/// Returns the length of the result of [`join_lines`].
+fn count_joined_bytes(old_bytes: usize, new: &str) -> usize {
+    old_bytes + usize::from(old_bytes > 0) + new.len()
 }
 
 /// Keeps the last value of each name that is not in `removed_fields`.

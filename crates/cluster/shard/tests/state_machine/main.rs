@@ -1,5 +1,6 @@
 //! The semantics of writes, and their survival through checkpoints.
 
+mod appends;
 mod external_versions;
 mod feed;
 mod reopening;

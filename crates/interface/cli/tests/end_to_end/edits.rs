@@ -94,21 +94,32 @@ fn a_refused_edit_changes_nothing() {
     assert_eq!(read_documents(), original);
 }
 
+/// From version 3 on, an entry counts each document once.
 #[test]
 fn many_appends_to_a_large_document_are_split_into_bounded_entries() {
-    let cluster = TestCluster::get_shared();
-    let collection = create_collection(&cluster);
-    let text = format!("{} ", "a".repeat(1023)).repeat(1 << 10);
-    collection.put("/documents/1", json!({"text": text})).expect_success();
-    let lines = format_lines((0..30).map(|number| json!({"op": "patch", "id": "1", "append": number.to_string()})));
-    let send_lines =
-        || collection.send_with_key(Method::POST, "/bulk?timeout_ms=60000", "key", &lines).expect_success();
-    let response = send_lines();
-    assert_eq!((&response["errors"], &send_lines()), (&json!(false), &response));
-    let versions: Vec<_> = response["items"].as_array().unwrap().iter().map(|item| &item["version"]).collect();
-    assert!(versions.chunk_by(PartialEq::eq).all(|entry| entry.len() <= 8), "{versions:?}");
-    let document = collection.get("/documents/1").expect_success();
-    assert!(document["text"].as_str().unwrap().lines().skip(1).eq((0..30).map(|number| number.to_string())));
+    for (version, document_count) in [(2, 1), (3, 10)] {
+        let arguments = vec![format!("--hold-cluster-version={version}")];
+        let cluster = TestCluster::start_with(3, |config| config.node_arguments = arguments);
+        let collection = create_collection(&cluster);
+        let text = format!("{} ", "a".repeat(1023)).repeat(1 << 10);
+        for id in 0..document_count {
+            collection.put(&format!("/documents/{id}"), json!({"text": text})).expect_success();
+        }
+        let create_line =
+            |number: usize| json!({"op": "patch", "id": number % document_count, "append": number.to_string()});
+        let lines = format_lines((0..30).map(create_line));
+        let send_lines =
+            || collection.send_with_key(Method::POST, "/bulk?timeout_ms=60000", "key", &lines).expect_success();
+        let response = send_lines();
+        assert_eq!((&response["errors"], &send_lines()), (&json!(false), &response));
+        let versions: Vec<_> = response["items"].as_array().unwrap().iter().map(|item| &item["version"]).collect();
+        assert!(versions.chunk_by(PartialEq::eq).all(|entry| entry.len() <= 8), "{versions:?}");
+        for id in 0..document_count {
+            let document = collection.get(&format!("/documents/{id}")).expect_success();
+            let expected = (id..30).step_by(document_count).map(|number| number.to_string());
+            assert!(document["text"].as_str().unwrap().lines().skip(1).eq(expected));
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,52 @@
+//! The work and the results of many appends in one entry.
+
+use raftsearch_model::Edit;
+use raftsearch_model::limits::MAX_TEXT_BYTES;
+
+use super::*;
+
+const TEXT_CONSTRUCTORS: [fn(String) -> Text; 2] = [Text::Plain, |text| Text::Fields(vec![("body".into(), text)])];
+
+fn create_append(text: Text, metadata: &str) -> Operation {
+    let edit = Edit { appended_text: Some(text), content: create_content(None, None, metadata), ..Edit::default() };
+    create_operation("1", Change::Edit(Box::new(edit)), None)
+}
+
+fn put_text(replica: &mut Replica, text: Text) {
+    let content = Content { text: Some(text), ..create_content(None, None, "{}") };
+    replica.write_one(None, create_operation("1", Change::Put(content), None)).unwrap();
+}
+
+#[test]
+fn appends_count_their_document_once_from_version_3_on() {
+    for create_text in TEXT_CONSTRUCTORS {
+        for (version, expected_count) in [(FormatVersion::V2, 8), (FormatVersion::V3, 1000)] {
+            let simulation = Simulation::new(1);
+            let mut replica = Replica::with_version(&simulation, "a", version);
+            let text = " ".repeat(1_000_000);
+            put_text(&mut replica, create_text(text.clone()));
+            let lines = vec![create_append(create_text("sent".into()), "{}"); 1000];
+            assert_eq!(replica.write_at_version(version, None, &lines).unwrap().len(), expected_count, "{version:?}");
+            replica.machine.publish(replica.log_index);
+            let expected = create_text(text + &"\nsent".repeat(expected_count));
+            assert!(replica.get_content("1").unwrap().text == Some(expected), "{version:?}");
+        }
+    }
+}
+
+#[test]
+fn a_refused_append_keeps_the_earlier_appends_of_its_entry() {
+    for create_text in TEXT_CONSTRUCTORS {
+        let simulation = Simulation::new(1);
+        let mut replica = Replica::new(&simulation, "a");
+        let text = " ".repeat(MAX_TEXT_BYTES - 4);
+        put_text(&mut replica, create_text(text.clone()));
+        let large_metadata = format!(r#"{{"k":"{}"}}"#, " ".repeat(MAX_METADATA_BYTES));
+        let lines = [("a", "{}"), ("bb", "{}"), ("c", &large_metadata), ("d", "{}"), ("", "{}")]
+            .map(|(text, metadata)| create_append(create_text(text.into()), metadata));
+        let results = replica.write_at_version(FormatVersion::V3, None, &lines).unwrap();
+        replica.machine.publish(replica.log_index);
+        assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, false, false, true, false]);
+        assert!(replica.get_content("1").unwrap().text == Some(create_text(text + "\na\nd")));
+    }
+}
