@@ -78,7 +78,7 @@ impl Generator {
                 break;
             }
             writeln!(body, r#"{{"id":"{id}","tenant":"{tenant}"{members}}}"#).expect("a string accepts every write");
-            self.record_write(number, members.len());
+            self.record_write(number, members.len(), kind != "external");
             implied_bytes += row_bytes;
             if numbers.insert(number) {
                 implied_bytes += self.large_documents.get(&number).unwrap_or(&256);

@@ -26,6 +26,8 @@ const MAX_BACKGROUND_SECONDS_PER_BYTE: f64 = 2e-6;
 /// The CPU seconds that any step may use, and the part of a core that a node may use while it waits.
 const FIXED_SECONDS: f64 = 1.0;
 const IDLE_LOAD: f64 = 0.1;
+/// A node may refuse a larger body during its upload, which closes the connection.
+const MAX_UNRESERVED_BODY_BYTES: usize = 64 << 10;
 
 /// The settings of a run.
 #[derive(Clone, Debug, clap::Parser)]
@@ -134,6 +136,7 @@ impl Run<'_> {
             {
                 Ok(mut response) => Ok((response.status().as_u16(), response.copy_to(&mut std::io::sink())?)),
                 Err(error) if error.is_timeout() || error.is_connect() => Err(error.into()),
+                Err(error) if request.body.len() <= MAX_UNRESERVED_BODY_BYTES => Err(error.into()),
                 Err(_) => Ok((0, 0)),
             }
         };
@@ -154,6 +157,9 @@ impl Run<'_> {
         let mut statuses = Vec::new();
         for (request, (status, response_bytes)) in requests.iter().zip(responses.context(subject.clone())?) {
             *self.report.response_counts.entry(request.kind).or_default().entry(status).or_default() += 1;
+            // A limit, an absent document or a deadline explains these errors.
+            let is_explained = matches!(status, 0 | 200..=202 | 400 | 404 | 413 | 429 | 503 | 504);
+            ensure!(is_explained, "{subject}: {} {} returned status {status}", request.method, request.path);
             statuses.push(status);
             let mut byte_count = request.body.len() + request.implied_bytes;
             match request.kind {

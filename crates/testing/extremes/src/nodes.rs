@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use procfs::process::Process;
+use procfs::process::{Process, Stat};
 use raftsearch_launcher::{ClusterConfig, LocalCluster, NodeId};
 use reqwest::Method;
 use reqwest::blocking::{Client, Response};
@@ -16,12 +16,16 @@ use crate::Options;
 const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// The CPU seconds of one node.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct CpuTime {
     /// Of the threads that serve requests and apply entries.
     pub foreground: f64,
     /// Of the threads that build segments and write checkpoints.
     pub background: f64,
+}
+
+fn compute_cpu_seconds(stat: &Stat) -> f64 {
+    (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64
 }
 
 pub(crate) struct Nodes {
@@ -81,16 +85,12 @@ impl Nodes {
 
     pub fn read_cpu_times(&self) -> Result<Vec<CpuTime>> {
         let read_time = |id| {
-            let mut time = CpuTime::default();
-            for thread in self.open_process(id)?.tasks()?.filter_map(|task| task.ok()?.stat().ok()) {
-                let sum = if matches!(&*thread.comm, "background" | "disk") {
-                    &mut time.background
-                } else {
-                    &mut time.foreground
-                };
-                *sum += (thread.utime + thread.stime) as f64 / procfs::ticks_per_second() as f64;
-            }
-            Ok(time)
+            let process = self.open_process(id)?;
+            let threads = process.tasks()?.filter_map(|task| task.ok()?.stat().ok());
+            let threads = threads.filter(|thread| matches!(&*thread.comm, "background" | "disk"));
+            let background = threads.map(|thread| compute_cpu_seconds(&thread)).sum();
+            // The process's time includes that of threads which have exited.
+            Ok(CpuTime { foreground: compute_cpu_seconds(&process.stat()?) - background, background })
         };
         self.cluster.list_nodes().into_iter().map(read_time).collect()
     }

@@ -116,10 +116,12 @@ impl Generator {
         [0.6, 0.6, 0.3].map(|probability| self.random.random_bool(probability))
     }
 
-    pub fn record_write(&mut self, number: usize, byte_count: usize) {
+    /// A put may be refused, so it leaves the greater of both sizes.
+    pub fn record_write(&mut self, number: usize, byte_count: usize, is_patch: bool) {
         if byte_count > 1024 || self.large_documents.contains_key(&number) {
             let size = self.large_documents.entry(number).or_default();
-            *size = (*size + byte_count).min(MAX_TEXT_BYTES + MAX_METADATA_BYTES);
+            let new_size = if is_patch { *size + byte_count } else { byte_count.max(*size) };
+            *size = new_size.min(MAX_TEXT_BYTES + MAX_METADATA_BYTES);
         }
     }
 
@@ -127,13 +129,13 @@ impl Generator {
         let (number, parts) = (self.random.random_range(0..16), self.sample_parts());
         let byte_count = sample_count(&mut self.random, self.max_body_bytes);
         let content = self.sample_content(byte_count, parts);
-        self.record_write(number, content.len());
         let path = format!(
             "/documents/{}?tenant={}&timeout_ms={WRITE_TIMEOUT_MS}",
             self.format_key(number),
             self.format_key(0)
         );
         let method = choose(&mut self.random, &[Method::PUT, Method::PUT, Method::PATCH]);
+        self.record_write(number, content.len(), method == Method::PATCH);
         let request = self.create_request("write", method, &path, format!("{{{}}}", content.trim_start_matches(',')));
         Request { implied_bytes: self.large_documents.get(&number).copied().unwrap_or(0), ..request }
     }
@@ -156,7 +158,7 @@ impl Generator {
             }
             writeln!(body, r#"{{"op":"{kind}","id":"{id}","tenant":"{tenant}"{content}}}"#)
                 .expect("a string accepts every write");
-            self.record_write(number, content.len());
+            self.record_write(number, content.len(), kind == "patch");
             implied_bytes += row_bytes;
             if kind == "patch" && numbers.insert(number) {
                 implied_bytes += self.large_documents.get(&number).unwrap_or(&256);
