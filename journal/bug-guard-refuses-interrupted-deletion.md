@@ -29,6 +29,7 @@ still matches a recorded document. That costs one metadata commit for each, and 
 
 One of the finders' scripts waits for an interrupted deletion that has removed every document with the key. That state no longer
 occurs, so it ends in its set-up. The scenario instead kills a node at 40 moments, and demands that each repeat succeeds.
+`tests/test_interrupted_deletion.py` replaces the script on real processes: it repeats the deletion with growing timeouts until it ends. `b27c869` fails it with the 400.
 
 ## Cost
 

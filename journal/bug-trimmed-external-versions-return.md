@@ -19,7 +19,8 @@ whole chunk, and a load derived the front from age and capacity alone.
 **Tests.** `versions_that_version_2_has_trimmed_stay_trimmed_until_version_3`. For the kind,
 `reopening_a_checkpoint_at_any_index_changes_no_later_result` (shards) and `reopening_a_checkpoint_at_any_index_gives_the_same_state`
 (metadata) apply random logs of every command across all versions. They found no second case.
-The finders' scripts need a trim, so their set-up now fails. A variant that requires a 409 throughout the pressure and the restarts passed.
+The finders' two scripts need a trim, so their set-up now fails. The two cases of `test_restarted_followers_reject_the_same_puts_as_their_leader` in
+`tests/test_external_versions.py` replace them. With `b27c869`, both fail on a put that is acknowledged and then absent on every node.
 
 **Cost.** Memory pressure no longer frees external versions.
 
