@@ -9,6 +9,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault
+from support.requests import encode_lines
 from support.system import poll_until, require_programs, require_root, wait_until
 
 
@@ -122,7 +123,8 @@ def test_node_survives_errors_while_the_wal_opens_a_segment(system_call):
         assert cluster.send_checked(1, "GET", path)["text"] == "resumed"
 
 
-def test_files_from_before_a_change_to_one_replica_are_repaired():
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_files_from_before_a_change_to_one_replica_are_repaired(has_crash):
     with Cluster() as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1", "text": "Stored Text"}, {"id": "2"}])
@@ -137,13 +139,19 @@ def test_files_from_before_a_change_to_one_replica_are_repaired():
         (node,) = wait_until(lambda: len(nodes := list_storing_nodes()) == 1 and nodes)
         directory = cluster.get_data_directory(node)
         chunk = next(directory.glob("data/groups/*/versions-" + "?" * 32))
-        # The node rewrites the files in the background.
+        # The node rewrites the files in the background, which a crash must not end.
+        if has_crash:
+            cluster.restart_node(node, signal.SIGKILL)
         wait_until(lambda: set(os.listdir(chunk.parent)) == set(find_files_containing(chunk.parent, "parity")))
         cluster.stop_node(node, signal.SIGTERM)
         damage_marker(cluster, node, "Stored Text")
         flip_byte(chunk, 10)
         cluster.start_node(node)
-        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1", node), 10), cluster.get_health()
+        document = poll_until(lambda: cluster.read_json(f"{collection}/documents/1", node), 10)
+        assert document and document["text"] == "Stored Text", cluster.get_health()
+        body = encode_lines({"id": line["id"], "external_version": 1} for line in lines)
+        items = cluster.send_checked(node, "POST", f"{collection}/bulk?timeout_ms=60000", body)["items"]
+        assert {item.get("error", {}).get("code") for item in items} == {"version_conflict"}
 
 
 @pytest.mark.parametrize(("node_count", "later_write_count"), [(1, 0), (1, 3), (3, 3)])

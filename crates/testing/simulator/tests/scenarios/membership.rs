@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::Consistency;
+use raftsearch_model::{Consistency, NodeState};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
@@ -114,5 +114,47 @@ fn drain_keeps_the_receiver_of_a_move_that_was_cut_off_from_the_metadata() {
         harness.sleep_millis(20_000).await;
         cluster.simulation.get_network().heal();
         harness.assert_tickets(0..10).await;
+    });
+}
+
+/// Only the metadata introduces them to each other.
+#[test]
+fn drained_founders_that_join_at_once_on_empty_directories_reach_each_other() {
+    run_scenario(0..3, (1, 1), async |harness| {
+        let (cluster, founders) = (harness.cluster, harness.cluster.list_members());
+        let member = cluster.join_node();
+        harness.converge().await;
+        harness.commit(&member, [create_put(0, "open")]).await;
+        let drain_founders = async || {
+            for founder in &founders {
+                cluster
+                    .wait_until(Duration::from_secs(20), async || cluster.drain_member(founder).await)
+                    .await
+                    .unwrap();
+                assert!(cluster.simulation.wait_until(Duration::from_secs(40), || !founder.host.is_running()).await);
+            }
+        };
+        drain_founders().await;
+        harness.sleep_millis(10_000).await;
+        for founder in &founders {
+            founder.host.get_disk().wipe();
+            founder.start();
+        }
+        harness.sleep_millis(20_000).await;
+        // The member could relay their frames.
+        cluster.simulation.get_network().partition(
+            std::slice::from_ref(&member.host),
+            &Vec::from_iter(founders.iter().map(|founder| founder.host.clone())),
+        );
+        harness.sleep_millis(3000).await;
+        for founder in &founders {
+            let nodes =
+                founder.call(Duration::from_secs(5), async |node| node.get_nodes().await).await.unwrap().unwrap();
+            let up_nodes = nodes.iter().filter(|node| node.state == NodeState::Up).map(|node| node.id);
+            assert_eq!(Vec::from_iter(up_nodes), [1, 2, 3], "node {}", founder.id);
+        }
+        cluster.simulation.get_network().heal();
+        drain_founders().await;
+        harness.assert_tickets(0..1).await;
     });
 }
