@@ -72,15 +72,20 @@ pub async fn churn_collections(cluster: &Cluster, mut generator: Generator) {
         }
         probe_collection(cluster, &path, true).await;
         sleep(Duration::from_millis(generator.0.random_range(0..2000))).await;
-        let request = Request::new(Method::DELETE, &path, "");
-        while cluster.is_running() {
+        let idempotency_key = is_recorded.then(|| format!("drop-{name}"));
+        let request = Request { idempotency_key, ..Request::new(Method::DELETE, &path, "") };
+        for retry_count in (0..).take_while(|_| cluster.is_running()) {
             match cluster.http.call::<SuccessJson>(&generator.choose(&cluster.list_urls()), &request).await {
-                // Below version 3, a creation that failed may still arrive, and create the collection again.
-                Ok(_) if is_recorded || attempt_count == 1 => probe_collection(cluster, &path, false).await,
                 Err(error) if get_code(&error) != Some(ErrorCode::CollectionNotFound) => {
                     sleep(RETRY_INTERVAL).await;
                     continue;
                 }
+                // Only an attempt without a key may miss the result of an earlier one.
+                Err(error) if is_recorded || retry_count == 0 => {
+                    cluster.report_violation(format!("retry {retry_count} of the drop of {name} returned {error}"));
+                }
+                // Below version 3, a creation that failed may still arrive, and create the collection again.
+                Ok(_) if is_recorded || attempt_count == 1 => probe_collection(cluster, &path, false).await,
                 _ => {}
             }
             break;

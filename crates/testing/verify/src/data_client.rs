@@ -33,6 +33,16 @@ pub struct Answer {
     pub has_unresolved_attempt: bool,
 }
 
+fn is_transient(code: ErrorCode) -> bool {
+    matches!(code.get_http_status(), 429 | 503 | 504)
+}
+
+/// Returns the first error of a bulk response that no fault explains.
+fn find_permanent_error(body: &Value) -> Option<&Value> {
+    let mut errors = body["items"].as_array()?.iter().filter_map(|item| item.get("error"));
+    errors.find(|error| !serde_json::from_value(error["code"].clone()).is_ok_and(is_transient))
+}
+
 pub struct DataClient<'a> {
     pub cluster: &'a Cluster,
     pub generator: Mutex<Generator>,
@@ -54,9 +64,14 @@ impl<'a> DataClient<'a> {
             if let Some(attempt) = Attempt::send(self.cluster, &url, name, &request, decode_body).await {
                 self.history.append_line(&attempt.line);
                 match attempt.result.map(|result| result.map_err(|error| error.code)) {
-                    Some(Ok(body)) if body["errors"] == true => has_unresolved_attempt = true,
+                    Some(Ok(body)) if body["errors"] == true => match find_permanent_error(&body) {
+                        Some(error) => {
+                            return Err(Interruption::Violation(format!("a line of {name} returned {error}")));
+                        }
+                        None => has_unresolved_attempt = true,
+                    },
                     Some(Err(ErrorCode::OutcomeUnknown)) | None => has_unresolved_attempt = true,
-                    Some(Err(code)) if matches!(code.get_http_status(), 429 | 503 | 504) => {}
+                    Some(Err(code)) if is_transient(code) => {}
                     Some(result) => return Ok(Answer { result, has_unresolved_attempt }),
                 }
             }
@@ -78,5 +93,18 @@ impl<'a> DataClient<'a> {
         body["timeout_ms"] = TIMEOUT_MS.into();
         let request = Request::new(Method::POST, format!("{path}/{route}"), body.to_string());
         Ok(self.send_request(&format!("data {route}"), request).await?.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_outage_explains_a_failed_bulk_line() {
+        for (code, is_permanent) in [("outcome_unknown", false), ("no_quorum", false), ("idempotency_conflict", true)] {
+            let body = serde_json::json!({"items": [{}, {"error": {"code": "overloaded"}}, {"error": {"code": code}}]});
+            assert_eq!(find_permanent_error(&body).is_some(), is_permanent, "{code}");
+        }
     }
 }
