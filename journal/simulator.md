@@ -60,7 +60,7 @@ A leak of about 0.2 MB per seed also remains after bug 13; its cycle was not loo
 
 These failures were faults of the simulator, not of the product. The author of the history checker reviewed the changes, and rejected the first version of the third.
 
-- **Two disks lost within 12 ms.** The first belonged to a learner, which the test did not count. It was promoted because its peers had not noticed yet, and the second loss then cost the majority. Losses are now 1.5 s apart.
+- **Two disks lost within 12 ms.** The first belonged to a learner, which the test did not count. It was promoted because its peers had not noticed yet, and the second loss then cost the majority. Losses were then spaced by 1.5 s, until the simulator [learned to accept a stop](bug-checks-accept-wrong-histories.md).
 - **Lost frames in the availability check.** A request whose frame vanished on an open connection waited for its deadline. TCP cannot do that, so only the safety checks lose frames.
 - **A slow disk outlasted its fault,** because queued log jobs kept the latency from when they were queued. Letting the jobs overlap removed the backlog, which was weaker. Now they stay serial and take their latency when they start.
 - **Partial partitions are not survivable for every request.** A coordinator that cannot reach a leader that keeps its majority does not route through a third node, so its writes and linearizable reads of that shard fail. The availability check leaves this fault out, and gives searches 5 s when a leader may be starved of CPU for 400 ms at a time.

@@ -33,6 +33,8 @@ pub struct Cluster {
     pub(crate) held_version: Option<FormatVersion>,
     /// See [`raftsearch_oracle::History::upgrade_end`].
     pub(crate) upgrade_end: Cell<Duration>,
+    /// Whether durable state was lost while an earlier loss may not have been repaired.
+    pub(crate) may_have_lost_majority: Cell<bool>,
 }
 
 fn format_address(node: NodeId) -> String {
@@ -54,10 +56,19 @@ impl Cluster {
         held_version: Option<FormatVersion>,
     ) -> Self {
         let generator = RefCell::new(simulation.create_generator());
-        let (members, violations) = Default::default();
+        let (members, violations, may_have_lost_majority) = Default::default();
         let upgrade_end = held_version.map_or(Duration::ZERO, |_| Duration::MAX).into();
-        let cluster =
-            Self { simulation, generator, members, violations, zone_count, tuning, held_version, upgrade_end };
+        let cluster = Self {
+            simulation,
+            generator,
+            members,
+            violations,
+            zone_count,
+            tuning,
+            held_version,
+            upgrade_end,
+            may_have_lost_majority,
+        };
         let founders: BTreeMap<_, _> = (1..=founder_count).map(|node| (node, format_address(node))).collect();
         for _ in 0..founder_count {
             cluster.add_member(founders.clone(), Vec::new());

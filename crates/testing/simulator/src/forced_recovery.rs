@@ -1,7 +1,6 @@
 //! The permanent loss of many nodes at once, and the operator's recovery from it.
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -60,15 +59,20 @@ impl Workload<'_> {
     }
 
     /// Recovers pairs of voters whenever they have stopped for [`STOPPED_PAIR_SECONDS`], and checks that no other group
-    /// needs that. The survivors are in fact current, so the history must show no loss.
-    pub async fn recover_stopped_pairs(&self) -> Result<Infallible, String> {
+    /// needs that. The survivors are in fact current, so the history must show no loss. Returns once a group has instead lacked a
+    /// majority of its disks for that long.
+    pub async fn recover_stopped_pairs(&self) -> Result<(), String> {
         let cluster = self.client.cluster;
         let recover = async |accept_data_loss| self.request_recovery(&cluster.choose_member(), accept_data_loss).await;
         loop {
             let mut stopped_seconds = 0;
             while stopped_seconds < STOPPED_PAIR_SECONDS {
                 cluster.simulation.sleep(Duration::from_secs(1)).await;
-                stopped_seconds = if cluster.count_stopped_pairs() > 0 { stopped_seconds + 1 } else { 0 };
+                let is_stopped = cluster.count_stopped_pairs() > 0 || cluster.has_lost_majority();
+                stopped_seconds = if is_stopped { stopped_seconds + 1 } else { 0 };
+            }
+            if cluster.has_lost_majority() {
+                return Ok(());
             }
             let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || recover(false).await).await?;
             if plan.groups.len() > cluster.count_stopped_pairs() {

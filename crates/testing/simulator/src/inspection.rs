@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use raftsearch_metadata::MetadataReader;
+use raftsearch_metadata::{ClusterState, MetadataReader};
 use raftsearch_model::{CollectionId, NodeId};
-use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, ReplicaHandle};
+use raftsearch_multiraft::{Configuration, DiskId, GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_shard::{Fence, ShardReader};
 
 use crate::client::COLLECTION_NAME;
@@ -15,6 +15,10 @@ use crate::{Cluster, Member};
 
 /// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
 const SETTLING_POLL_COUNT: usize = 50;
+
+fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
+    Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state())
+}
 
 impl Cluster {
     /// Returns the Raft groups of `node`, if it is running.
@@ -72,11 +76,40 @@ impl Cluster {
         self.find_newest_configurations().into_iter().filter(is_stopped).count()
     }
 
+    /// Returns whether overlapping losses have taken the disks of half of a group's voters, or both of a pair.
+    pub(crate) fn has_lost_majority(&self) -> bool {
+        if !self.may_have_lost_majority.get() {
+            return false;
+        }
+        let lacks_majority = |group, voters: &[(NodeId, DiskId)]| {
+            let is_lost = |&&(node, disk): &&(NodeId, DiskId)| {
+                self.get_multiraft(node).is_none_or(|multiraft| multiraft.get_recovery().get_disk_id() != disk)
+                    || self.find_replica(node, group).is_some_and(|replica| replica.is_damaged())
+            };
+            let lost_count = voters.iter().filter(is_lost).count();
+            lost_count >= if voters.len() == 2 { 2 } else { voters.len().div_ceil(2).max(1) }
+        };
+        let configurations = self.find_newest_configurations();
+        let has_stopped_group = configurations.iter().any(|(&group, configuration)| {
+            [&configuration.voters, &configuration.outgoing_voters]
+                .map(|voters| Vec::from_iter(voters.iter().map(|voter| (voter.node, voter.disk))))
+                .iter()
+                .any(|voters| lacks_majority(group, voters))
+        });
+        // A group without any replica has no configuration.
+        let lacks_shard = |state: Arc<ClusterState>| {
+            state.collections.values().flat_map(|collection| collection.iter_groups()).any(|(group, placement)| {
+                !configurations.contains_key(&group) && lacks_majority(group, &placement.initial_members)
+            })
+        };
+        let members = self.list_members();
+        let replicas = members.iter().filter_map(|member| self.find_replica(member.id, GroupId::METADATA));
+        has_stopped_group || replicas.filter_map(read_state).any(lacks_shard)
+    }
+
     /// Checks that no shard that preceded `generation` still serves reads, now that `member` has written to it.
     pub(crate) fn check_retirement(&self, member: &Member, generation: CollectionId) {
         let find_replica = |node, group| self.find_replica(node, group).filter(|replica| replica.is_ready());
-        let read_state =
-            |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state());
         let read_fence =
             |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<ShardReader>()?.get_fence());
         let Some(state) = find_replica(member.id, GroupId::METADATA).and_then(read_state) else { return };

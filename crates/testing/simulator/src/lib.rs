@@ -12,8 +12,7 @@
 //! - no node denies a created collection or serves a dropped one;
 //! - once the faults stop, all replicas converge, drains finish, and every request succeeds through every node.
 //!
-//! The faults stay within what the product tolerates: at most one node at a time has lost durable state, except in
-//! the last step of some runs, which an operator's forced recovery follows.
+//! Losses of disks may overlap. If they take a group's majority, the run ends with the check of the history.
 
 mod client;
 mod cluster;

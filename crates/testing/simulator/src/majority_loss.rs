@@ -110,6 +110,22 @@ impl Workload<'_> {
         }
     }
 
+    /// Writes, reads and searches through every node after a group has lost a majority of its disks. Any request may fail,
+    /// but no answer may lack an acknowledged write.
+    pub async fn check_stopped_cluster(&self) {
+        let (client, cluster) = (self.client, self.client.cluster);
+        for member in &cluster.list_members() {
+            join_all((0..client.get_settings().shards).map(|shard| self.write_to_shard(member, shard))).await;
+            join_all(self.keys.iter().map(|key| client.get_document(member, key.clone(), REQUEST_TIMEOUT))).await;
+            let (consistency, tokens) = (Consistency::Linearizable, Vec::new());
+            client
+                .search(member, SearchRequest { consistency, tokens, allow_partial: true, ..self.create_search() })
+                .await;
+        }
+        client.check_history();
+        metrics::counter!("simulator_stopped_clusters_total").increment(1);
+    }
+
     /// Wipes one disk, and rolls another one back in place or to the disk that it has replaced. A shard may stop, but must
     /// not serve its old state.
     pub async fn check_wipe_with_rollback(&self) -> Result<(), String> {
@@ -144,5 +160,69 @@ impl Workload<'_> {
         client.check_history();
         metrics::counter!("simulator_wipes_with_rollback_total").increment(1);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use raftsearch_model::CollectionRequest;
+    use raftsearch_node::Tuning;
+    use raftsearch_simulation::Simulation;
+
+    use super::*;
+    use crate::{Client, Cluster, Scenario};
+
+    /// Runs `steps` on three nodes that should be available, and returns the names of the failed checks.
+    fn list_failed_checks(steps: impl AsyncFnOnce(&Workload, &Cluster)) -> Vec<String> {
+        let cluster = Cluster::new(Simulation::new(0), 3, 0, Tuning::create_for_simulation());
+        cluster.run(async {
+            let request = CollectionRequest { shards: Some(2), ..CollectionRequest::new(1) };
+            let client = Client::create_collection(&cluster, &request).await.unwrap();
+            client.wait_until_converged().await.unwrap();
+            let scenario = Scenario::sample(&mut cluster.simulation.create_generator());
+            steps(&Workload::new(&client, &Scenario { expects_availability: true, ..scenario }), &cluster).await;
+        });
+        Vec::from_iter(BTreeSet::from_iter(cluster.list_violations().into_iter().map(|violation| violation.check)))
+    }
+
+    #[test]
+    fn a_queued_write_and_an_incomplete_shard_list_are_violations() {
+        let checks = list_failed_checks(async |workload, cluster| {
+            let leader = workload.client.get_shards(&cluster.get_member(1)).await.unwrap()[0].leader.unwrap();
+            let member = cluster.get_member(leader);
+            cluster.isolate_member(&member);
+            // The leader has not noticed its isolation yet.
+            workload.check_refusal(&member, 0, Outage::Isolation).await;
+            workload.check_shard_list(&member, &[0, 1, 2], Outage::Isolation).await;
+        });
+        assert_eq!(checks, ["refusal", "shard list"]);
+    }
+
+    #[test]
+    fn a_failed_request_to_a_node_without_a_recorded_fault_is_a_violation() {
+        let checks = list_failed_checks(async |workload, cluster| {
+            cluster.isolate_member(&cluster.get_member(1));
+            for _ in 0..20 {
+                workload.send_request().await;
+            }
+        });
+        assert_eq!(checks, ["availability"]);
+    }
+
+    #[test]
+    fn a_lost_write_of_a_stopped_cluster_is_a_violation() {
+        let checks = list_failed_checks(async |workload, cluster| {
+            let members = cluster.list_members();
+            let images = Vec::from_iter(members.iter().map(|member| member.host.get_disk().create_image()));
+            for _ in 0..20 {
+                workload.send_request().await;
+            }
+            members.iter().zip(&images).for_each(|(member, image)| member.restore_disk(image, true));
+            cluster.wait_until_healthy().await.unwrap();
+            workload.check_stopped_cluster().await;
+        });
+        assert!(checks.contains(&"StaleRead".to_owned()), "{checks:?}");
     }
 }

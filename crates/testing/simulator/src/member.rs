@@ -75,7 +75,7 @@ pub struct Member {
     pub(crate) full_disks: FaultCounter,
     /// Whether the disk may hold damaged or old data that the node has not noticed.
     pub(crate) is_damaged: Cell<bool>,
-    /// Whether a process has started since the last wipe or rollback of any disk.
+    /// Whether a process has started since the last wipe or rollback of any disk in a redundant cluster.
     pub(crate) has_restarted: Cell<bool>,
     /// Whether a drain was requested.
     pub(crate) is_leaving: Cell<bool>,

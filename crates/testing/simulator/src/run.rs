@@ -94,7 +94,13 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     let result = tokio::select! {
         biased;
         result = run_workload(&workload, &injector, scenario) => result,
-        Err(problem) = workload.recover_stopped_pairs() => Err(problem),
+        result = workload.recover_stopped_pairs() => match result {
+            Ok(()) => {
+                workload.check_stopped_cluster().await;
+                return Ok(());
+            }
+            error => error,
+        },
     };
     // The next steps may lose writes, so the history ends before them.
     client.check_history();
@@ -182,24 +188,36 @@ mod tests {
     use super::*;
     use crate::Counters;
 
-    #[test]
-    fn final_checks_follow_the_recovery_of_a_stopped_pair() {
-        let run_until_stopped = |seed| {
+    /// Runs seeds with wipes and restarts until one increments `counter_name`, and returns that run's counters.
+    fn run_until_counted(replica_count: u32, has_overlapping_losses: bool, counter_name: &str) -> Counters {
+        let run_seed = |seed| {
             let (simulation, counters) = (Simulation::new(seed), Counters::default());
-            let _recorder = metrics::set_default_local_recorder(&counters);
             let mut scenario = Scenario {
                 founder_count: 3,
                 faults: vec![Fault::Wipe, Fault::InstantRestart],
                 concurrent_fault_count: 3,
                 expects_availability: false,
                 has_majority_loss: true,
+                has_overlapping_losses,
                 ..Scenario::sample(&mut simulation.create_generator())
             };
-            scenario.collection.replicas = Some(2);
-            assert_eq!(run_simulation(simulation, &scenario, None).violations, [], "seed {seed}");
-            Some(counters.get_values()).filter(|values| values.contains_key("simulator_stopped_pairs_total"))
+            scenario.collection.replicas = Some(replica_count);
+            let report = metrics::with_local_recorder(&counters, || run_simulation(simulation, &scenario, None));
+            assert_eq!(report.violations, [], "seed {seed}");
+            counters
         };
-        let values = (0..40).find_map(run_until_stopped).expect("a pair stops in one of the runs");
-        assert_eq!(values.get("simulator_majority_losses_total"), Some(&1));
+        let counters = (0..40).map(run_seed).find(|counters| counters.get_values().contains_key(counter_name));
+        counters.unwrap_or_else(|| panic!("no run increments {counter_name}"))
+    }
+
+    #[test]
+    fn final_checks_follow_the_recovery_of_a_stopped_pair() {
+        let counters = run_until_counted(2, false, "simulator_stopped_pairs_total");
+        assert_eq!(counters.get_values().get("simulator_majority_losses_total"), Some(&1));
+    }
+
+    #[test]
+    fn overlapping_wipes_stop_a_group_without_a_silent_loss() {
+        run_until_counted(3, true, "simulator_stopped_clusters_total");
     }
 }

@@ -52,6 +52,8 @@ pub struct Scenario {
     pub(crate) has_wipe_with_rollback: bool,
     /// The faults that follow the final checks, which are then repeated.
     pub(crate) fault_sequence: Option<FaultSequence>,
+    /// Whether a disk may be lost before the loss of another one is repaired.
+    pub(crate) has_overlapping_losses: bool,
     /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
     pub(crate) has_reindexes: bool,
 }
@@ -105,6 +107,7 @@ impl Scenario {
             has_majority_loss: generator.random_bool(0.2),
             has_wipe_with_rollback: generator.random_bool(if replica_count == 2 { 0.5 } else { 0.1 }),
             fault_sequence: FaultSequence::sample(generator, founder_count),
+            has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
             has_reindexes: false,
         }
     }

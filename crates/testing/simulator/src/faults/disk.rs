@@ -86,8 +86,10 @@ impl FaultInjector<'_> {
     /// of `member` is wiped.
     fn mark_damaged(&self, member: &Member) -> bool {
         // Damage that is noticed during a later fault would make that a second one.
-        let is_allowed = !self.scenario.expects_availability && self.can_lose_state(member);
-        member.is_damaged.set(member.is_damaged.get() || is_allowed);
+        if !self.scenario.expects_availability && self.can_lose_state(member) {
+            self.note_overlap();
+            member.is_damaged.set(true);
+        }
         member.is_damaged.get()
     }
 
@@ -149,7 +151,7 @@ impl FaultInjector<'_> {
     }
 
     pub(super) async fn wipe_disk(&self, member: &Rc<Member>) -> bool {
-        let is_allowed = self.can_lose_state(member) && !member.is_leaving.get();
+        let is_allowed = self.can_lose_disk(member) && !member.is_leaving.get();
         if is_allowed {
             self.note_state_loss();
             // The image of an intact disk stays, so that a rollback may return the replaced disk.

@@ -37,7 +37,7 @@ impl FaultInjector<'_> {
     pub(super) async fn destroy_node(&self, member: &Member) -> bool {
         // One of two replicas is replaced only when its node returns with another disk.
         let has_majority = self.scenario.collection.replicas >= Some(3);
-        let is_allowed = has_majority && self.can_lose_state(member) && self.prepare_departure(member);
+        let is_allowed = has_majority && self.can_lose_disk(member) && self.prepare_departure(member);
         if is_allowed {
             self.note_state_loss();
             member.host.cut_power();

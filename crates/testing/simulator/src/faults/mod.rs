@@ -20,7 +20,7 @@ use crate::scenario::choose;
 use crate::{Cluster, Member, Scenario};
 
 /// For this long a lost disk may still become a voter, because its peers have not noticed the loss.
-const STATE_LOSS_INTERVAL: Duration = Duration::from_millis(1500);
+const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(1500);
 
 /// A kind of fault or operator action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,18 +109,18 @@ pub(crate) struct FaultInjector<'a> {
     exclusion: RwLock<()>,
     /// Whether faults may destroy state or change the membership.
     are_lasting_faults_allowed: Cell<bool>,
-    /// No node loses durable state before this time.
-    next_state_loss_time: Cell<Duration>,
+    /// When the peers have noticed the last loss of durable state.
+    loss_detection_time: Cell<Duration>,
     /// An earlier state of each node's disk.
     disk_images: RefCell<BTreeMap<NodeId, DiskImage>>,
 }
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a Cluster, scenario: &'a Scenario) -> Self {
-        let (exclusion, are_lasting_faults_allowed, next_state_loss_time, disk_images) = Default::default();
+        let (exclusion, are_lasting_faults_allowed, loss_detection_time, disk_images) = Default::default();
         cluster.simulation.get_network().set_conditions(scenario.link_conditions.clone());
         let injector =
-            Self { cluster, scenario, exclusion, are_lasting_faults_allowed, next_state_loss_time, disk_images };
+            Self { cluster, scenario, exclusion, are_lasting_faults_allowed, loss_detection_time, disk_images };
         cluster.list_members().iter().for_each(|member| injector.reset_pool_latencies(member));
         injector
     }
@@ -228,17 +228,48 @@ impl<'a> FaultInjector<'a> {
         self.cluster.sleep_millis(range).await;
     }
 
+    /// Must precede the loss.
     fn note_state_loss(&self) {
-        self.cluster.list_members().iter().for_each(|member| member.has_restarted.set(false));
-        self.next_state_loss_time.set(self.cluster.simulation.get_elapsed() + STATE_LOSS_INTERVAL);
+        self.note_overlap();
+        if self.cluster.check_redundancy().is_ok() {
+            self.cluster.list_members().iter().for_each(|member| member.has_restarted.set(false));
+        }
+        self.loss_detection_time.set(self.cluster.simulation.get_elapsed() + LOSS_DETECTION_DELAY);
     }
 
-    /// Returns whether the cluster tolerates that `member` loses its durable state now.
-    fn can_lose_state(&self, member: &Member) -> bool {
+    /// Records whether a loss or damage that begins now may overlap an earlier loss.
+    fn note_overlap(&self) {
+        if self.cluster.simulation.get_elapsed() < self.loss_detection_time.get()
+            || self.cluster.check_redundancy().is_err()
+        {
+            metrics::counter!("simulator_overlapping_losses_total").increment(1);
+            self.cluster.may_have_lost_majority.set(true);
+        }
+    }
+
+    /// Returns whether `member` may lose its durable state now, apart from the state of the other replicas.
+    fn is_state_loss_enabled(&self, member: &Member) -> bool {
         self.are_lasting_faults_allowed.get()
-            && self.cluster.simulation.get_elapsed() >= self.next_state_loss_time.get()
             && self.scenario.collection.replicas >= Some(2)
             && self.cluster.list_members().iter().all(|other| other.id == member.id || !other.is_damaged.get())
-            && self.cluster.check_redundancy().is_ok()
+    }
+
+    /// Returns whether every voter is intact, so that `member` may be damaged or rolled back.
+    fn can_lose_state(&self, member: &Member) -> bool {
+        self.is_state_loss_enabled(member) && self.cluster.check_redundancy().is_ok()
+    }
+
+    /// Returns whether `member` may lose its whole disk. One founder keeps its own, or they would found a new cluster.
+    fn can_lose_disk(&self, member: &Member) -> bool {
+        let is_remaining_founder = |other: &Rc<Member>| {
+            other.id != member.id
+                && other.id <= self.scenario.founder_count
+                && other.is_ready()
+                && !other.is_leaving.get()
+        };
+        self.can_lose_state(member)
+            || (self.scenario.has_overlapping_losses
+                && self.is_state_loss_enabled(member)
+                && self.cluster.list_members().iter().any(is_remaining_founder))
     }
 }
