@@ -1,7 +1,8 @@
-"""Reindexes and changes of the replica count stay within the memory limit."""
+"""Reindexes and changes of the replica count."""
 
 from support.cluster import Cluster
-from support.system import wait_until
+from support.disks import flip_byte
+from support.system import poll_until, wait_until
 
 LIMIT_MIB = 256
 ARGUMENTS = ("--cores", "2", "--memory-limit", f"{LIMIT_MIB}MiB")
@@ -36,3 +37,23 @@ def test_first_elections_of_new_shards_are_no_failovers():
         cluster.send_checked(1, "POST", f"{collection}/reindex", {"shards": 4})
         wait_until(lambda: cluster.read_json(collection).get("shards") == 4)
         assert cluster.read_metric(1, "raftsearch_raft_failovers_total") == 0
+
+
+def test_reindex_does_not_switch_to_a_damaged_shard():
+    with Cluster(1) as cluster:
+        collection, other = cluster.create_collection(shards=2), cluster.create_collection("other", shards=1)
+        lines = [{"id": str(index), "text": f"ticket {index} " * 300} for index in range(600)]
+        shards = [item["shard"] for item in cluster.write_bulk(collection, lines)]
+        # Shard 0 keeps few documents, so its copy ends first.
+        deletions = [{"id": str(index), "op": "delete"} for index, shard in enumerate(shards) if shard == 0][15:]
+        cluster.write_bulk(collection, deletions)
+        cluster.send_checked(1, "POST", f"{collection}/reindex", {"shards": 4, "max_documents_per_second": 40})
+        directory = cluster.get_data_directory(1) / "data/groups/4"  # The new shard 0.
+        # A purge checkpoints every group.
+        wait_until(lambda: cluster.send_checked(1, "POST", f"{other}/purge") and any(directory.glob("*")))
+        cluster.stop_node(1)
+        file = max(directory.iterdir(), key=lambda file: file.stat().st_size)
+        flip_byte(file, file.stat().st_size - 10)
+        cluster.start_node(1)
+        assert not poll_until(lambda: cluster.read_json(collection).get("shards") == 4, 22)
+        assert len(cluster.scroll_documents(collection)) == len(lines) - len(deletions)

@@ -116,7 +116,8 @@ impl CollectionRoutes {
         Token { collection: self.id, shard: 0, index: self.get_group(0).get_placement().epoch << EPOCH_SHIFT }
     }
 
-    pub(crate) fn get_group(&self, shard: ShardId) -> &GroupRoute {
+    /// Returns the route of `shard`.
+    pub fn get_group(&self, shard: ShardId) -> &GroupRoute {
         &self.shards[shard as usize].group
     }
 

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use raftsearch_model::get_epoch;
 
 use super::PROPOSAL_TIMEOUT;
-use super::readiness::fetch_read_index;
+use super::readiness::{create_document_probe, fetch_read_index};
 use crate::member::Member;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ async fn remove_redundant_files(member: &Member) {
     }
     let checks = state.collections.values().flat_map(|collection| {
         collection.iter_groups().map(move |(group, placement)| async move {
-            let index = fetch_read_index(member, group, placement).await.ok();
+            let index = fetch_read_index(member, group, placement, create_document_probe()).await.ok();
             let index = index.or_else(|| member.multiraft.find_blocked_snapshot_index(group))?;
             (get_epoch(index) == collection.first_epoch).then_some(group)
         })

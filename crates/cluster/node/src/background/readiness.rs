@@ -5,7 +5,7 @@ use std::time::Duration;
 use raftsearch_coordinator::protocol::LeaderAction;
 use raftsearch_coordinator::{GroupRoute, LeaderFailure, Placement};
 use raftsearch_metadata::{ClusterState, ShardPlacement};
-use raftsearch_model::LogIndex;
+use raftsearch_model::{DocumentKey, LogIndex};
 use raftsearch_multiraft::GroupId;
 
 use super::{PROPOSAL_TIMEOUT, registration};
@@ -84,17 +84,24 @@ fn is_voter_without_space(member: &Member, group: GroupId) -> bool {
 }
 
 async fn is_leaderless(member: &Member, group: GroupId, placement: &ShardPlacement) -> bool {
-    matches!(fetch_read_index(member, group, placement).await, Err(LeaderFailure::NoQuorum))
+    matches!(fetch_read_index(member, group, placement, LeaderAction::ReadIndex).await, Err(LeaderFailure::NoQuorum))
 }
 
 pub(super) async fn fetch_read_index(
     member: &Member,
     group: GroupId,
     placement: &ShardPlacement,
+    action: LeaderAction,
 ) -> Result<LogIndex, LeaderFailure> {
     let route = GroupRoute::new(group.0);
     route.set_placement(Placement { nodes: placement.iter_nodes().collect(), ..Placement::default() });
     let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
-    let result = member.coordinator.call_leader(&route, LeaderAction::ReadIndex, deadline).await;
+    let result = member.coordinator.call_leader(&route, action, deadline).await;
     result.map(|reply| reply.index)
+}
+
+/// Returns a read whose reply has a read index and proves that the leader has the shard's documents. A damaged replica
+/// can lead, and gives a plain read index without them.
+pub(super) fn create_document_probe() -> LeaderAction {
+    LeaderAction::Get(DocumentKey::new("", ""))
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_metadata::{Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress};
 use raftsearch_model::{
     ChangeQuery, CollectionId, DocumentChange, Error, ErrorCode, FeedPosition, FormatVersion, LogIndex, ShardChanges,
@@ -16,6 +17,7 @@ use super::commit_command;
 use super::pages::{MAX_PAGE_BYTES, PageBudget};
 use super::reports::Reports;
 use crate::background::PROPOSAL_TIMEOUT;
+use crate::background::readiness::create_document_probe;
 use crate::catalog::{CollectionEntry, LocalReplica};
 use crate::member::Member;
 
@@ -308,14 +310,17 @@ impl<'a> Copier<'a> {
         }
     }
 
-    /// Returns whether this copier's share of the shards of `target` each have a leader with a majority, in the epoch of
-    /// their imports. An import may be minutes old, and a switch to a lost shard would lose its documents.
+    /// Returns whether this copier's share of the shards of `target` each have an intact leader with a majority, in the
+    /// epoch of their imports. An import may be minutes old, and a switch to a lost shard would lose its documents.
     async fn confirm_majorities(&self, reindex: &Reindex, target: &CollectionEntry) -> bool {
-        let shards = Vec::from_iter((self.shard..target.routes.settings.shards).step_by(reindex.shards.len()));
+        let shards = (self.shard..target.routes.settings.shards).step_by(reindex.shards.len());
         let deadline = self.member.runtime.now() + CONFIRMATION_TIMEOUT;
-        let indexes = self.member.coordinator.get_read_indexes(&target.routes, &shards, deadline).await;
-        let expected_epoch = Some(get_epoch(reindex.import_indexes[0]));
-        indexes.is_ok_and(|indexes| indexes.into_iter().all(|index| index.map(get_epoch) == expected_epoch))
+        let probe = |shard| {
+            self.member.coordinator.call_leader(target.routes.get_group(shard), create_document_probe(), deadline)
+        };
+        let replies = join_all(shards.map(probe)).await;
+        let expected_epoch = get_epoch(reindex.import_indexes[0]);
+        replies.into_iter().all(|reply| reply.is_ok_and(|reply| get_epoch(reply.index) == expected_epoch))
     }
 
     /// Returns whether the local replicas of `target` would serve searches as fast as they will later.
