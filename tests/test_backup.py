@@ -540,3 +540,12 @@ def test_retention_spares_the_tenants_that_a_restore_left_out(cluster, tmp_path,
     assert len(list((tmp_path / "manifests").iterdir())) == 2
     drop_and_restore(cluster, tmp_path, "--backup=1")
     assert cluster.read_json(collection)["document_count"] == 40
+
+
+def test_unfinished_restore_to_another_cluster_stops_no_backup_of_an_alias(cluster, tmp_path):
+    with Cluster(1) as source:
+        create_tickets(source)
+        source.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})
+        back_up(source, tmp_path, "--collection=current")
+        run_refused_restore(cluster, tmp_path)
+        back_up(source, tmp_path, "--collection=current")

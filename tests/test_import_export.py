@@ -2,6 +2,7 @@
 
 import json
 import os
+import threading
 import time
 
 import pytest
@@ -333,3 +334,19 @@ def test_last_row_wins_if_the_body_limit_changes_between_runs(importer, limits):
         result = importer.run_import("--checkpoint", "checkpoint")
         assert ("resumes it" in result.stderr) == bool(last_text)
     assert importer.read_texts() == texts[-1:]
+
+
+def test_export_shrinks_a_page_that_times_out():
+    def stall_large_pages(request, forward):
+        if "/scroll" in request.path and json.loads(request.body)["limit"] > 10:
+            finished.wait()
+            return None
+        return forward(request)
+
+    finished = threading.Event()
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), stall_large_pages) as proxy:
+        cluster.write_bulk(cluster.create_collection(), [{"id": "1", "text": "refund"}])
+        try:
+            assert "refund" in run_checked_command("export", "tickets", "--url", proxy.url, timeout=100).stdout
+        finally:
+            finished.set()

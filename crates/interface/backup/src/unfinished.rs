@@ -54,7 +54,8 @@ impl UnfinishedRestore {
                 Err(error) if matches!(error.get_code(), Some(ErrorCode::InvalidToken | ErrorCode::NotFound)) => {
                     Ok(false)
                 }
-                result => Ok(result.map(|_| true)?),
+                // An alias leaves out another collection's token.
+                result => Ok(!result?.is_empty()),
             },
         }
     }

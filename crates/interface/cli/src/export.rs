@@ -196,7 +196,14 @@ impl Export {
         let selection = SearchRequest { tenant: tenant.to_owned(), ..self.selection.clone() };
         let start = Instant::now();
         let page = loop {
-            match self.collection.scroll(selection.clone(), limit, cursor).await {
+            let scroll = self.collection.scroll(selection.clone(), limit, cursor);
+            // The client would repeat a page that a slow link cannot deliver at the same size.
+            let Ok(result) = tokio::time::timeout(if limit > 1 { PAGE_TIMEOUT } else { Duration::MAX }, scroll).await
+            else {
+                limit = limit.div_ceil(8);
+                continue;
+            };
+            match result {
                 Err(error) if error.get_code() == Some(ErrorCode::TooLarge) && limit > 1 => limit = limit.div_ceil(8),
                 Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => {
                     bail!(COLLECTION_CHANGED)
