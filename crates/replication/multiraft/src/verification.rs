@@ -1,9 +1,11 @@
 //! Verifies the files that a restart would open, which a running state machine may never read.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use raftsearch_runtime::Pool;
+use tokio::sync::oneshot;
 
 use crate::driver::Command;
 use crate::{GroupId, MultiRaft, ReplicaHandle};
@@ -28,6 +30,25 @@ impl MultiRaft {
             handle.report_corruption();
         }
     }
+}
+
+/// Verifies the files of `handle` once `checkpoint` has finished or timed out. Sets the returned flag if they are intact,
+/// and otherwise has the replica rebuilt.
+pub(crate) fn spawn_verification(handle: Arc<ReplicaHandle>, checkpoint: oneshot::Receiver<()>) -> Arc<AtomicBool> {
+    let (is_verified, runtime) = (Arc::<AtomicBool>::default(), handle.shared.runtime.clone());
+    let flag = is_verified.clone();
+    runtime.clone().spawn(async move {
+        let deadline = runtime.now() + handle.shared.tuning.quorum_timeout * CHECKPOINT_QUORUM_TIMEOUTS;
+        runtime.timeout_at(deadline, checkpoint).await.ok();
+        match verify_files(&handle, &[]).await {
+            Ok(()) => flag.store(true, Relaxed),
+            Err(error) => {
+                tracing::error!(group = %handle.get_group(), "the last checkpoint is damaged: {error:#}");
+                handle.report_corruption();
+            }
+        }
+    });
+    is_verified
 }
 
 async fn verify_files(handle: &Arc<ReplicaHandle>, verified_files: &[String]) -> anyhow::Result<()> {

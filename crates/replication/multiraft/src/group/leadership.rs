@@ -8,7 +8,7 @@ use raftsearch_model::{LogIndex, NodeId};
 
 use super::{Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::driver::ReadSender;
-use crate::wire::Position;
+use crate::wire::{NodeHealth, Position};
 use crate::{Configuration, Member, ReplicaId};
 
 /// A follower counts as responsive while its last heartbeat response is at most this old.
@@ -166,8 +166,12 @@ impl Group {
     /// Hands the leadership to the preferred leader, or to any fit voter if this replica should not keep it.
     fn transfer_if_misplaced(&mut self, context: &mut Context) {
         let is_outgoing = !self.configuration.voters.iter().any(|voter| voter.replica == self.raft.id);
-        let must_leave = is_outgoing || self.declines_leadership(context);
-        let preferred_leader = self.get_target().preferred_leader;
+        // The voter that is to remain alone must lead first, even if its disk is full.
+        let sole_node = self.find_sole_target_voter(context).map(|voter| voter.node);
+        let must_lead = |node: NodeId, health: NodeHealth| sole_node == Some(node) && health.is_disk_full;
+        let must_stay = must_lead(context.shared.node, context.peers.own_health) && !self.handle.is_damaged();
+        let must_leave = is_outgoing || (self.declines_leadership(context) && !must_stay);
+        let preferred_leader = sole_node.or(self.get_target().preferred_leader);
         let is_preferred = preferred_leader.is_none_or(|node| node == context.shared.node);
         if !must_leave && (is_preferred || context.transfer_budget == 0 || self.raft.has_pending_conf()) {
             return;
@@ -182,7 +186,10 @@ impl Group {
             voter.replica != self.raft.id
                 && (must_leave || preferred_leader == Some(voter.node))
                 && self.is_caught_up(context, voter.replica)
-                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+                && context
+                    .peers
+                    .get_live_member(voter)
+                    .is_some_and(|peer| !peer.health.declines_leadership || must_lead(voter.node, peer.health))
         });
         let Some(&successor) = successors.min_by_key(|voter| self.get_leader_rank(voter)) else { return };
         tracing::debug!(group = %self.id, node = successor.node, "transferring the leadership");

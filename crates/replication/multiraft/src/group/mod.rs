@@ -19,6 +19,7 @@ mod survivor;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use raft::{Raft, StateRole};
@@ -136,6 +137,8 @@ pub(crate) struct Group {
     configuration: Arc<Configuration>,
     /// The newest target that was set on this node.
     local_target: Option<Target>,
+    /// The version of the last target that made this replica verify its files, and whether they have passed.
+    verification: Option<(u64, Arc<AtomicBool>)>,
     /// Recent senders that `configuration` does not list, so that they can be answered.
     unlisted_senders: Vec<Member>,
     durability: Durability,
@@ -192,6 +195,7 @@ impl Group {
             raft,
             configuration: checkpoint.configuration.clone(),
             local_target: None,
+            verification: None,
             unlisted_senders: Vec::new(),
             durability: Durability::new(record.hard_state),
             held_messages: Vec::new(),

@@ -182,3 +182,31 @@ fn a_group_below_its_target_gains_the_voters_that_are_available() {
         cluster.wait_until_placed(GROUP, &[1, 2], &[]).await;
     });
 }
+
+#[test]
+fn a_damaged_replica_is_repaired_before_it_becomes_the_only_one() {
+    for node in [1, 2] {
+        run_group(Tuning::create_for_small_logs(), async |cluster| {
+            cluster.write_many(GROUP, 300).await;
+            cluster.sleep(500).await;
+            let (path, _) = cluster.list_files(node, "groups").into_iter().max_by_key(|(_, length)| *length).unwrap();
+            cluster.get_host(node).get_disk().modify_file(&path, |content| content[5] ^= 1).unwrap();
+            cluster.set_target(GROUP, &[node], &[]);
+            cluster.wait_until_placed(GROUP, &[node], &[]).await;
+            cluster.get_host(node).kill();
+            cluster.start(node);
+            cluster.wait_until_converged(GROUP, &[node]).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_on_a_full_disk_can_become_the_only_one() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.write_many(GROUP, 10).await;
+        cluster.get_host(2).get_disk().set_available_bytes(Some(0));
+        cluster.sleep(3000).await;
+        cluster.set_target(GROUP, &[2], &[]);
+        cluster.wait_until_placed(GROUP, &[2], &[]).await;
+    });
+}

@@ -1,0 +1,15 @@
+# A change to one replica kept a damaged copy
+
+**Found by** a model that tested the operator's tasks, and wrote none of the code.
+
+**How it showed.** One byte of a segment was damaged, and nothing had read it yet. A change from three replicas to one deleted both intact copies, and the shard was lost.
+
+**Cause.** The remaining replica only had to be caught up. The rewrite that adds parity found the damage after the peers were gone.
+
+**Fix.** The voter that is to remain first becomes the leader, also on a full disk, so no new message is needed. It writes a checkpoint and verifies its files, and
+only then proposes the removal of the others. After damage it is rebuilt from them, and starts over.
+
+**Test.** `a_damaged_replica_is_repaired_before_it_becomes_the_only_one`.
+
+**Cost.** The change reads each shard once more, and waits while the remaining replica's disk is slow. Damage between the verification and the end of the parity
+rewrite still cannot be repaired.
