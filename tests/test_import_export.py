@@ -94,7 +94,9 @@ def test_resumed_append_is_not_retried_after_its_key_expires(importer):
     importer.write_rows({"id": 1, "text": "a"}, {"op": "patch", "id": 1, "append": "interrupt"})
     options = ("--checkpoint=checkpoint", "--url", importer.proxy.url)
     command = ("import", importer.name, "rows", "--tenant=t", *options)
-    importer.proxy.handle = lambda request, forward: ProxyResponse(502) if request.body else forward(request)
+    importer.proxy.handle = lambda request, forward: (
+        ProxyResponse(502) if b"append" in request.body else forward(request)
+    )
     run_command(*command, "--retry-timeout=0", cwd=importer.directory)
     checkpoint = json.loads((importer.directory / "checkpoint").read_text())
     checkpoint["append_times"]["0"]["secs_since_epoch"] = int(time.time()) - 590
@@ -261,7 +263,7 @@ def test_resumed_import_does_not_halve_a_request_that_may_have_applied(cluster, 
 
     def drop_response(request, forward):
         response = forward(request)
-        return None if request.body else response
+        return None if b"append" in request.body else response
 
     with Proxy(cluster.get_port(1), drop_response) as proxy:
         path = cluster.create_collection()

@@ -32,7 +32,7 @@ pub struct Checkpoint {
     /// A random part of all idempotency keys, so that a resumed import repeats the keys of its unfinished batches.
     pub import_id: u64,
     pub counts: Counts,
-    /// The token of the first write, which identifies the collection.
+    /// A token that identifies the collection.
     pub token: Option<Token>,
     /// The first token of each shard, which a forced recovery of that shard invalidates.
     #[serde(default)]
@@ -67,7 +67,12 @@ impl Checkpoint {
         while let length @ 1.. = file.read(&mut buffer)? {
             hasher.update(&buffer[..length]);
         }
-        let empty = Self { input_hash: hasher.digest(), ..Self::new() };
+        // Skipped rows yield no token. Earlier releases lack this route or its parameter.
+        let token = match collection.fetch_initial_tokens().await {
+            Err(error) if matches!(error.get_code(), Some(ErrorCode::NotFound | ErrorCode::InvalidRequest)) => None,
+            result => result?.pop(),
+        };
+        let empty = Self { input_hash: hasher.digest(), token, ..Self::new() };
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(empty),
             result => result?,
