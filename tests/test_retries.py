@@ -9,7 +9,7 @@ from raftsearch import ApiError, BulkError, Client
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.system import run_checked_command
+from support.system import run_checked_command, run_command
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
 ALIAS = "/v1/collections/current"
@@ -250,3 +250,31 @@ def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves_at_versi
         with pytest.raises(ApiError) as raised:
             client.open_collection("current").put("1", vector=[1, 0])
         assert raised.value.code == "outcome_unknown"
+
+
+def test_collection_with_the_name_of_a_removed_alias_does_not_inherit_its_keys():
+    with Cluster(1) as cluster:
+        cluster.create_collection()
+        move_alias(cluster, "tickets")
+        put_keyed_document(cluster, "current")
+        cluster.send_checked(1, "DELETE", "/v1/aliases/current")
+        collection = cluster.create_collection("current")
+        put_keyed_document(cluster, "current")
+        assert list(cluster.scroll_documents(collection)) == ["1"]
+
+
+def test_import_that_only_skipped_rows_does_not_resume_in_another_collection(tmp_path):
+    def refuse_last_batch(request, forward):
+        return ProxyResponse(403) if b'"id":"3"' in request.body else forward(request)
+
+    lines = [{"id": str(index)} for index in range(4)]
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines(lines))
+    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint"]
+    command += ["--batch-size=2", "--no-overwrite", "--url"]
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, lines)
+        run_command(*command, proxy.url)
+        cluster.send_checked(1, "DELETE", collection)
+        cluster.create_collection()
+        assert "another collection" in run_command(*command, cluster.get_url()).stderr

@@ -57,7 +57,7 @@ impl Node {
 }
 
 impl Context<'_> {
-    /// Returns the `routes` of `name`. For a keyed write, they include the collections that `name` has recently stood for.
+    /// Returns the `routes` of `name`. For a keyed write through an alias, they include the collections that it has recently stood for.
     pub(super) fn select_write_routes(
         &self,
         name: &str,
@@ -65,7 +65,12 @@ impl Context<'_> {
         idempotency_key: Option<RequestKey<'_>>,
     ) -> Result<Arc<CollectionRoutes>> {
         let snapshot = self.member.catalog.snapshot.load();
-        let moves = snapshot.state.extension_3.alias_moves.get(name).filter(|_| idempotency_key.is_some());
+        let moves = snapshot
+            .state
+            .extension_3
+            .alias_moves
+            .get(name)
+            .filter(|_| idempotency_key.is_some() && name != routes.name);
         let Some(moves) = moves else { return Ok(routes.clone()) };
         let entries = Vec::from_iter(moves.iter().filter_map(|(_, target)| snapshot.find_entry(target)));
         routes.derive_alias_routes(entries.iter().map(|entry| &*entry.routes)).map(Arc::new)
