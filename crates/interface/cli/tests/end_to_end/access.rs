@@ -253,7 +253,8 @@ fn backup_key_takes_a_whole_backup_and_changes_nothing() {
     for (method, path) in cluster.list_routes("acme") {
         let is_allowed = method == Method::GET
             && (["/v1/collections", "/v1/aliases", TICKETS].contains(&path.as_str()) || path.ends_with("/export"))
-            || path.ends_with("/export_deleted_versions");
+            || path.ends_with("/export_deleted_versions")
+            || path.ends_with("/resolve_tokens");
         assert_eq!(cluster.send(&key, method, &path, "{}").status != 403, is_allowed, "{path}");
     }
 
