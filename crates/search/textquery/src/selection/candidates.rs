@@ -1,6 +1,7 @@
 //! The terms that every document with a literal has in an index of version 2 or later, whatever surrounds the literal.
 
 use raftsearch_analyzer::{Analyzer, Scratch, TokenKind};
+use raftsearch_runtime::should_stop;
 
 use super::literal::Literal;
 use super::numbers::is_digit;
@@ -22,9 +23,7 @@ pub(super) fn list_necessary_patterns(analyzer: Analyzer, literal: &Literal) -> 
     let patterns = words.iter().enumerate().filter_map(|(index, word)| {
         let (term, is_first, is_last) = (list.get_term(word), index == 0, index + 1 == words.len());
         if term.starts_with(is_unspaced) {
-            // In a longer run, a single character of Thai, Lao, Khmer or Myanmar has no term.
-            let run = TokenList::new(analyzer, &term.repeat(2), &mut Scratch::default());
-            let has_term = run.tokens.iter().any(|token| run.get_term(token) == term);
+            let has_term = !may_lack_term(analyzer, term);
             return has_term.then(|| vec![create_pattern(term, (is_last && literal.is_prefix).then(|| term.into()))]);
         }
         let leading_digit_count = term.chars().take_while(char::is_ascii_digit).count();
@@ -36,6 +35,16 @@ pub(super) fn list_necessary_patterns(analyzer: Analyzer, literal: &Literal) -> 
         (!may_differ).then(|| vec![create_pattern(term, prefix)])
     });
     patterns.collect()
+}
+
+/// Returns whether `text` has a single character of Thai, Lao, Khmer or Myanmar, which has no term in a longer run.
+pub(super) fn may_lack_term(analyzer: Analyzer, text: &str) -> bool {
+    let mut terms = analyzer.analyze_query(text).into_iter().take_while(|_| !should_stop(1000));
+    terms.any(|term| {
+        let mut has_term = !term.starts_with(is_unspaced);
+        analyzer.tokenize(&term.repeat(2), &mut Scratch::default(), |token| has_term |= token.term == term);
+        !has_term
+    })
 }
 
 /// Returns the patterns of all groups of `digits` that have the digit at `index`.

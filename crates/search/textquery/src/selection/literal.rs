@@ -107,11 +107,14 @@ pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> 
             if word.is_empty() {
                 continue;
             }
+            let has_ending = word.end < text.len();
+            let word = word.start..text[word.end..].strip_prefix("'s").map_or(word.end, |rest| text.len() - rest.len());
             let tag = add_brackets(text, word.clone());
             // The punctuation of `ORD-*` and `(SPAM)*` ends no sentence.
-            if is_prefix && word.end < text.len() && text[range.end..].chars().all(is_in_prefix) {
+            if is_prefix && has_ending && text[range.end..].chars().all(is_in_prefix) {
                 let is_enclosed = text[chunk.start..range.start] == *"(" && range.end < text.len();
                 ranges.push(if is_enclosed { chunk.start } else { tag.start }..text.len());
+                return ranges;
             } else if has_identifier(analyzer, &text[word.clone()], &mut scratch) {
                 ranges.push(word);
             } else if tag != word || text[word].contains(|next| next == '*' || is_unspaced(next)) {

@@ -16,11 +16,11 @@ use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptio
 use raftsearch_runtime::should_stop;
 
 use self::boundaries::FieldText;
-use self::candidates::list_necessary_patterns;
+use self::candidates::{list_necessary_patterns, may_lack_term};
 use self::literal::{Literal, find_literals, has_identifier};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
-use crate::tokens::{TokenList, is_unspaced};
+use crate::tokens::TokenList;
 use crate::{Clause, Role, TextQuery, is_same_field};
 
 /// A literal, and what the text demands of it.
@@ -213,7 +213,7 @@ fn split_literals<'a>(
     let has_prefix = item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded);
     let (mut pieces, mut conditions, mut start) = (Vec::new(), Vec::new(), 0);
     let ranges = match spelling.trim() {
-        phrase if item.is_quoted && phrase.contains(is_unspaced) => {
+        phrase if item.is_quoted && may_lack_term(analyzer, phrase) => {
             Vec::from_iter(spelling.find(phrase).map(|start| start..start + phrase.len()))
         }
         _ => find_literals(analyzer, spelling, has_prefix),

@@ -357,3 +357,32 @@ fn a_script_without_spaces_matches_as_written() {
         check_cases(&["standard"], &json!({"syntax": "simple", "operator": operator}), cases);
     }
 }
+
+#[test]
+fn a_possessive_ending_belongs_to_its_literal() {
+    let cases: &[Case] = &[
+        ("麦当劳McDonald's", &["在麦当劳McDonald's吃", "麦当劳McDonald’s"], &["麦当劳 s"]),
+        ("[John's]", &["[John's]"], &["[John Smith] s"]),
+        ("PROJ-12's owner", &["PROJ-12's owner"], &["PROJ-123's owner"]),
+        ("jo@x.example's", &["jo@x.example's order"], &["ann.jo@x.example's"]),
+    ];
+    check_cases(&["standard", "english"], &json!({}), cases);
+}
+
+#[test]
+fn punctuation_separates_the_words_of_a_quotation_in_every_script() {
+    let cases: &[Case] = &[
+        ("\"订单 48213\"", &["您的订单：48213", "订单48213"], &["订单：48213-2", "48213订单", "订单号48213"]),
+        ("\"ジョン スミス\"", &["ジョン・スミス様"], &["ジョンとスミス"]),
+        ("\"请退款。\"", &["请退款"], &["请退、款"]),
+        ("\"3月 refund\"", &["在3月, refund"], &["3个月 refund 3月"]),
+        ("\"วันที่ ok\"", &["วันที่: ok"], &["ok วันที่"]),
+    ];
+    check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
+}
+
+#[test]
+fn the_last_punctuation_of_a_prefix_may_have_an_asterisk() {
+    let cases: &[Case] = &[("count(*)", &["select count(*) from t"], &["count *", "count(id)"])];
+    check_cases(&["standard"], &json!({"prefix": true}), cases);
+}
