@@ -22,8 +22,9 @@ static LOCALIZED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(r"^[(−+-]?([$€£¥]\s?-?)?((\d{1,3}([,.'’\s]\d{3})+|\d+)([.,]\d+)?|\.\d+)\s?[)$€£¥-]?$")
 });
 /// Digits that a number would not keep: a leading zero, a phone number, a serial number, or a code such as `12E3`.
-static NUMERIC_CODE: LazyLock<Regex> =
-    LazyLock::new(|| compile_pattern(r"^(0\d+(\.\d+)?|\+\d{7,}|\+\d{1,3}\.\d{9,}|\d{20,}|\d+[eE]\d+)$"));
+static NUMERIC_CODE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^(0\d+|\+\d{7,}|\d{20,}|\d+[eE]\d+)$"));
+/// A code such as `01.10` or a phone number such as `+1.2025550140`, unless its column is named like an amount.
+static DECIMAL_CODE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"^(0\d+\.\d+|\+\d{1,3}\.\d{9,})$"));
 static DATE_NAME: LazyLock<Regex> = LazyLock::new(|| compile_name_pattern("date|created|updated|modified|due|at$"));
 static CODE_NAME: LazyLock<Regex> = LazyLock::new(|| {
     compile_name_pattern(r"\pL*version|ver|release|build|firmware|revision|os|code|sku|section|phone|mobile|fax|ip|id")
@@ -167,6 +168,7 @@ impl ColumnProfile {
 #[derive(Default)]
 struct NumberProfile {
     has_code: bool,
+    has_decimal_code: bool,
     /// A cell that is not a JSON number.
     localized: Example,
     /// A cell with a point.
@@ -196,6 +198,7 @@ impl NumberProfile {
         if !is_plain && !LOCALIZED_NUMBER.is_match(cell) {
             return false;
         }
+        self.has_decimal_code |= !is_plain && DECIMAL_CODE.is_match(cell);
         self.localized.record_if(!is_plain, example);
         self.point.record_if(cell.contains('.'), example);
         self.currency.record_if(!is_plain && cell.contains(CURRENCY_SYMBOLS), example);
@@ -220,6 +223,9 @@ impl NumberProfile {
             return Ok(ColumnType::String);
         }
         let is_quantity_name = is_quantity_name && !is_code_name;
+        if self.has_decimal_code && !is_quantity_name {
+            return Ok(ColumnType::String);
+        }
         let suggestion = "number, decimal-comma or string";
         counterexample.check_absence(name, suggestion)?;
         self.currency.check_absence(name, "number, decimal-comma, or string to keep the currency")?;

@@ -169,8 +169,36 @@ impl Record<'_> {
 
     /// Returns whether each cell of several lines is prose.
     fn has_only_prose(&self) -> bool {
-        let Dialect { delimiter, terminator, .. } = self.dialect;
-        self.cells.iter().all(|cell| memchr(terminator, cell.trim_ascii()).is_none() || is_prose(cell, delimiter))
+        self.cells.iter().all(|cell| self.is_prose_or_one_line(cell))
+    }
+
+    fn is_prose_or_one_line(&self, cell: &[u8]) -> bool {
+        memchr(self.dialect.terminator, cell.trim_ascii()).is_none() || is_prose(cell, self.dialect.delimiter)
+    }
+
+    /// Returns the id classes of the rows that the record would be if the quotes of the cell at `index` were stray, or
+    /// `None` if the cell is prose or those rows would not have the record's cell count.
+    fn classify_joined_ids(&self, index: usize, id_index: Option<usize>) -> Option<u8> {
+        let (cell, Dialect { delimiter, terminator, .. }) = (&self.cells[index], self.dialect);
+        memchr(terminator, cell).and_then(|_| memchr(delimiter, cell))?;
+        // Each quote would be a whole cell, as a ditto mark is.
+        let has_lone_quotes =
+            [cell[0], cell[cell.len() - 1]].iter().all(|byte| [delimiter, terminator, b'\r'].contains(byte));
+        if !has_lone_quotes && self.is_prose_or_one_line(cell) {
+            return None;
+        }
+        let mut lines = cell.split(|&byte| byte == terminator).peekable();
+        let (mut start, mut classes) = (index, 0);
+        while let Some(line) = lines.next() {
+            let end = if lines.peek().is_some() { self.cells.len() } else { index + 1 };
+            let mut cells = line.split(|&byte| byte == delimiter);
+            if start + cells.clone().count() != end {
+                return None;
+            }
+            classes |= id_index.and_then(|id_index| cells.nth(id_index.checked_sub(start)?)).map_or(0, classify_id);
+            start = 0;
+        }
+        Some(classes)
     }
 
     /// Returns the cells that each line that is not blank would have as a row.
@@ -188,8 +216,9 @@ impl Record<'_> {
     }
 }
 
-/// Finds stray quotes between rows whose ids have no pattern. A record is ambiguous if each of its lines is also a valid
-/// row. It is trusted only if those rows would have ids of a kind that the file lacks, and the file's writer quotes cells.
+/// Finds stray quotes between rows whose ids have no pattern. A record is ambiguous if each of its lines, or of one
+/// cell's lines, gives a valid row. It is trusted only if those rows would have ids of a kind that the file lacks, and the
+/// file's writer quotes cells.
 #[derive(Default)]
 pub struct QuotingEvidence {
     /// For the id classes of ambiguous records' lines, the line number and the description of the first such record.
@@ -206,7 +235,9 @@ impl QuotingEvidence {
         self.id_classes |= id_class;
         let has_rows = !record.has_only_prose() && record.split_lines().all(|cells| cells.len() == column_count);
         let add_class = |classes, cells: Vec<&[u8]>| classes | id_index.map_or(0, |index| classify_id(cells[index]));
-        match has_rows.then(|| record.split_lines().fold(0, add_class)) {
+        let mut indexes = (0..record.cells.len()).filter(|_| record.cells.len() == column_count);
+        let classify_cells = || indexes.find_map(|index| Some(record.classify_joined_ids(index, id_index)? | id_class));
+        match has_rows.then(|| record.split_lines().fold(0, add_class)).or_else(classify_cells) {
             Some(classes) => {
                 self.ambiguities.entry(classes).or_insert_with(|| (record.line_number, record.describe_joined_rows()));
             }

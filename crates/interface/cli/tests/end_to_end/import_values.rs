@@ -298,3 +298,25 @@ fn a_second_header_with_other_columns_is_refused() {
     }
     assert_eq!(select_values("id,text,vip\nid,a,\n2,text,vip\n", &[], "/id"), json!(["id", "2"]));
 }
+
+#[test]
+fn a_padded_or_signed_amount_is_a_number() {
+    for (name, cell, expected) in [("price", "09.99", 9.99), ("lat", "+48.858370123", 48.858370123)] {
+        let table = format!("id,text,{name}\n1,a,{cell}\n2,b,12.50\n");
+        assert_eq!(select_values(table, &[], &format!("/metadata/{name}")), json!([expected, 12.5]));
+    }
+}
+
+#[test]
+fn stray_quotes_are_found_beside_valid_quoted_cells_and_as_ditto_marks() {
+    for table in [
+        "id,note,text\n8,\"first\nsecond\",\"5 inch\n9,none,screen 24\"\n10,none,other\n",
+        "text,id,note\n\"5 inch,be,none\nscreen 24\",pi,\"first\nsecond\"\nother,rho,none\n",
+        "id,text,note\nbe,\"5 inch,none\npi,screen 24\",\"a,b\"\nrho,other,none\n",
+        "id,text\nalpha,broken\nbe,\"\npi,\"\n",
+        "id,text,status\r\nalpha,broken,new\r\nbe,\",\r\npi,\",open\r\n",
+    ] {
+        expect_refusal(table, "", "--trust-quotes");
+        assert_eq!(convert_text(table, "--trust-quotes").unwrap().len(), 2);
+    }
+}
