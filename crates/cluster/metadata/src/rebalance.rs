@@ -191,8 +191,12 @@ impl Planner<'_> {
                 && self.topology.is_allowed(node, &others, domain_limit)
                 && (!spans_groups || self.topology.spans_search_groups(&[&others[..], &[node]].concat()))
         };
-        let destination =
-            self.replica_loads.find_least_loaded(&self.topology, self.topology.iter_nodes().filter(is_candidate));
+        let candidates = || self.topology.iter_nodes().filter(is_candidate);
+        // A leaving replica stays in its zone until the shard's next move, and fails together with that zone.
+        let separate_nodes =
+            candidates().filter(|&node| !self.topology.is_domain_occupied(node, &others, domain_limit));
+        let destination = self.replica_loads.find_least_loaded(&self.topology, separate_nodes);
+        let destination = destination.or_else(|| self.replica_loads.find_least_loaded(&self.topology, candidates()));
         destination.filter(|node| self.incoming_counts.get(node).copied().unwrap_or(0) < self.max_incoming_count)
     }
 

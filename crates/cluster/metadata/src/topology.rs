@@ -26,6 +26,8 @@ pub struct Topology {
     domain_sizes: Vec<usize>,
     /// While one placement group is too small to count, the members of the others.
     search_groups: Vec<Vec<NodeId>>,
+    /// The domain of each draining or excluded node whose zone has other nodes.
+    leaving_domains: BTreeMap<NodeId, usize>,
 }
 
 impl Topology {
@@ -43,7 +45,13 @@ impl Topology {
         // A group with less than a third of all nodes would hold more than its share of the replicas.
         groups.retain(|members| members.len() * usize::from(PLACEMENT_GROUP_COUNT) >= nodes.len());
         let search_groups = if uses_groups || groups.len() < MIN_SEARCH_GROUP_COUNT { Vec::new() } else { groups };
-        Self { search_groups, ..Self::assign_domains(nodes, uses_groups) }
+        let topology = Self::assign_domains(nodes, uses_groups);
+        let zones = state.nodes.iter().filter_map(|(&node, record)| Some((node, record.zone.as_ref()?)));
+        let zone_domains =
+            BTreeMap::from_iter(zones.clone().filter_map(|(node, zone)| Some((zone, topology.get_domain(node)?))));
+        let leaving_zones = zones.filter(|&(node, _)| topology.get_domain(node).is_none());
+        let leaving_domains = leaving_zones.filter_map(|(node, zone)| Some((node, *zone_domains.get(zone)?))).collect();
+        Self { search_groups, leaving_domains, ..topology }
     }
 
     /// Describes the domains that searches of `collection` prefer. These stay the placement groups while those that are
@@ -63,7 +71,12 @@ impl Topology {
 
     fn assign_domains(nodes: Vec<(&NodeId, &NodeRecord)>, uses_groups: bool) -> Self {
         let mut indexes = BTreeMap::new();
-        let mut topology = Self { domains: BTreeMap::new(), domain_sizes: Vec::new(), search_groups: Vec::new() };
+        let mut topology = Self {
+            domains: BTreeMap::new(),
+            domain_sizes: Vec::new(),
+            search_groups: Vec::new(),
+            leaving_domains: BTreeMap::new(),
+        };
         for (&node, record) in nodes {
             let domain = match &record.zone {
                 Some(zone) => Domain::Zone(zone),
@@ -110,6 +123,12 @@ impl Topology {
         let has_replica = |domain| others.iter().any(|&other| self.get_domain(other) == Some(domain));
         self.is_within_limit(node, others, domain_limit)
             && (!self.get_domain(node).is_some_and(has_replica) || (0..self.domain_sizes.len()).all(has_replica))
+    }
+
+    /// Returns whether `node`'s domain is full until the leaving ones among `others` have moved.
+    pub(crate) fn is_domain_occupied(&self, node: NodeId, others: &[NodeId], domain_limit: usize) -> bool {
+        let find_domain = |node: &NodeId| self.get_domain(*node).or(self.leaving_domains.get(node).copied());
+        others.iter().filter(|other| find_domain(other) == find_domain(&node)).count() >= domain_limit
     }
 
     /// Returns whether `node` may hold a replica beside `others`, with at most `domain_limit` in its domain.

@@ -272,3 +272,22 @@ fn drain_redirects_the_unfinished_moves_to_its_node() {
         assert!(!start_moves(&mut state), "a shard with {replica_count} replicas still moves to a draining node");
     }
 }
+
+#[test]
+fn drains_in_two_zones_keep_the_zones_apart_after_every_move() {
+    let mut state = create_cluster(6, 3);
+    create_collection(&mut state, Some(96), None).unwrap();
+    [4, 5].into_iter().for_each(|node| _ = apply(&mut state, Command::DrainNode(node)).unwrap());
+    for _ in 0..100 {
+        let moves = plan_moves(&state, &Liveness::default(), MAX_INCOMING_COUNT, usize::MAX);
+        let create_report =
+            |it: &Move| ConfigurationReport { group: it.group, index: state.index, nodes: it.voters.clone() };
+        let reports = moves.iter().map(create_report).collect();
+        apply(&mut state, Command::ApplyMoves(moves)).unwrap();
+        apply(&mut state, Command::ReportConfigurations(reports)).unwrap();
+        for shard in get_shards(&state) {
+            assert_eq!(BTreeSet::from_iter(shard.iter_nodes().map(|node| get_zone(node, 3))).len(), 3, "{shard:?}");
+        }
+    }
+    assert!(get_shards(&state).iter().flat_map(ShardPlacement::iter_nodes).all(|node| ![4, 5].contains(&node)));
+}
