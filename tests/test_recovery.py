@@ -166,3 +166,23 @@ def test_session_reembedding_and_import_notice_the_loss_of_one_shard(tmp_path):
         with pytest.raises(CursorExpiredError):
             reembed_documents(source, target, embed_documents, cursor=cursor)
         assert "forced recovery" in run_command(*command, "--url", cluster.get_url(survivor)).stderr
+
+
+def test_health_names_a_drop_that_waits_for_a_lost_shard():
+    with Cluster() as cluster:
+        collection = cluster.create_collection(replicas=1)
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.wait_until_green()
+        lost_node = cluster.list_shards(collection)[0]["leader"]
+        survivor = lost_node % 3 + 1
+        cluster.stop_node(lost_node, signal.SIGTERM)
+        cluster.erase_directory(lost_node)
+
+        def is_drop_reported():
+            cluster.send(survivor, "DELETE", collection, timeout=1)
+            return any("drop of" in reason["message"] for reason in cluster.get_health(survivor).get("reasons", []))
+
+        assert poll_until(is_drop_reported, 20)
+        cluster.force_recovery(survivor, [lost_node])
+        cluster.start_node(lost_node)
+        cluster.wait_until_green(survivor)

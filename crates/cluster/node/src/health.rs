@@ -146,6 +146,13 @@ impl Survey {
             let message = format!("node {node} reaches the nodes {peers:?} only through another node");
             reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
         }
+        // Nothing repairs such shards, and their drop needs the majority of each.
+        for (name, _) in self.state.collections.iter().filter(|(_, collection)| collection.is_dropping) {
+            let message = format!(
+                "the drop of collection \"{name}\" has not finished; if that lasts, start its nodes or run `raftsearch recover`"
+            );
+            reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
+        }
         let statuses = reasons.iter().map(|reason| match reason.code {
             HealthCode::Halted | HealthCode::NoLeader | HealthCode::NoWritableMajority => HealthStatus::Red,
             HealthCode::ApplyStalled if self.has_stalled_leader() => HealthStatus::Red,
