@@ -18,6 +18,9 @@ idleness. That check now runs behind the append, and the disk's probe record wai
 **Still open.** With 60 nodes on four cores, 4 of 20 runs took 15 to 18 s, because a save of the identity files had just begun. Moving the periodic save
 to other threads left 3 of 20, and was not kept. In two of those the appends still waited for a save, probably a greeting's, and the third needed a second term.
 
+A second attempt gave every save a thread of its own. With 30 nodes on four cores, all 20 runs took 9 or 12 s, both with it and without it.
+So it showed no gain, and was not kept.
+
 **Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/known_issues/test_slow_voter.py`, which usually passes.
 
 **Cost.** An ignored pre-vote is repeated after 40 ms or more.
