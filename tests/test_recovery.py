@@ -7,6 +7,7 @@ import pytest
 from raftsearch import ApiError, Client, CursorExpiredError, reembed_documents
 
 from support.cluster import Cluster
+from support.disks import inject_fault
 from support.network import PartitionableCluster, list_cut_links
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
@@ -186,3 +187,21 @@ def test_health_names_a_drop_that_waits_for_a_lost_shard():
         cluster.force_recovery(survivor, [lost_node])
         cluster.start_node(lost_node)
         cluster.wait_until_green(survivor)
+
+
+def test_replica_is_recovered_after_read_errors_in_an_earlier_attempt():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": str(id), "text": f"ticket {id} " * 100} for id in range(500)])
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        for node in (2, 3):
+            cluster.stop_node(node)
+        request = (1, "POST", "/v1/cluster/recovery", {"lost_nodes": [2, 3], "accept_data_loss": True})
+        with inject_fault(cluster, [1], "pread64"):
+            wait_until(lambda: "damaged" in str(cluster.send(*request).body))
+
+        def is_recovered():
+            cluster.send(*request)
+            return cluster.read_json(collection).get("document_count") == 500
+
+        assert poll_until(is_recovered, 40)

@@ -25,17 +25,16 @@ impl Group {
         self.handle.get_applied_index().max(self.get_checkpoint().index).max(last_evicted_index)
     }
 
-    /// Asks for a snapshot from the live members in turn, or from this node if there is none.
+    /// Asks for a snapshot from the live members in turn, or from this node if there is none. A halted replica can only
+    /// reopen its own checkpoint.
     pub(super) fn request_repair(&self, context: &mut Context) {
-        let members = self.configuration.iter_members();
+        let members = self.configuration.iter_members().filter(|_| !self.handle.is_halted());
         let sources: Vec<&Member> = members.filter(|member| context.peers.get_live_member(member).is_some()).collect();
-        if !self.handle.is_halted() {
-            let offset = context.shared.runtime.random.generate_u64().checked_rem(sources.len() as u64);
-            let source = offset.map_or(context.shared.node, |offset| sources[offset as usize].node);
-            context
-                .actions
-                .push((self.id, Action::FetchSnapshot(SnapshotAdvice { min_index: 0, source, is_required: true })));
-        }
+        let offset = context.shared.runtime.random.generate_u64().checked_rem(sources.len() as u64);
+        let source = offset.map_or(context.shared.node, |offset| sources[offset as usize].node);
+        context
+            .actions
+            .push((self.id, Action::FetchSnapshot(SnapshotAdvice { min_index: 0, source, is_required: true })));
     }
 
     /// Returns the checkpoint from which a damaged replica can reopen as after a restart.
@@ -60,7 +59,7 @@ impl Group {
         let can_reopen = Arc::ptr_eq(&checkpoint, self.get_checkpoint());
         let is_useful = checkpoint.index > commit_index
             || (self.handle.is_damaged() && (can_reopen || checkpoint.index >= self.get_min_snapshot_index()));
-        if !is_useful || self.handle.is_halted() {
+        if !is_useful || (self.handle.is_halted() && !can_reopen) {
             return None;
         }
         self.write_changes(context);
