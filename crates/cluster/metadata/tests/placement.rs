@@ -291,3 +291,14 @@ fn drains_in_two_zones_keep_the_zones_apart_after_every_move() {
     }
     assert!(get_shards(&state).iter().flat_map(ShardPlacement::iter_nodes).all(|node| ![4, 5].contains(&node)));
 }
+
+#[test]
+fn no_zone_of_three_has_the_metadata_majority() {
+    let mut state = create_cluster(3, 3);
+    for (node, expected_count) in [(6, 3), (9, 3), (12, 3), (4, 5)] {
+        register_node(&mut state, node, get_zone(node, 3));
+        let voters = plan_metadata_voters(&state, &Liveness::default());
+        assert_eq!(voters.len(), expected_count);
+        assert!(voters.iter().filter(|&node| node % 3 == 0).count() * 2 < voters.len());
+    }
+}
