@@ -8,4 +8,4 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 |---|---|---|
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
 | At cluster version 2, a slow document stalls a reindex | Ran the limits test | It takes a document whose indexing lasts over 30 s |
-| At cluster versions 1 and 2: block-level clones, drained seeds, and restores that the cluster does not record | Fixed them for version 3 | Only version 3 has tests |
+| At cluster versions 1 and 2: block-level clones, drained seeds, and a mass deletion's retry after an alias moves | Fixed them for version 3 | Only version 3 has tests |

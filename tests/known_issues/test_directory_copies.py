@@ -82,3 +82,16 @@ def test_version_2_directory_of_another_cluster_does_not_serve_while_peers_are_d
         other_cluster.get_data_directory(1).rename(cluster.get_data_directory(1))
         cluster.start_node(1)
         assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a cursor of version 2 has no hash of its history")
+def test_feed_cursor_expires_after_all_directories_return_to_a_copy_at_version_2(tmp_path):
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
+        collection = cluster.create_collection()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        cluster.write_bulk(collection, [{"id": "lost"}])
+        cursor = cluster.send_checked(1, "GET", f"{collection}/changes")["cursor"]
+        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
+        for index in range(10):
+            cluster.write_bulk(collection, [{"id": str(index)}])
+        assert cluster.send(1, "POST", f"{collection}/changes", {"cursor": cursor}).code == "cursor_expired"

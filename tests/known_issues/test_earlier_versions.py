@@ -4,8 +4,9 @@ import pytest
 
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
+from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.system import BINARY, get_release_binary, poll_until, run_checked_command, wait_until
+from support.system import BINARY, get_release_binary, poll_until, run_checked_command, run_command, wait_until
 
 HELD_AT_VERSION_2 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
@@ -103,3 +104,30 @@ def test_filter_matches_a_wide_integer_of_the_first_release():
         cluster.write_bulk(collection, [{"id": "1", "metadata": metadata}])
         upgrade_cluster(cluster)
         assert cluster.send_checked(1, "POST", f"{collection}/count", {"filter": metadata})["count"] == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no restore")
+def test_retention_spares_the_tenants_that_a_restore_left_out_at_version_2(tmp_path):
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection, arguments = cluster.create_collection(multi_tenant=True), (tmp_path, "--url", cluster.get_url())
+        cluster.write_bulk(collection, [{"id": "1", "tenant": tenant} for tenant in ("acme", "globex")])
+        run_checked_command("backup", *arguments)
+        cluster.send_checked(1, "DELETE", collection)
+        run_checked_command("restore", *arguments, "--collection=tickets", "--tenant=acme")
+        run_checked_command("backup", *arguments, "--keep=1")
+        assert run_command("check-backup", tmp_path, "--backup=1").returncode == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no restore")
+def test_backup_to_another_location_reports_an_unfinished_restore_at_version_2(tmp_path):
+    def refuse_bulk(request, forward):
+        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
+
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster, Proxy(cluster.get_port(1), refuse_bulk) as proxy:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        run_checked_command("backup", tmp_path / "first", "--url", cluster.get_url())
+        cluster.send_checked(1, "DELETE", collection)
+        run_command("restore", tmp_path / "first", "--url", proxy.url)
+        cluster.send_checked(1, "GET", collection)
+        assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
