@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use std::future::Future;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_model::{ErrorCode, FormatVersion, NodeId};
+use raftsearch_multiraft::{Configuration, GroupId};
 use raftsearch_node::{Node, NodeConfig, Tuning};
 use raftsearch_simulation::{Exit, Generator, Host, Simulation};
 use rand::Rng;
@@ -35,6 +37,8 @@ pub struct Cluster {
     pub(crate) upgrade_end: Cell<Duration>,
     /// Whether durable state was lost while an earlier loss may not have been repaired.
     pub(crate) may_have_lost_majority: Cell<bool>,
+    /// Each group's configuration at the last loss of a disk before which it had a running replica.
+    pub(crate) configurations_before_loss: RefCell<BTreeMap<GroupId, Arc<Configuration>>>,
 }
 
 fn format_address(node: NodeId) -> String {
@@ -56,7 +60,7 @@ impl Cluster {
         held_version: Option<FormatVersion>,
     ) -> Self {
         let generator = RefCell::new(simulation.create_generator());
-        let (members, violations, may_have_lost_majority) = Default::default();
+        let (members, violations, may_have_lost_majority, configurations_before_loss) = Default::default();
         let upgrade_end = held_version.map_or(Duration::ZERO, |_| Duration::MAX).into();
         let cluster = Self {
             simulation,
@@ -68,6 +72,7 @@ impl Cluster {
             held_version,
             upgrade_end,
             may_have_lost_majority,
+            configurations_before_loss,
         };
         let founders: BTreeMap<_, _> = (1..=founder_count).map(|node| (node, format_address(node))).collect();
         for _ in 0..founder_count {

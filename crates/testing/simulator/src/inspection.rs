@@ -37,7 +37,7 @@ impl Cluster {
         multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group)).collect()
     }
 
-    fn find_newest_configurations(&self) -> BTreeMap<GroupId, Arc<Configuration>> {
+    pub(crate) fn find_newest_configurations(&self) -> BTreeMap<GroupId, Arc<Configuration>> {
         let mut newest_configurations = BTreeMap::<GroupId, Arc<Configuration>>::new();
         for member in self.list_members() {
             for replica in self.list_replicas(&member) {
@@ -89,17 +89,22 @@ impl Cluster {
             let lost_count = voters.iter().filter(is_lost).count();
             lost_count >= if voters.len() == 2 { 2 } else { voters.len().div_ceil(2).max(1) }
         };
-        let configurations = self.find_newest_configurations();
-        let has_stopped_group = configurations.iter().any(|(&group, configuration)| {
+        let is_stopped = |group, configuration: &Configuration| {
             [&configuration.voters, &configuration.outgoing_voters]
                 .map(|voters| Vec::from_iter(voters.iter().map(|voter| (voter.node, voter.disk))))
                 .iter()
                 .any(|voters| lacks_majority(group, voters))
-        });
-        // A group without any replica has no configuration.
+        };
+        let configurations = self.find_newest_configurations();
+        let has_stopped_group = configurations.iter().any(|(&group, configuration)| is_stopped(group, configuration));
+        // A group without any replica has no current configuration.
         let lacks_shard = |state: Arc<ClusterState>| {
-            state.collections.values().flat_map(|collection| collection.iter_groups()).any(|(group, placement)| {
-                !configurations.contains_key(&group) && lacks_majority(group, &placement.initial_members)
+            let groups = state.collections.values().flat_map(|collection| collection.iter_groups());
+            groups.filter(|(group, _)| !configurations.contains_key(group)).any(|(group, placement)| {
+                match self.configurations_before_loss.borrow().get(&group) {
+                    Some(configuration) => is_stopped(group, configuration),
+                    None => lacks_majority(group, &placement.initial_members),
+                }
             })
         };
         let members = self.list_members();

@@ -10,7 +10,7 @@ use raftsearch_simulation::{DiskOperation, Generator, Host};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::FaultInjector;
+use super::{Fault, FaultInjector};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::scenario::choose;
 use crate::{Member, convert_millis};
@@ -165,6 +165,17 @@ impl FaultInjector<'_> {
             self.stop_member(member, wipe).await;
         }
         is_allowed
+    }
+
+    /// Wipes two other disks while `member` is cut off, so that it may lack acknowledged writes.
+    pub(super) async fn wipe_other_disks(&self, member: &Rc<Member>) -> bool {
+        let others = self.cluster.list_members().into_iter().filter(|other| other.id != member.id);
+        let others = others.choose_multiple(&mut *self.cluster.get_generator(), 2);
+        let wipe_disks = async {
+            self.cluster.sleep_millis(100..=400).await;
+            join_all(others.iter().map(|other| other.faults.count_during(self.wipe_disk(other)))).await.contains(&true)
+        };
+        futures::join!(self.partition_network(Fault::Isolation, member), wipe_disks).1
     }
 
     /// Copies a disk and restores the copy later. No protocol can detect that while the peers that know better are

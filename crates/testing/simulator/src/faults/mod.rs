@@ -202,6 +202,9 @@ impl<'a> FaultInjector<'a> {
             Fault::ClusterReadError => self.fail_all_reads().await,
             Fault::DamageInUse => is_injected = self.damage_files_in_use(member),
             Fault::Corruption => is_injected = self.corrupt_files(member).await,
+            Fault::Wipe if self.scenario.has_overlapping_losses && self.cluster.sample_event(0.5) => {
+                is_injected = self.wipe_other_disks(member).await;
+            }
             Fault::Wipe => is_injected = self.wipe_disk(member).await,
             Fault::Join => is_injected = self.join_node(),
             Fault::Drain => is_injected = self.drain_node(member).await,
@@ -231,6 +234,7 @@ impl<'a> FaultInjector<'a> {
     /// Must precede the loss.
     fn note_state_loss(&self) {
         self.note_overlap();
+        self.cluster.configurations_before_loss.borrow_mut().extend(self.cluster.find_newest_configurations());
         if self.cluster.check_redundancy().is_ok() {
             self.cluster.list_members().iter().for_each(|member| member.has_restarted.set(false));
         }
