@@ -71,12 +71,32 @@ These were looser than their promises:
 | An alias whose acknowledged creation is lost in the sequence of a lost reply | It must exist if its removal returned `not_found` | |
 | No collection with two replicas in `verify` | `--replicas 2`, with every kind of fault | `a_history_of_two_replicas_under_faults_has_no_violation` |
 
+**Fourth review.** A model that wrote none of them read the last eight commits to `crates/testing` up to `a05b6bc`, and the changes since `b27c869` to both `access.rs` and
+to the shard's `state_machine/main.rs`. All were as strict as before. It changed the following, which nobody else has checked:
+
+| Accepted or avoided | Now | Test |
+|---|---|---|
+| Disk losses were 1.5 s apart, and waited for full redundancy | They overlap. A group that has really lost its majority may stop, and the history must still hold | `overlapping_wipes_stop_a_group_without_a_silent_loss`, `a_lost_write_of_a_stopped_cluster_is_a_violation` |
+| The founder test no longer checked the founders' own links, which need the metadata | A scenario checks them on whole nodes | `drained_founders_that_join_at_once_on_empty_directories_reach_each_other` |
+| The parity test waits for the rewrite. That is right, since a file cannot have parity earlier, but it checked no repaired content | It checks the text and the external versions, also after a crash that precedes the wait | `test_files_from_before_a_change_to_one_replica_are_repaired` |
+| `verify` retried a bulk line after any error | Only after an outage | `only_an_outage_explains_a_failed_bulk_line` |
+| `verify` accepted a drop that denied its collection | Only for a retry without a key | |
+| No test showed that `refusal`, `shard list` and `availability` can fail | Each has one | In `majority_loss.rs` |
+| The limits test accepted any status and any dropped connection | Only statuses that a limit, an absent document or a deadline explains, and drops of bodies above 64 KiB | |
+
+**Failed attempt.** Overlapping losses alone missed a planted breakage, in which the last of three voters continues, in 200 seeds: the survivor was always current. Half of these
+wipes now strike two nodes while a third is cut off. With wipes made the most frequent fault, that catches it in 3 of 100 seeds.
+
+1,700 ordinary seeds passed. Of 3,200 with such frequent wipes, none lost a write silently, and three raised false alarms. In two, a pair had moved before it lost both disks, which the
+check now follows. The third is the last item here.
+
 These remain:
 
-- The simulator leaves 1.5 s between random disk losses, and damages one node at a time, also with five replicas.
+- The simulator damages one node at a time, also with five replicas.
 - Only the simulator checks availability, the refusal within 2 s, and a restart during the repair of two replicas.
 - `overloaded` passes in the simulator's other runs and in `verify`. The error of a feed's first page may name any shard.
 - An approximate hybrid page past the first windows is checked by its score formula, not by its ranks.
 - With reindexes, a bulk request's atomicity is checked for keys that share a shard under all settings.
 - The sequence of failed snapshot syncs compares the segments that exist after the power loss, and misses one that vanishes.
-- The limits test accepts any status, and a dropped connection.
+- The limits test ignores the errors of single bulk lines, and its [CPU bound](memory-budget.md#the-cpu-bound) is loose.
+- A false alarm: if a pair stops between a collection's creation and that of its shards, the recovery rightly plans those too, and the simulator reports `progress`.
