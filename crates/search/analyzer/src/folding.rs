@@ -22,7 +22,7 @@ pub(crate) fn fold_case(word: &str, output: &mut String) {
 }
 
 /// Returns whether `character` is a format character, such as a soft hyphen, or a variation selector.
-pub(crate) fn is_invisible(character: char) -> bool {
+pub fn is_invisible(character: char) -> bool {
     matches!(character, '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}')
         || character.general_category() == GeneralCategory::Format
 }

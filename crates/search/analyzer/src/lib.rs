@@ -28,6 +28,7 @@ use std::ops::Range;
 
 use raftsearch_model::{Error, FormatVersion, Result};
 
+pub use folding::is_invisible;
 use language::Language;
 pub use multilingual::LanguageChoice;
 use multilingual::MULTILINGUAL;

@@ -10,7 +10,7 @@ mod numbers;
 
 use std::collections::BTreeSet;
 
-use raftsearch_analyzer::{Analyzer, Scratch, Spelling, list_markup};
+use raftsearch_analyzer::{Analyzer, Scratch, Spelling, is_invisible, is_mark, list_markup};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
 use raftsearch_runtime::should_stop;
@@ -20,7 +20,7 @@ use self::candidates::{list_necessary_patterns, may_lack_term};
 use self::literal::{Literal, find_literals, has_identifier};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
-use crate::tokens::TokenList;
+use crate::tokens::{TokenList, is_unspaced};
 use crate::{Clause, Role, TextQuery, is_same_field};
 
 /// A literal, and what the text demands of it.
@@ -131,6 +131,8 @@ impl TextSelection {
         let mut candidates = parse(index_analyzer, &candidate_items)?;
         // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
         let mut has_all_terms = index_analyzer.get_version() > 1;
+        // A literal omits its format characters, but no bigram of the index spans one.
+        has_all_terms &= !(text.contains(is_unspaced) && text.contains(|next| is_invisible(next) && !is_mark(next)));
         for condition in conditions.iter().filter(|condition| condition.role != Role::Excluded) {
             has_all_terms &= add_terms(&mut candidates, index_analyzer, condition) || operator != Operator::Or;
         }

@@ -386,3 +386,12 @@ fn the_last_punctuation_of_a_prefix_may_have_an_asterisk() {
     let cases: &[Case] = &[("count(*)", &["select count(*) from t"], &["count *", "count(id)"])];
     check_cases(&["standard"], &json!({"prefix": true}), cases);
 }
+
+#[test]
+fn a_word_without_spaces_matches_with_its_format_characters() {
+    let cases: &[Case] = &[
+        ("မြန်\u{200c}မာ", &["မြန်\u{200c}မာ", "မြန်မာ"], &["မာ မြန်"]),
+        ("王\u{2060}小明", &["请联系王\u{2060}小明", "王小明"], &["王 李小明"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
