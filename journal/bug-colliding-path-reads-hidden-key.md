@@ -14,3 +14,7 @@ Terms need no such change, because a hidden text field is excluded by positions.
 
 **Cost.** One SHA-256 block for each key of an indexed document, and for each name in a request; see [the measurements](cost-of-version-3.md). Below
 version 3, two paths with equal XXH3 hashes share a column in segments, and no longer in memtables.
+
+**Independent test.** A model that wrote none of the fix reran the case, and compared 1,381 answers, mostly of filters, facets and sorts, to an oracle
+during rolling upgrades from both releases, with a rollback, purges and a crash of all nodes. It found no difference, and the crafted path read
+nothing after the upgrade.

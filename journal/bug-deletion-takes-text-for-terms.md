@@ -23,3 +23,7 @@ A comparison of 32 texts before and after the fix found two faults of it, since 
 
 **Cost.** `[SPAM]` no longer deletes `spam`, `3月` spares `3 月`, and `48213` spares `48213/482140`. Such words are never fuzzy. A text whose only
 word has no certain term, such as one Thai character, reads the whole tenant.
+
+**Independent test.** A model that wrote none of the fix compared about 110 texts with b27c869, and 8,400 random ones between the three analyzer
+versions. It found [an abort](bug-deletion-prefix-aborts-node.md) and [three kinds of spared documents](bug-deletion-spares-its-own-text.md), all
+fixed. Unlike in b27c869, the rule for slashes also spares `/1234567/48213` for `48213`, and `13800138000/88886666` for `13800138000`.

@@ -18,3 +18,6 @@
 |---|---|
 | A cursor repeats a document whose `group_by` value is patched between pages | The cursor lists groups, and the document now stands for another group. No group repeats |
 | `wiht` does not match the stop word `with` | Intended, since most short words are near a stop word. The manual now says so |
+
+**Independent test.** A model that wrote none of the fix compared every minute around 14 transitions of eight zones with Python's `zoneinfo`. It found
+no difference.

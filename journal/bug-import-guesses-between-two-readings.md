@@ -22,3 +22,7 @@ another column, and the older check for regular lines spares prose too.
 
 **Cost.** A table with words as ids and the cell `"Hello\nThanks,Jo"` as its only other column needs `--trust-quotes`. A file of one row with nothing but a
 text of named fields or paragraphs must be an array.
+
+**Independent test.** A model that wrote none of the fix imported 266 valid tables with awkward cells of several lines, of which 12 newly need
+`--trust-quotes`, none with numbers as ids. It found that [ditto marks](bug-import-misses-stray-quotes-of-one-cell.md) now joined rows. JSON Lines
+whose rows have nothing but a text with numbered fields must now be an array too.

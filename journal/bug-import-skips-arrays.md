@@ -11,3 +11,5 @@
 **Test.** `every_array_of_a_file_may_hold_the_rows` in `import_values.rs`.
 
 **Cost.** Without `--rows-key`, a large file with arrays inside an object is read once more. If it is one truncated line, it now needs `--rows-key`, as a small one does.
+
+**Independent test.** A model that wrote none of the fix reran the three cases, which passed.

@@ -12,3 +12,6 @@ The limit of 16 terms and the exception for lowercase labels are gone.
 **Test.** `a_labelled_value_is_a_phrase_in_its_field_or_after_its_label` in `features/text_matching.rs` of the end-to-end tests.
 
 **Cost.** A match as text scores as one term, as `Error:timeout` does.
+
+**Independent test.** A model that wrote none of the fix compared searches, exclusions and deletions with labels to an oracle during a rolling upgrade
+from b27c869, also while old nodes answered. It found no difference.

@@ -12,3 +12,5 @@ its size, or that of a hidden field.
 **Test.** `test_response_limit_of_mget_counts_nothing_hidden`, which got the 413 before.
 
 **Cost.** None: the same work is done earlier.
+
+**Independent test.** A model that wrote none of the fix reran the case, which passed.

@@ -39,3 +39,6 @@ requests for the second page are identical, and no one answer continues both. So
 The cursor is that record, kept by the client.
 
 **Test.** The expected failure `test_offset_page_keeps_its_hits_across_a_merge`.
+
+**Independent test.** A model that wrote none of the fix read eight pages each of 78 vector searches through three nodes, with groups, boosts, filters
+and a shared tenant. None repeated a hit, against 50 before. Under writes, a page at `offset` 900 took 11 ms instead of 5.

@@ -12,3 +12,6 @@
 
 **Open.** The output of version 2 cannot change. There, only a pair that ends in `月` tells the two texts apart, and the peer messages have no
 pattern for the end of a term. A reindex fixes it. `test_phrase_of_several_scripts_skips_no_character_at_analyzer_version_2` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix compared 2,800 random phrases of mixed scripts with an oracle. None found an extra document,
+against 534 before. As before, a single Thai character beside another script is missed in a longer run.
