@@ -100,12 +100,27 @@ Two runs shared each machine, which had 4 cores, or 8 for `c6ccd79` and `86479d1
 | `c6ccd79` | The same | 2 of 40 minutes | Passed |
 | `86479d1` | Without those features | 4 of 25 minutes | Passed |
 | `dc2c752` | With those features and a reindex, alone on 4 busy cores | 1 | Failed after 15 minutes at a [stalled reindex](bug-repeated-import-stalls-reindex.md) |
-| Shortly before `d0f8b5d`, with its fix | The same | 1 of 27 minutes | Passed, at 1,812 MiB and 42% of the CPU bound. No full hour has run with these steps |
+| Shortly before `d0f8b5d`, with its fix | The same | 1 of 27 minutes | Passed, at 1,812 MiB and 42% of the CPU bound |
+| `1e59556` | The same, two at once on 6 busy cores | From seed 31000 | Failed after 9 minutes at a [quadratic reindex](bug-ordered-keys-cluster-in-hash-tables.md). A repetition of seed 31001 was stopped after its profile |
+| `1e59556` | The same | From seed 3039 | Stopped after 21 minutes without a failure, to run the fix |
+| `1e59556` with that fix and [appends in place](bug-appends-copy-their-document.md), before their final copy was added | The same | 2 of one hour, from seeds 3039 and 31000 | **Passed** 16 and 19 rounds, at 1,775 and 1,743 MiB, and 34% and 59% of the CPU bound |
 
 - `VmData` did reach the cap in some runs, so the waiting allocation is in use.
-- **Wrong guess** for seed 3039: that waiting replicas polled too often. A repetition waited as long and used 0.24 s, before the polling was slowed. The cause is not known.
+- **Wrong guess** for seed 3039: that waiting replicas polled too often. A repetition waited as long and used 0.24 s, before the polling was slowed. The cause is not known. Two further runs of that seed passed.
 - The reindex of seed 8002 waited for a combined index that could never fit. After that fix it took 22 s. The slow ones that I inspected were otherwise still copying.
-- The bound for appends counts each edited document once again in the last two rows. A seed with enough [interleaved appends](bug-interleaved-appends-reindex.md) will exceed it.
+- The reindex of seed 31010, of a million documents, took 153 of its 180 s. A repetition at a lower priority and without that limit took 233 s and 71 foreground CPU seconds.
+  A profile of its first 45 s showed text analysis, and no function above 6%.
+
+### The CPU bound
+
+From `dc2c752` on, the bound counts each edited document once again. A model that did not write it found it equal to the one before `be31b5d`, and tightened it for the last three rows:
+the time of exited threads counts, and a document's puts no longer add up to its size.
+
+**It is still weaker than the promise of linear work.**
+
+- 8 MiB of edited documents allow about 20 CPU seconds, which is also a write's timeout. Quadratic work on one shard therefore ends below the bound. In the two hours, 18 steps
+  of appends lasted about that long. The bound caught neither the [interleaved appends](bug-interleaved-appends-reindex.md) nor the grouped ones, whose tests count entries instead.
+- A patch counts its document even if that does not exist, and a reindex counts all earlier input. The quadratic reindex was allowed thousands of seconds, and only the 180 s caught it.
 
 ## Connections
 
