@@ -6,7 +6,7 @@
 
 **Cause.** It first writes its optional record. The server answered 500, which is retried for an hour.
 
-**Fix.** That write has 20 s, after which the location counts as read-only. Later writes of a record that was stored keep the hour.
+**Fix.** That write is retried for 20 s, after which the location counts as read-only. Clearing a stored record keeps the hour.
 
 **Test.** `test_restore_succeeds_from_a_full_s3_server`, which timed out before.
 

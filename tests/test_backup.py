@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import tempfile
 import time
@@ -9,11 +10,19 @@ import time
 import pytest
 
 from support.cluster import Cluster
-from support.disks import copy_directory, flip_byte
+from support.disks import MemoryVolume, copy_directory, flip_byte
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
 from support.s3 import MockS3
-from support.system import BINARY, get_release_binary, require_programs, require_root, run_checked_command, run_command
+from support.system import (
+    BINARY,
+    get_release_binary,
+    require_programs,
+    require_root,
+    run_checked_command,
+    run_command,
+    wait_until,
+)
 
 HELD_AT_VERSION_1 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}
 UNPRIVILEGED_USER = 65534
@@ -506,6 +515,39 @@ def test_restore_succeeds_from_a_full_s3_server(cluster):
         back_up(cluster, "s3://backups/series", environment=s3.environment)
         is_full = True
         drop_and_restore(cluster, "s3://backups/series", environment=s3.environment, timeout=60)
+    assert len(read_contents(cluster, collection)) == 20
+
+
+def test_restore_clears_a_record_whose_upload_is_stored_late_and_fails(cluster):
+    collection, delays = create_tickets(cluster), []
+
+    def delay_upload(request, forward):
+        if request.method != "PUT" or not delays:
+            return forward(request)
+        time.sleep(delays.pop())
+        forward(request)
+        return ProxyResponse(500)
+
+    with MockS3(delay_upload) as s3:
+        location, options = "s3://backups/series", {"environment": s3.environment}
+        back_up(cluster, location, **options)
+        delays.append(21)
+        drop_and_restore(cluster, location, **options)
+        wait_until(lambda: any("unfinished-restores" in key for key in list(s3.objects)))
+        write_tickets(cluster, collection, count=30)
+        back_up(cluster, location, **options)
+        cluster.send_checked(1, "DELETE", collection)
+        cluster.create_collection()
+        run_checked_command("restore", location, "--merge", "--url", cluster.get_url(), **options)
+    assert len(read_contents(cluster, collection)) == 30
+
+
+def test_restore_succeeds_from_a_directory_with_one_free_block(cluster):
+    collection = create_tickets(cluster)
+    with MemoryVolume(8) as volume:
+        back_up(cluster, volume.path)
+        volume.resize(shutil.disk_usage(volume.path).used + 4096)
+        drop_and_restore(cluster, volume.path)
     assert len(read_contents(cluster, collection)) == 20
 
 

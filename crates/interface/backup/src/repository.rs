@@ -28,6 +28,8 @@ const CHECKSUM_LENGTH: usize = 64;
 const S3_REQUEST_TIMEOUT: &str = "30m";
 /// The time after a request's first attempt within which it is retried.
 const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The same for a file that a command can do without. A full server fails uploads with a status that is retried.
+const S3_OPTIONAL_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Short, so that the lock is renewed soon after an outage.
 const S3_MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -39,6 +41,8 @@ pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
 /// The place of a series of backups. Backups are added and deleted only within [`Repository::run_exclusively`].
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
+    /// `store` with [`S3_OPTIONAL_RETRY_TIMEOUT`].
+    pub(crate) short_retry_store: Arc<dyn ObjectStore>,
     location: String,
     /// Absent for S3.
     pub(crate) directory: Option<PathBuf>,
@@ -49,7 +53,14 @@ pub struct Repository {
 
 impl Repository {
     fn new(store: Arc<dyn ObjectStore>, location: &str, directory: Option<PathBuf>) -> Self {
-        Self { store, location: location.to_owned(), directory, other_series: None, lock_owner: rand::random() }
+        Self {
+            short_retry_store: store.clone(),
+            store,
+            location: location.to_owned(),
+            directory,
+            other_series: None,
+            lock_owner: rand::random(),
+        }
     }
 
     /// Opens `s3://BUCKET/PREFIX`, with the settings of the `AWS_*` environment variables, or else a directory. With
@@ -97,7 +108,9 @@ impl Repository {
         let backoff = BackoffConfig { max_backoff: S3_MAX_BACKOFF, ..BackoffConfig::default() };
         let retry = RetryConfig { retry_timeout: S3_RETRY_TIMEOUT, max_retries: usize::MAX, backoff };
         let other_series = (other_prefix != prefix).then(|| open_prefix(&other_prefix, retry.clone())).transpose()?;
-        Ok(Self { other_series: other_series.map(Box::new), ..open_prefix(&prefix, retry)? })
+        let short_retry = RetryConfig { retry_timeout: S3_OPTIONAL_RETRY_TIMEOUT, ..retry.clone() };
+        let short_retry_store = open_prefix(&prefix, short_retry)?.store;
+        Ok(Self { short_retry_store, other_series: other_series.map(Box::new), ..open_prefix(&prefix, retry)? })
     }
 
     /// Returns the ids of the backups, oldest first.

@@ -106,7 +106,7 @@ pub async fn restore_collection(
                         had_documents: existing.document_count > 0,
                         ..create_record(name, options)
                     };
-                    record_error = repository.try_record_restore(&record).await;
+                    record_error = repository.record_restore(&record).await.err();
                 }
             }
         }
@@ -189,7 +189,7 @@ async fn create_collection(
 ) -> Result<Option<anyhow::Error>> {
     let request = create_request(client, backup, options).await?;
     let record = create_record(name, options);
-    let record_error = repository.try_record_restore(&record).await;
+    let mut record_error = repository.record_restore(&record).await.err();
     let creation = match client.create_collection(name, &request).await {
         // Nodes of earlier releases refuse the field `restore`.
         Err(error) if error.get_code() == Some(ErrorCode::InvalidRequest) => {
@@ -200,7 +200,7 @@ async fn create_collection(
     if record_error.is_none() && !creation.as_ref().is_err_and(|error| error.is_transient()) {
         if creation.is_ok() {
             let token = Some(fetch_token(client, name, request.multi_tenant).await?);
-            repository.record_restore(&UnfinishedRestore { token, ..record.clone() }).await?;
+            record_error = repository.record_restore(&UnfinishedRestore { token, ..record.clone() }).await.err();
         }
         repository.finish_restore(&record).await?;
     }

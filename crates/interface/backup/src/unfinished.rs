@@ -1,7 +1,5 @@
 //! The records of unfinished restores, which keep an incomplete collection from becoming the newest backup.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -13,8 +11,6 @@ use crate::Repository;
 use crate::repository::compute_checksum;
 
 const RESTORES: &str = "unfinished-restores";
-/// A full S3 server fails uploads with a status that is retried for an hour.
-const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A collection that a restore has begun to write and not completed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,14 +62,13 @@ impl UnfinishedRestore {
 }
 
 impl Repository {
+    /// Writes the record of a restore, which can do without. It waits for a slow upload, since nothing would clear
+    /// a record that is stored after the restore has ended.
     pub(crate) async fn record_restore(&self, restore: &UnfinishedRestore) -> Result<()> {
-        Ok(self.store.put(&restore.get_path()?, serde_json::to_vec(restore)?.into()).await.map(drop)?)
-    }
-
-    /// Writes the first record of a restore, which can do without. Returns the error if the location does not store it.
-    pub(crate) async fn try_record_restore(&self, restore: &UnfinishedRestore) -> Option<anyhow::Error> {
-        let result = tokio::time::timeout(FIRST_RECORD_TIMEOUT, self.record_restore(restore)).await;
-        result.with_context(|| format!("it stored no file within {FIRST_RECORD_TIMEOUT:?}")).flatten().err()
+        let (path, content) = (restore.get_path()?, serde_json::to_vec(restore)?);
+        let Err(error) = self.short_retry_store.put(&path, content.clone().into()).await else { return Ok(()) };
+        // A failed upload may have been stored.
+        if self.read_file(&path).await?.is_some_and(|stored| stored == content) { Ok(()) } else { Err(error.into()) }
     }
 
     /// Removes the record of `restore`.
