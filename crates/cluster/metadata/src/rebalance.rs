@@ -141,7 +141,9 @@ impl Planner<'_> {
         let source = voters.iter().copied().max_by_key(|&node| {
             let is_misplaced = !self.topology.is_allowed(node, &list_others(voters, node), domain_limit);
             let is_degraded = self.liveness.degraded_nodes.contains(&node);
-            (self.liveness.down_nodes.contains(&node), is_degraded, is_misplaced, self.replica_loads.get_load(node))
+            let shares_domain = !self.topology.is_within_limit(node, &list_others(voters, node), 1);
+            let is_down = self.liveness.down_nodes.contains(&node);
+            (is_down, is_degraded, is_misplaced, shares_domain, self.replica_loads.get_load(node))
         });
         Some((source, None))
     }

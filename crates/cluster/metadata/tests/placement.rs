@@ -1,6 +1,7 @@
 //! Placement and rebalancing, driven through the commands that a cluster would commit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use proptest::prelude::*;
 use raftsearch_metadata::*;
@@ -137,6 +138,19 @@ fn each_zone_keeps_a_full_copy_with_more_replicas_than_zones() {
         settle(&mut state, &Liveness::default());
         assert_domains_apart(&state);
     }
+}
+
+#[test]
+fn lower_replica_count_removes_no_only_replica_of_a_zone() {
+    let mut state = create_cluster(5, 3);
+    register_node(&mut state, 7, get_zone(7, 3));
+    register_node(&mut state, 8, get_zone(8, 3));
+    create_collection(&mut state, Some(12), Some(5)).unwrap();
+    Arc::make_mut(state.collections.get_mut("tickets").unwrap()).settings.replicas = 4;
+    let moves = plan_moves(&state, &Liveness::default(), MAX_INCOMING_COUNT, usize::MAX);
+    apply(&mut state, Command::ApplyMoves(moves)).unwrap();
+    assert!(get_shards(&state).iter().all(|shard| shard.target.voters.len() == 4));
+    assert_domains_apart(&state);
 }
 
 #[test]
