@@ -12,3 +12,5 @@ after five attempts.
 **Test.** `test_backup_succeeds_if_concurrent_exports_end_each_other`, which failed before.
 
 **Cost.** While one shard is read again, no other is read.
+
+**Independent test.** A model that wrote none of the fix repeated the slow backup under writes, which succeeded with 123 MiB of uploads for 106 MiB.

@@ -11,3 +11,6 @@
 **Test.** `test_backup_key_suffices_after_an_unfinished_restore_to_another_cluster`, which failed before.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix backed up after an interrupted restore and an interrupted drill. The key still could not
+search, write, or resolve another collection's tokens.

@@ -14,3 +14,7 @@ for the metadata group was not built, since shards must serve without it.
 **Test.** `test_node_keeps_the_search_settings_that_it_acknowledged_before_a_crash`, which failed before. The finder's script passes 12 of 12 rounds.
 
 **Cost.** One more sync in those requests. They fail at their deadline on a node whose disk hangs.
+
+**Independent test.** A model that wrote none of the fix cut the power of one or all nodes right after a change or a read of the settings: 0 of 516
+searches were wrong, against 136 of 496 before. Full and slow disks failed no such request. A node whose disk hung stayed ready and failed them after
+30 s, where it had answered them before.

@@ -13,3 +13,6 @@ and tries again after 5 s. A lookup without a thread fails its connection attemp
 **Test.** `test_node_serves_while_no_thread_can_start`. It does not cover name lookups.
 
 **Cost.** A node that never searches has 20 more idle threads, and one per core. One that cannot start its pools still ends, at its start.
+
+**Independent test.** A model that wrote none of the fix refused every thread start on two of three nodes. Writes, 200 searches, metrics, a peer's
+restart, a reindex and a new admin key all worked.

@@ -20,3 +20,7 @@ A body above 1 MiB that holds its own `timeout_ms`, gzipped or not, waits only 0
 **Tests.** The two that begin with `test_gzipped`, and `test_lookup_of_an_api_key_ends_by_the_deadline`, in `tests/test_resource_bounds.py`.
 
 **Independent test.** A model that did not write the fix sent up to 32 bulk requests of 1 to 30 MB at once. As many succeeded with gzip as without.
+
+**Independent test.** A model that wrote none of the second fix sent 144 intact and damaged bodies around each size limit, chunked or not, and each
+got the right status. A 250 KB body of empty gzip members with a revoked key costs about 19 ms of CPU time, against 2 ms before; six such clients did
+not slow other searches.

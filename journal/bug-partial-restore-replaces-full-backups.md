@@ -12,3 +12,6 @@ restore, and keep the bug.
 **Test.** `test_retention_spares_the_tenants_that_a_restore_left_out`, which failed before.
 
 **Cost.** The dropped collection's backups stay until an operator deletes them, even if the other tenants are restored later.
+
+**Independent test.** A model that wrote none of the fix followed partial restores with reindexes, further restores and `--full`. The full backup
+survived `--keep 1` in all 14 cases. Restoring the other tenants needs `--backup`, since the newest backup is the partial collection's.

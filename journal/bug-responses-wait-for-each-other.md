@@ -19,3 +19,6 @@ characters, which JSON makes six times as large, stalled the other large respons
 
 **Independent test.** A model that did not write the first fix got all of 24 concurrent export pages. With 300 unread exports or documents full of escapes, a node with a limit of 2 GiB
 peaked at 725 MiB and accepted writes.
+
+**Independent test.** A model that wrote none of the second fix read 60 texts of random escapes back unchanged, singly and in pages of six sizes.
+Beside 60 unread pages, a node with 256 MiB still returned an 84 KB document at once.

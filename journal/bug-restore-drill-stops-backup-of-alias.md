@@ -11,3 +11,6 @@
 **Test.** `test_unfinished_restore_to_another_cluster_stops_no_backup_of_an_alias`, which failed before.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix repeated the drill, which passed. An unfinished restore to the same cluster still stopped the
+backup in all 8 cases: by name or alias, with or without a reindex, at versions 2 and 3.

@@ -11,3 +11,6 @@
 **Test.** `test_restore_succeeds_from_a_full_s3_server`, which timed out before.
 
 **Cost.** After an outage of 20 s at that moment, only the cluster records the restore.
+
+**Independent test.** A model that wrote none of the fix restored from a full SeaweedFS in 20 s. It found that the timeout [left a stored record
+behind](bug-late-restore-record-selects-old-backup.md).
