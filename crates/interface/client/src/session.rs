@@ -53,7 +53,10 @@ impl Collection {
         if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) {
             return result;
         }
-        let Ok(resolved) = self.resolve_tokens(&tokens).await else { return result };
+        let resolved = match self.resolve_tokens(&tokens).await {
+            Err(error) if !error.is_transient() => return result,
+            resolved => resolved?,
+        };
         // A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
         request.tokens.splice(own_count.., resolved);
         send(&mut request).await

@@ -226,3 +226,11 @@ async fn tokens_beyond_the_limit_of_one_request_are_resolved_in_batches() {
     let sent_tokens = requests.iter().flat_map(|(_, body)| json::decode_tokens(body).unwrap());
     assert!(sent_tokens.filter(|token| !resolved.contains(token)).eq(tokens));
 }
+
+#[tokio::test]
+async fn transient_failure_of_a_token_resolution_is_returned() {
+    let node = start_mock_node([ErrorCode::InvalidToken, ErrorCode::NoQuorum].map(create_failure).to_vec()).await;
+    let session = open_collection(&[&node], Duration::ZERO).start_session();
+    session.add_tokens([create_result(0, 5).token]);
+    assert_eq!(session.search(SearchRequest::default()).await.unwrap_err().get_code(), Some(ErrorCode::NoQuorum));
+}
