@@ -1,6 +1,7 @@
 """Changes of a collection's settings, and sessions across them."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from conftest import LocalCluster
@@ -23,6 +24,9 @@ def test_session_survives_a_reindex_and_the_move_of_an_alias(client: Client, nam
 
     client.set_alias(name, f"{name}-new")
     token = session.put("1", text="refund").token
+    failure = mock.patch.object(session, "_send_token_resolution", side_effect=ApiError("no_quorum", "no leader"))
+    with failure, pytest.raises(ApiError, match="no leader"):
+        session.search("refund")
     assert ([hit.id for hit in session.search("refund").hits], session.tokens) == (["1"], [token])
     with pytest.raises(ApiError, match="not from collection"):
         client.open_collection(f"{name}-old").start_session([token]).search("refund")

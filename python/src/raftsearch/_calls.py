@@ -401,12 +401,15 @@ class CollectionCalls:
         """Remove deleted and replaced documents from the disks of all nodes."""
         yield from self._send("POST", "purge", timeout_ms, timeout_ms=timeout_ms)
 
-    def _send_copies(self, lines: list[BulkLine], empty_at: str | None) -> Call[BulkResult]:
+    def _send_copies(self, lines: list[BulkLine], parameters: Json) -> Call[BulkResult]:
         result = BulkResult([])
         yield from write_lines(
-            lines, lambda batch: self._send_bulk(batch, _BULK_TIMEOUT_MS, uuid.uuid4().hex, True, empty_at), result
+            lines, lambda batch: self._send_bulk(batch, _BULK_TIMEOUT_MS, uuid.uuid4().hex, True, parameters), result
         )
         return result
+
+    def _send_copy_start(self, tenant: Identifier | None) -> Call[Json]:
+        return self._send("POST", "begin_copy", _DELETION_TIMEOUT_MS, encode_json({"tenant": _format_tenant(tenant)}))
 
     def _send_token_resolution(self, tokens: list[str]) -> Call[Json]:
         return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens}))
@@ -464,8 +467,8 @@ class CollectionCalls:
                 for start in range(0, len(tokens), _MAX_TOKENS):
                     batch = resolved + tokens[start : start + _MAX_TOKENS]
                     resolved = (yield from self._send_token_resolution(batch))["tokens"]
-            except ApiError:
-                raise error from None
+            except ApiError as resolution_error:
+                raise (resolution_error if resolution_error.is_transient else error) from None
             self._session.replace_tokens(tokens, resolved)
         # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
         return (yield from send_query(resolved))
@@ -476,11 +479,11 @@ class CollectionCalls:
         timeout_ms: int,
         key: str,
         allow_dot_segments: bool = False,
-        empty_at: str | None = None,
+        copy_parameters: Json | None = None,
     ) -> Call[list[Outcome]]:
         body, parameters = (
             b"\n".join(lines),
-            {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None, "empty_at": empty_at},
+            {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None, **(copy_parameters or {})},
         )
         request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, key)
         outcomes = yield from self._cluster.send_write(request, len(lines), _parse_bulk_items)

@@ -121,6 +121,7 @@ class Collection(CollectionCalls):
     get_synonyms = _make_blocking(CollectionCalls._get_synonyms)
     set_synonyms = _make_blocking(CollectionCalls._set_synonyms)
     purge = _make_blocking(CollectionCalls._purge)
+    _begin_copy = _make_blocking(CollectionCalls._send_copy_start)
     _write_copies = _make_blocking(CollectionCalls._send_copies)
     _resolve_tokens = _make_blocking(CollectionCalls._send_token_resolution)
     _export_deleted_versions = _make_blocking(CollectionCalls._send_version_export)

@@ -1,5 +1,6 @@
 """Copies a collection into one with another embedding model, while edits continue."""
 
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple, dataclass
@@ -11,6 +12,7 @@ from ._session import SessionTokens
 from ._types import BulkLine, ChangesPage, Document, Identifier, Vector, WriteResult
 
 _CHECK_PAGE_SIZE = 256
+_GENERATION_PATTERN = re.compile(r"generation (\d+) has begun")
 
 
 @dataclass
@@ -21,6 +23,7 @@ class _Cursor:
     start: str = ""
     deleted_versions: str = ""
     target_empty_at: str = ""
+    generation: str = ""
     target_tokens: str = ""
 
     def __str__(self) -> str:
@@ -62,7 +65,18 @@ def reembed_documents(
             `source` lacks.
         ApiError: If `target` refused a document, or is not the collection of `cursor`.
     """
-    state = _Cursor(*cursor.split(":", 4)) if cursor else _Cursor(target_empty_at=_find_empty_position(target, tenant))
+    # A feed from the beginning has no deletion of a document that an earlier call wrote. So a new copy fences the puts
+    # of earlier calls, checks what they have written, and also applies the changes since before the fence.
+    if cursor:
+        state = _Cursor(*cursor.split(":", 5))
+    else:
+        state = _Cursor(start=source.read_changes("now", tenant=tenant).cursor)
+        state.generation = str(target._begin_copy(tenant)["copy_generation"])
+        state.target_empty_at = _find_empty_position(target, tenant)
+        if not state.target_empty_at:
+            _check_earlier_copies(source, target, state.start, tenant)
+        if save_cursor:
+            save_cursor(str(state))
     target_tokens = SessionTokens()
     target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
     if _has_lost_writes(target, target_tokens.list_tokens()):
@@ -72,13 +86,16 @@ def reembed_documents(
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
         """Return the version conflicts by line index, and raise any other error."""
         conflicts: dict[int, ApiError] = {}
-        result = target._write_copies(lines, state.target_empty_at or None)
+        parameters = {"empty_at": state.target_empty_at or None, "copy_generation": state.generation or "0"}
+        result = target._write_copies(lines, parameters)
         target_tokens.add_tokens(item.token for item in result.items if isinstance(item, WriteResult))
         state.target_tokens = ",".join(target_tokens.list_tokens())
         for index, error in result.errors.items():
             if not isinstance(error, VersionConflictError):
                 raise error
             conflicts[index] = error
+            if match := _GENERATION_PATTERN.search(error.message):
+                state.generation = max(state.generation or "0", match[1], key=int)
         return conflicts
 
     def apply_page(page: ChangesPage) -> None:
@@ -92,14 +109,23 @@ def reembed_documents(
             if change.op == "put":
                 line["text"], line["metadata"], line["vector"] = change.text, change.metadata, next(remaining_vectors)
             lines.append(line)
-        for index, conflict in write_copies(lines).items():
-            change = page.changes[index]
-            # A copy of a higher version than the source has now is of another collection or history.
-            if f"version {change.version} was already copied" not in conflict.message:
-                current = source.get(change.id, tenant=change.tenant)
-                if current and current.version == change.version:
-                    message = f"`target` has a copy of id {change.id!r} from another source; use an empty `target`"
-                    raise VersionConflictError(conflict.code, message)
+        while lines:
+            lines = [
+                lines[index] for index, error in write_copies(lines).items() if resolve_conflict(lines[index], error)
+            ]
+
+    def resolve_conflict(line: BulkLine, conflict: ApiError) -> bool:
+        """Return whether to send `line` again, because a later copy has fenced it although it is current."""
+        if f"version {line['source_version']} was already copied" in conflict.message:
+            return False
+        current = source.get(line["id"], tenant=line["tenant"])
+        if not current or current.version != line["source_version"]:
+            return False
+        if _GENERATION_PATTERN.search(conflict.message):
+            return True
+        # A copy of a higher version than the source has now is of another collection or history.
+        message = f"`target` has a copy of id {line['id']!r} from another source; use an empty `target`"
+        raise VersionConflictError(conflict.code, message)
 
     def copy_deleted_versions() -> None:
         has_more = True
@@ -108,15 +134,7 @@ def reembed_documents(
             target._import_deleted_versions(page["versions"])
             state.deleted_versions, has_more = page["cursor"], page["has_more"]
 
-    # A feed from the beginning has no deletion of a document that an earlier call wrote. So a position is taken before
-    # the first write, and a call that may find earlier copies also applies the changes since then.
-    if cursor is None:
-        state.start = source.read_changes("now", tenant=tenant).cursor
-        if not state.target_empty_at:
-            _check_earlier_copies(source, target, state.start, tenant)
-        if save_cursor:
-            save_cursor(str(state))
-    missed_pages = read_pages(state.start) if state.start and (cursor or not state.target_empty_at) else iter(())
+    missed_pages = read_pages(state.start) if state.start else iter(())
     # After the first put, another call cannot know that the target was empty. So the source versions of earlier
     # copies are reset before it.
     if not state.changes and state.target_empty_at:

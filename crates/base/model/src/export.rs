@@ -101,3 +101,18 @@ pub struct VersionImport {
     /// At most 1,024 versions of an export.
     pub versions: Vec<ExportedVersion>,
 }
+
+/// The start of a copy of all documents of another collection.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CopyRequest {
+    /// The only tenant that is copied.
+    pub tenant: Option<String>,
+}
+
+/// A copy that has begun.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct CopyResponse {
+    /// The `copy_generation` of its bulk requests.
+    pub copy_generation: u64,
+}

@@ -81,6 +81,11 @@ impl HiddenFields {
         self.check_path("text", LANGUAGE_KEY)
     }
 
+    /// Fails if external versions are hidden, because a deleted document's is the one that its metadata had.
+    pub fn check_version_export(&self) -> Result<()> {
+        self.check_path("export_deleted_versions", crate::EXTERNAL_VERSION_KEY)
+    }
+
     fn check_filter(&self, parameter: &str, filter: &Filter) -> Result<()> {
         match filter {
             Filter::And(filters) | Filter::Or(filters) => {

@@ -36,6 +36,8 @@ pub enum Change {
         source_version: LogIndex,
         /// The copies through this log index do not count, because the collection was empty afterward.
         empty_index: LogIndex,
+        /// A put is refused if a copy of a higher generation has begun, which may have missed the document's deletion.
+        generation: Option<u64>,
         /// What a put stores, or `None` for a delete.
         content: Option<Box<Content>>,
     },
@@ -72,6 +74,7 @@ impl Change {
         Ok(Self::Copied {
             source_version,
             empty_index: 0,
+            generation: None,
             content: self.into_content("source_version", source_version)?,
         })
     }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, MAX_IMPORTED_VERSIONS, Result, VersionPage,
+    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId,
+    VersionPage,
 };
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Command, decode_output};
+use raftsearch_shard::{Command, DeletedVersion, decode_output};
 
 use crate::changes::open_cursor;
 use crate::protocol::{LeaderAction, Request, Response};
@@ -57,11 +58,32 @@ impl Coordinator {
             let shard = DocumentKey::compute_shard_of_hash(version.key_hash, routes.settings.shards);
             batches.entry(shard).or_default().push(version.into());
         }
-        let imports = batches.into_iter().map(|(shard, batch)| async move {
-            let action = LeaderAction::Propose(Command::RaiseVersions(batch).encode());
-            let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
-            decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output).map(drop)
-        });
-        join_all(imports).await.into_iter().collect()
+        let imports = batches.into_iter().map(|(shard, batch)| self.raise_versions(routes, shard, batch, deadline));
+        join_all(imports).await.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Returns a new generation, after every shard has begun to refuse the copies of earlier ones into `tenant`.
+    pub async fn begin_copy(&self, routes: &CollectionRoutes, tenant: &str, deadline: Instant) -> Result<u64> {
+        self.get_cluster_version().check_feature(FormatVersion::V3, "copying a collection")?;
+        let generation = self.raise_versions(routes, 0, Vec::new(), deadline).await?;
+        let record = DeletedVersion::from_copy_generation(tenant, generation);
+        let proposals =
+            (0..routes.settings.shards).map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
+        join_all(proposals).await.into_iter().try_for_each(|result| result.map(drop))?;
+        Ok(generation)
+    }
+
+    /// Returns the log index of the entry.
+    async fn raise_versions(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        versions: Vec<DeletedVersion>,
+        deadline: Instant,
+    ) -> Result<LogIndex> {
+        let action = LeaderAction::Propose(Command::RaiseVersions(versions).encode());
+        let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
+        let reply = reply.map_err(|failure| routes.describe_write_failure(shard, failure))?;
+        decode_output(&reply.output).map(|_| reply.index)
     }
 }

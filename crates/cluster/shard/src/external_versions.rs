@@ -1,6 +1,6 @@
 //! The external versions of deleted documents. A live document has its own in its metadata.
 //!
-//! The same table holds the source versions of copied documents, under other keys.
+//! The same table holds the source versions of copied documents and the generations of copies, under other keys.
 
 use std::path::Path;
 
@@ -63,6 +63,12 @@ impl DeletedVersion {
         Self { key_hash: key.compute_hash(), second_hash, external_version, log_index, origin }
     }
 
+    /// Returns the record that refuses copies into `tenant` below `generation`. That of the empty tenant applies to all.
+    pub fn from_copy_generation(tenant: &str, generation: u64) -> Self {
+        // No document has an empty id.
+        Self::new(&DocumentKey::new(tenant, ""), generation, 0, Some(VersionOrigin::Copy { document_version: 0 }))
+    }
+
     fn from_record(record: Record<'_>) -> Self {
         let key = u128::from_le_bytes(record.key);
         Self {
@@ -114,6 +120,10 @@ pub(crate) fn compute_retention(format_version: FormatVersion, shard_count: u32)
     Retention { file_prefix: FILE_PREFIX, min_age_ms, max_age_ms, capacity, chunk_bytes }
 }
 
+fn list_generation_keys(tenant: &str) -> [ScopedKey; 2] {
+    [tenant, ""].map(|tenant| DeletedVersion::from_copy_generation(tenant, 0).get_table_key())
+}
+
 impl DeletedVersions {
     pub(crate) fn load(
         runtime: &Runtime,
@@ -131,14 +141,24 @@ impl DeletedVersions {
     pub(crate) fn prefetch_versions(&mut self, operations: &[Operation]) -> anyhow::Result<()> {
         self.0.prefetch_records(operations.iter().flat_map(|Operation { key, change, .. }| {
             let compute_key = |origin| DeletedVersion::new(key, 0, 0, origin).get_table_key();
-            let copy_key = matches!(change, Change::Copied { .. })
-                .then(|| compute_key(Some(VersionOrigin::Copy { document_version: 0 })));
-            copy_key.into_iter().chain([compute_key(None)])
+            let copy_keys = matches!(change, Change::Copied { .. }).then(|| {
+                list_generation_keys(&key.tenant)
+                    .into_iter()
+                    .chain([compute_key(Some(VersionOrigin::Copy { document_version: 0 }))])
+            });
+            copy_keys.into_iter().flatten().chain([compute_key(None)])
         }))
     }
 
     pub(crate) fn find_version(&self, key: &DocumentKey) -> anyhow::Result<Option<u64>> {
         self.0.find_record(&DeletedVersion::new(key, 0, 0, None).get_table_key(), |record| record.fingerprint)
+    }
+
+    /// Returns the generation of the last copy that has begun for `tenant`, or 0.
+    pub(crate) fn find_copy_generation(&self, tenant: &str) -> anyhow::Result<u64> {
+        list_generation_keys(tenant).iter().try_fold(0, |generation, key| {
+            Ok(self.0.find_record(key, |record| record.fingerprint)?.unwrap_or(0).max(generation))
+        })
     }
 
     /// Returns the record that `version` would replace.

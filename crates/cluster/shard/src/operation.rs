@@ -130,8 +130,8 @@ impl<'a> EntryWriter<'a> {
             Change::Versioned { external_version, content } => {
                 return self.apply_versioned(key, external_version, content);
             }
-            Change::Copied { source_version, empty_index, content } => {
-                return self.apply_copy(key, source_version, empty_index, content);
+            Change::Copied { source_version, empty_index, generation, content } => {
+                return self.apply_copy(key, source_version, empty_index, generation, content);
             }
             Change::Patch(content) => Edit { content, ..Edit::default() },
             Change::Edit(edit) => *edit,
@@ -182,6 +182,7 @@ impl<'a> EntryWriter<'a> {
         key: DocumentKey,
         given: LogIndex,
         empty_index: LogIndex,
+        generation: Option<u64>,
         content: Option<Box<Content>>,
     ) -> Result<Outcome> {
         let create_origin = |document_version| VersionOrigin::Copy { document_version };
@@ -191,6 +192,12 @@ impl<'a> EntryWriter<'a> {
             let stored = previous.external_version;
             if stored > given || (stored == given && previous.origin != Some(create_origin(self.get_version(&key)?))) {
                 return Ok(Outcome::SourceVersionConflict { given, stored });
+            }
+        }
+        if let Some(given) = generation.filter(|_| content.is_some()) {
+            let stored = self.deleted_versions.lock().find_copy_generation(&key.tenant)?;
+            if stored > given {
+                return Ok(Outcome::CopyGenerationConflict { given, stored });
             }
         }
         self.deleted_versions.lock().record_version(record);

@@ -55,6 +55,7 @@ pub(crate) enum Outcome {
     ListEditOfObject,
     ExternalVersionConflict { given: u64, stored: u64 },
     SourceVersionConflict { given: u64, stored: u64 },
+    CopyGenerationConflict { given: u64, stored: u64 },
 }
 
 impl Output {
@@ -134,6 +135,10 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
         Outcome::SourceVersionConflict { given, stored } => Error::new(
             ErrorCode::VersionConflict,
             format!("`source_version` is {given}, but version {stored} was already copied"),
+        ),
+        Outcome::CopyGenerationConflict { given, stored } => Error::new(
+            ErrorCode::VersionConflict,
+            format!("`copy_generation` is {given}, but generation {stored} has begun; read the document again"),
         ),
         Outcome::TextTooLarge { field_count, bytes } => Error::new(
             ErrorCode::TooLarge,

@@ -105,6 +105,12 @@ impl Caller {
         )
     }
 
+    /// Like [`Caller::authorize_deleted_versions`], for reading them.
+    pub fn authorize_version_export(&self) -> Result<()> {
+        self.authorize_deleted_versions()?;
+        self.get_grant().map_or(Ok(()), |grant| grant.extension.hidden_fields.check_version_export())
+    }
+
     /// Like [`Caller::authorize_tenant`], for a search or a read of documents, which a shared tenant allows too.
     pub fn authorize_read(&self, tenant: &str) -> Result<()> {
         let is_shared =

@@ -40,4 +40,15 @@ impl Node {
         };
         context.run_on_collection(collection, |_| false, import).await
     }
+
+    /// Returns the generation of a new copy into `tenant`, or into all tenants if that is empty.
+    pub async fn begin_copy(&self, collection: &str, tenant: &str) -> Result<u64> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let _permit = member.admission.admit_bulk_request()?;
+        let begin_copy = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.begin_copy(&entry.routes, tenant, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, begin_copy).await
+    }
 }

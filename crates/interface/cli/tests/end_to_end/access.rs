@@ -129,7 +129,7 @@ fn tenant_key_reaches_no_other_tenant() {
         let body = match path.rsplit('/').next().unwrap() {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
-            "changes" | "export_deleted_versions" => json!({"tenant": "globex"}),
+            "changes" | "export_deleted_versions" | "begin_copy" => json!({"tenant": "globex"}),
             // It takes no tenant, and returns only tokens.
             "resolve_tokens" => continue,
             _ => json!({"tenant": "globex", "text": "ticket"}),
@@ -503,7 +503,7 @@ fn a_shared_tenant_can_be_read_but_not_written() {
         let body = match name {
             "bulk" => json!({"tenant": "globex", "id": "3"}),
             "mget" => json!({"tenant": "globex", "ids": ["3"]}),
-            "changes" | "export_deleted_versions" => json!({"tenant": "globex"}),
+            "changes" | "export_deleted_versions" | "begin_copy" => json!({"tenant": "globex"}),
             "resolve_tokens" => continue,
             _ => json!({"tenant": "globex", "text": "ticket"}),
         };

@@ -1,7 +1,8 @@
-//! The routes that carry the external versions of deleted documents to a backup or another collection.
+//! The routes that carry the external versions of deleted documents to a backup or another collection, and that
+//! keep a copy from restoring such documents.
 
 use axum::extract::State;
-use raftsearch_model::{Action, VersionExportRequest, VersionImport, VersionPage, json};
+use raftsearch_model::{Action, CopyRequest, CopyResponse, VersionExportRequest, VersionImport, VersionPage, json};
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
@@ -26,7 +27,7 @@ pub(super) async fn export_deleted_versions(
     let page = state.node.export_deleted_versions(&collection, request).await?;
     caller.confirm_key(&state.node).await?;
     if !page.versions.is_empty() {
-        caller.authorize_deleted_versions()?;
+        caller.authorize_version_export()?;
     }
     Ok(JsonBody::encode(page))
 }
@@ -46,4 +47,21 @@ pub(super) async fn import_deleted_versions(
     let VersionImport { versions } = body.parse(&state.bodies, |body| json::decode(body)).await?;
     state.node.import_deleted_versions(&collection, &versions).await?;
     Ok(JsonBody::Encoded(b"{}".to_vec()))
+}
+
+/// Begins a copy into this collection. Puts with a lower `copy_generation`, such as delayed ones, are then refused for 7 days.
+#[utoipa::path(post, path = "/v1/collections/{collection}/begin_copy", tag = "collections",
+    params(CollectionPath), request_body = CopyRequest,
+    responses((status = 200, description = "Every shard has committed the generation.", body = CopyResponse)))]
+pub(super) async fn begin_copy(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    mut body: RequestBody,
+) -> ApiResult {
+    caller.authorize_collection(&[Action::Write], &collection)?;
+    let CopyRequest { tenant } = body.parse(&state.bodies, |body| json::decode(body)).await?;
+    let tenant = tenant.unwrap_or_default();
+    caller.authorize_tenant(&tenant)?;
+    Ok(JsonBody::encode(CopyResponse { copy_generation: state.node.begin_copy(&collection, &tenant).await? }))
 }

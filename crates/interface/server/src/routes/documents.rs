@@ -71,6 +71,8 @@ pub(super) struct BulkQuery {
     allow_dot_segments: Option<bool>,
     /// A cursor of this collection's change feed, after which it was found empty. Lines with `source_version` ignore earlier copies.
     empty_at: Option<String>,
+    /// A result of `begin_copy` from before the documents were read. Puts with `source_version` conflict with a later one.
+    copy_generation: Option<u64>,
 }
 
 /// Everything about a single write except its change. Extracting it authorizes the write.
@@ -247,6 +249,9 @@ pub(super) async fn write_bulk(
     let accept_operation = |operation: &mut Operation| {
         if let (Change::Copied { empty_index, .. }, Some(positions)) = (&mut operation.change, &empty_positions) {
             *empty_index = positions[operation.key.compute_shard(positions.len() as u32) as usize].version;
+        }
+        if let Change::Copied { generation, .. } = &mut operation.change {
+            *generation = query.copy_generation;
         }
         if query.allow_dot_segments != Some(true) {
             check_dot_segments(operation)?;

@@ -76,6 +76,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(export::export_synonyms))
         .routes(routes!(deleted_versions::export_deleted_versions))
         .routes(routes!(deleted_versions::import_deleted_versions))
+        .routes(routes!(deleted_versions::begin_copy))
         .routes(routes!(documents::put_document, documents::patch_document))
         .routes(routes!(documents::delete_document, documents::get_document))
         .routes(routes!(documents::write_bulk))
