@@ -175,3 +175,35 @@ def test_path_with_the_hash_of_a_hidden_key_reads_nothing(version):
             assert response["facets"] == {path: []}
             cluster.send_checked(1, "DELETE", f"{collection}/documents/1")
             cluster.send_checked(1, "POST", f"{collection}/purge")  # It moves the document to a segment.
+
+
+def test_hidden_external_version_is_not_exported_after_a_deletion():
+    with Cluster(1, use_tls=True) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "external_version": 42}, {"op": "delete", "id": "1"}])
+        for field, expected_status in [("metadata._external_version", 403), ("metadata.risk", 200)]:
+            key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "hidden_fields": [field]})
+            response = cluster.send(1, "POST", f"{collection}/export_deleted_versions", {}, api_key=key["secret"])
+            assert response.status == expected_status
+
+
+@pytest.mark.parametrize(("shard_count", "visible_bytes"), [(1, 0), (3, 400_000)])
+def test_feed_pages_do_not_depend_on_the_size_of_hidden_fields(shard_count, visible_bytes):
+    with Cluster(1, use_tls=True) as cluster:
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "hidden_fields": ["text.notes"]})
+
+        def read_pages(hidden_bytes):
+            collection = cluster.create_collection(f"hidden-{hidden_bytes}", shards=shard_count)
+            for id in range(20):
+                text = {"body": "a" + " " * visible_bytes, "notes": "a" + " " * hidden_bytes}
+                cluster.write_bulk(collection, [{"id": str(id), "text": text}])
+            pages, page = [], {"has_more": True, "cursor": None}
+            while page["has_more"]:
+                body = {"cursor": page["cursor"], "timeout_ms": 60_000}
+                page = cluster.send_checked(1, "POST", f"{collection}/changes", body, api_key=key["secret"])
+                pages.append([int(change["id"]) for change in page["changes"]])
+            return pages
+
+        pages = read_pages(600_000)
+        assert pages == read_pages(0)
+        assert sorted(id for page in pages for id in page) == list(range(20))

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_SHARDS;
-use crate::{CollectionId, Document, DocumentKey, Error, Filter, LogIndex, ShardId};
+use crate::{CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, ShardId};
 
 const CURSOR_FORMAT: u8 = 1;
 
@@ -226,6 +226,8 @@ pub struct ChangesRequest {
     pub tenant: Option<String>,
     /// What written documents must match. The server sets it to the API key's filter, and a client does not send it.
     pub filter: Option<Filter>,
+    /// What is removed from documents. The server sets it like `filter`.
+    pub hidden_fields: HiddenFields,
     /// The most changes of the page.
     pub limit: usize,
     /// Whether documents carry their vectors.
@@ -242,6 +244,7 @@ impl Default for ChangesRequest {
             start: FeedStart::Beginning,
             tenant: None,
             filter: None,
+            hidden_fields: HiddenFields::default(),
             limit: 1000,
             include_vector: false,
             include_deletions: true,

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedHistory, FeedPosition,
     FeedStart, FormatVersion, LogIndex, Result, ShardChanges, ShardId,
@@ -75,11 +76,16 @@ impl Coordinator {
         let last_call_time = compute_midpoint(self.runtime.now());
         let version = self.get_cluster_version().max(FormatVersion::V2);
         let filter = request.filter.as_ref().map(|filter| self.resolve_filter(filter, version)).transpose()?;
+        let document_filter = filter.as_ref().map(|filter| DocumentFilter::new(filter, version));
         let (mut changes, mut byte_count) = (Vec::new(), 0);
         let mut called_shards = BTreeSet::new();
-        while !queue.is_empty() && changes.len() < request.limit && byte_count < MAX_PAGE_BYTES / 2 {
-            let remaining_count = request.limit - changes.len();
-            let call_count = queue.len().min(remaining_count.div_ceil(MIN_CALL_CHANGES)).min(MAX_CONCURRENT_CALLS);
+        // A replica counts hidden bytes, so the page must not show where its replies end. With hidden fields, it reads each
+        // shard to its end, and stops at the change that fills it.
+        let hides_fields = !request.hidden_fields.is_empty();
+        let (mut limit, max_call_count) = (request.limit, if hides_fields { 1 } else { MAX_CONCURRENT_CALLS });
+        while !queue.is_empty() && changes.len() < limit && byte_count < MAX_PAGE_BYTES / 2 {
+            let remaining_count = limit - changes.len();
+            let call_count = queue.len().min(remaining_count.div_ceil(MIN_CALL_CHANGES)).min(max_call_count);
             let shards: Vec<_> = queue.drain(..call_count).collect();
             // An earlier call has passed the rows that its view had replaced, so no replica with an older view may follow it.
             let repeated_shards = shards.iter().copied().filter(|&shard| !called_shards.insert(shard)).collect();
@@ -101,13 +107,32 @@ impl Coordinator {
                 self.continue_history(routes, shard, query, history, read_indexes[shard as usize], deadline)
             });
             for (&shard, reply) in shards.iter().zip(join_all(calls).await) {
-                let (reply, history) = reply?;
+                let (mut reply, history) = reply?;
+                // The replica has applied the filter at its own format version.
+                reply.changes.retain(|change| match (change, &document_filter) {
+                    (DocumentChange::Written(document), Some(filter)) => {
+                        filter.matches(&document.key.id, &document.content.metadata)
+                    }
+                    _ => true,
+                });
+                if hides_fields {
+                    let free_bytes = MAX_PAGE_BYTES / 2 - byte_count;
+                    let change_count = changes.len() + remove_hidden_fields(&mut reply.changes, request, free_bytes);
+                    if change_count < limit.min(changes.len() + reply.changes.len()) {
+                        limit = change_count;
+                        queue.push_front(shard);
+                        continue;
+                    }
+                }
                 cursor.histories.get_mut(shard as usize).into_iter().for_each(|stored| *stored = history);
                 cursor.positions[shard as usize] = reply.next;
                 // A position past the read index is not enough: an earlier write may be superseded by a later one.
                 queue.extend((!reply.is_complete).then_some(shard));
                 byte_count += reply.changes.iter().map(DocumentChange::estimate_byte_count).sum::<usize>();
                 changes.extend(reply.changes);
+                if hides_fields && !reply.is_complete && changes.len() < limit && byte_count < MAX_PAGE_BYTES / 2 {
+                    queue.rotate_right(1);
+                }
             }
             if self.runtime.now() > last_call_time {
                 break;
@@ -208,6 +233,19 @@ impl CollectionRoutes {
     pub fn get_last_feed_read(&self) -> Option<Instant> {
         *self.last_feed_read.lock()
     }
+}
+
+/// Removes the hidden fields of `changes`. Returns how many of them begin within `free_bytes`.
+fn remove_hidden_fields(changes: &mut [DocumentChange], request: &ChangesRequest, free_bytes: usize) -> usize {
+    let (mut byte_count, mut change_count) = (0, 0);
+    for change in changes {
+        if let DocumentChange::Written(document) = change {
+            request.hidden_fields.remove_from(&mut document.content);
+        }
+        change_count += usize::from(byte_count < free_bytes);
+        byte_count += change.estimate_byte_count();
+    }
+    change_count
 }
 
 pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {

@@ -158,7 +158,8 @@ impl Caller {
             !request.include_deletions || !self.has_filter(),
             format_args!("deletions in the change feed, because it has a filter; pass `include_deletions=false`"),
         )?;
-        Ok(ChangesRequest { filter: self.get_filter(node), ..request })
+        let hidden_fields = self.get_grant().map(|grant| grant.extension.hidden_fields.clone()).unwrap_or_default();
+        Ok(ChangesRequest { filter: self.get_filter(node), hidden_fields, ..request })
     }
 
     /// Makes the idempotency key of a tenant's bulk request private to a tenant, because it spans a whole shard.

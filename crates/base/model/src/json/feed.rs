@@ -67,6 +67,7 @@ impl TryFrom<ChangesRequestJson> for ChangesRequest {
             },
             tenant: Some(parse_tenant(json.tenant)?).filter(|tenant| !tenant.is_empty()),
             filter: None,
+            hidden_fields: default.hidden_fields,
             limit,
             include_vector: json.include_vector.unwrap_or(default.include_vector),
             include_deletions: json.include_deletions.unwrap_or(default.include_deletions),

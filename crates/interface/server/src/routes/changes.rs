@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use raftsearch_model::json::{self, ChangesPageJson, ChangesRequestJson};
-use raftsearch_model::{Action, ChangesRequest, DocumentChange};
+use raftsearch_model::{Action, ChangesRequest};
 
 use super::access::ReadCall;
 use super::collections::CollectionPath;
@@ -38,12 +38,7 @@ pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body 
 
 async fn read_changes(state: &ServerState, caller: &Caller, collection: &str, request: ChangesRequest) -> ApiResult {
     let request = caller.restrict_changes(request, &state.node)?;
-    let restrict_document = caller.compile_read_restriction(&state.node)?;
-    let mut page = state.node.read_changes(collection, request).await?;
+    let page = state.node.read_changes(collection, request).await?;
     caller.confirm_key(&state.node).await?;
-    page.changes.retain_mut(|change| match change {
-        DocumentChange::Written(document) => restrict_document(document),
-        DocumentChange::Deleted { .. } => true,
-    });
     Ok(json::split_changes_page(page).into())
 }
