@@ -44,6 +44,7 @@ pub struct View {
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
+    pub(crate) required_memory_bytes: Option<u64>,
     /// The rows of the inputs of unfinished builds.
     pub(crate) merging_row_count: u64,
     pub(crate) directory: Arc<Directory>,
@@ -70,6 +71,11 @@ impl View {
     /// Returns whether a build that the log has called for has not finished.
     pub fn has_pending_builds(&self) -> bool {
         self.has_pending_builds
+    }
+
+    /// Returns the memory limit that postponed rewrites need, if there are any. Their inputs keep their deleted rows.
+    pub fn get_required_memory_bytes(&self) -> Option<u64> {
+        self.required_memory_bytes
     }
 
     /// Returns the live documents of all tenants.
@@ -182,6 +188,7 @@ impl IndexReader {
             space,
             analyzer,
             has_pending_builds: false,
+            required_memory_bytes: None,
             merging_row_count: 0,
             directory,
             history: None,

@@ -26,6 +26,8 @@ pub(crate) struct MemoryEstimate {
     pub total_bytes: u64,
     /// The part for the values of metadata. It rests on a sample, so the build checks it.
     pub column_bytes: u64,
+    /// The part for the postings of segments.
+    pub posting_bytes: u64,
 }
 
 /// Returns about how many bytes the columns' writer holds for `metadata`.
@@ -40,6 +42,7 @@ impl Builder {
         let row_count = u64::from(input.counts.rows);
         let patches = input.get_changes().iterate_patches(0..input.counts.patches);
         let mut column_bytes = patches.map(|patch| estimate_column_bytes(&patch.metadata)).sum();
+        let mut posting_bytes = 0;
         let index_bytes = match &input.source {
             Source::Memtable(memtable) => {
                 let rows = (0..input.counts.rows).map(|row| memtable.rows.get_row(row));
@@ -58,9 +61,10 @@ impl Builder {
                         estimate_column_bytes(&*input.read_metadata(row)?) * u64::from(stride) * sample_factor;
                 }
                 let count_bytes = |name| segment.rows.blocks.get_section(name).map(|section| section.len() as u64);
+                posting_bytes = count_bytes(section::POSTINGS)?;
                 segment.rows.vocabulary.get_term_count() as u64 * TERM_BYTES
                     + count_bytes(section::TERMS)?
-                    + count_bytes(section::POSTINGS)?
+                    + posting_bytes
                     + 8 * count_bytes(section::COLUMNS)?
             }
         };
@@ -68,6 +72,7 @@ impl Builder {
         Ok(MemoryEstimate {
             total_bytes: BUFFER_BYTES + row_count * row_bytes + index_bytes + column_bytes,
             column_bytes,
+            posting_bytes,
         })
     }
 }

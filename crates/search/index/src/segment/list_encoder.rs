@@ -80,7 +80,7 @@ impl ListEncoder {
             _ => None,
         };
         if reference.is_none() && !self.postings.is_empty() {
-            reference = Some(offset as u32 + 1);
+            reference = Some(i32::try_from(offset + 1).expect("`max_posting_bytes` bounds `offset`") as u32);
             self.append_list(row_count, lists);
         }
         self.postings.clear();

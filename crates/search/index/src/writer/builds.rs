@@ -13,7 +13,7 @@ use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
+use super::steps::{Plan, Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegment, NO_ROW};
 use crate::source::{Counts, Snapshot};
@@ -50,7 +50,8 @@ impl State {
         for index in 0..self.layout.segments.len() {
             let (segment, inputs) =
                 (&self.layout.segments[index], &self.snapshots[self.get_snapshot_range(index..index + 1)]);
-            let is_finished = segment.build.as_ref().is_none_or(|build| build.is_settled);
+            let is_finished =
+                segment.build.as_ref().is_none_or(|build| build.is_settled && build.required_memory_bytes.is_none());
             if !is_finished || segment.format_version < FormatVersion::V2 || !inputs.iter().any(lacks_parity) {
                 continue;
             }
@@ -62,6 +63,7 @@ impl State {
                 compresses_text: self.policy.compresses_text(&segment.size),
                 is_cancelled: Arc::default(),
                 is_settled: false,
+                required_memory_bytes: None,
                 is_bulk: false,
             };
             self.start_build(&build);
@@ -121,11 +123,14 @@ impl State {
         Ok(!is_last_step)
     }
 
-    /// Ends the build of `job`, whose inputs are all finished files.
-    fn settle_build(&mut self, job: &BuildJob) {
+    /// Ends the build of `job`, whose inputs are all files that are finished or need `required_memory_bytes`.
+    fn settle_build(&mut self, job: &BuildJob, required_memory_bytes: Option<u64>) {
         let Some((index, build)) = self.find_build(job) else { return };
-        self.layout.segments[index].build =
-            (build.input_counts.len() > 1).then(|| PendingBuild { is_settled: true, ..build.clone() });
+        if let Some(required_memory_bytes) = required_memory_bytes {
+            tracing::warn!(required_memory_bytes, "a segment's rewrite is postponed until `--memory-limit` is raised");
+        }
+        self.layout.segments[index].build = (build.input_counts.len() > 1 || required_memory_bytes.is_some())
+            .then(|| PendingBuild { is_settled: true, required_memory_bytes, ..build.clone() });
         self.add_missing_parity();
         self.publish_between_entries();
     }
@@ -210,14 +215,15 @@ impl BuildJob {
         let runtime = &builder.directory.runtime;
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
-        let max_file_bytes = options.disk_budget.get_max_file_bytes();
-        let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {
+        let planned_step = self.waiting_step.take().map(|step| Ok(Plan::Step(step))).unwrap_or_else(|| {
             let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
-            plan_step(&inputs, candidates, &builder, max_file_bytes, share_bytes / 3 * 2, estimate_memory)
+            plan_step(&inputs, candidates, &builder, &options, share_bytes / 3 * 2, estimate_memory)
         });
         let step = match planned_step {
-            Ok(Some(step)) => step,
-            Ok(None) => return state.lock().settle_build(&self),
+            Ok(Plan::Step(step)) => step,
+            Ok(Plan::Settle { required_memory_bytes }) => {
+                return state.lock().settle_build(&self, required_memory_bytes);
+            }
             Err(corruption) => return report_corruption(&state, corruption),
         };
         // Small builds, one for each thread, take a quarter of the share without waiting for large ones.

@@ -36,7 +36,7 @@ const HIGH_BACKLOG_MEMTABLES: u64 = 24;
 /// A node with many shards up to this size searches them through a [`crate::CombinedIndex`], so eager merges gain nothing.
 pub(crate) const MAX_SMALL_SHARD_ROWS: u64 = 16 << 10;
 const SMALL_SHARD_RATIO: u64 = 4;
-/// Bounds the offsets within a partition to 31 bits.
+/// It counts no stop words and parts, so only [`IndexOptions::max_posting_bytes`] bounds the size of the postings.
 const MAX_SEGMENT_TOKENS: u64 = 128 << 20;
 const MAX_SEGMENT_VECTOR_BYTES: u32 = 2 << 30;
 /// A segment is rewritten when its garbage exceeds its live weight divided by this.
@@ -59,6 +59,8 @@ pub struct IndexOptions {
     /// A build that writes this many bytes waits for `build_limiter`. Replacing as many bytes of the last checkpoint
     /// calls for a new one.
     pub large_build_bytes: u64,
+    /// The most bytes of postings that are merged into one file. The offset of a list has 31 bits.
+    pub max_posting_bytes: u64,
     /// A node with at least this many small shards of a collection keeps a [`crate::CombinedIndex`] of them.
     pub min_combined_shards: u32,
     /// A [`crate::CombinedIndex`] keeps a quantized copy of the vectors of segments with at least this many rows.
@@ -78,6 +80,7 @@ impl Default for IndexOptions {
             max_memtable_rows: 8192,
             min_compressed_tokens: 1 << 20,
             large_build_bytes: 64 << 20,
+            max_posting_bytes: 1 << 30,
             min_combined_shards: 48,
             min_copied_segment_rows: MAX_SMALL_SHARD_ROWS as u32,
             build_limiter: BuildLimiter::default(),

@@ -35,6 +35,9 @@ pub(super) struct PendingBuild {
     /// Whether the inputs are finished files that the memory budget does not allow to merge further.
     #[serde(skip)]
     pub is_settled: bool,
+    /// The memory for the largest input that a settled build has skipped, because that exceeds the limit.
+    #[serde(skip)]
+    pub required_memory_bytes: Option<u64>,
     /// Whether bulk writes called for the build, so that they wait if it falls behind.
     #[serde(skip)]
     pub is_bulk: bool,
@@ -290,6 +293,12 @@ impl State {
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
+            required_memory_bytes: self
+                .layout
+                .segments
+                .iter()
+                .filter_map(|segment| segment.build.as_ref()?.required_memory_bytes)
+                .max(),
             merging_row_count: self.iterate_pending_inputs().map(|input| u64::from(input.counts.rows)).sum(),
             directory: self.builder.directory.clone(),
             history: self.history.clone(),
@@ -410,6 +419,7 @@ impl State {
             compresses_text: self.policy.compresses_text(&size),
             is_cancelled: Arc::default(),
             is_settled: false,
+            required_memory_bytes: None,
             is_bulk: matches!(mode, MergeMode::Bulk),
         };
         self.start_build(&build);

@@ -8,6 +8,7 @@ use std::ops::Range;
 use raftsearch_blockfile::Corruption;
 
 use super::space::estimate_output_bytes;
+use crate::IndexOptions;
 use crate::build::{Builder, MemoryEstimate};
 use crate::source::Snapshot;
 
@@ -46,17 +47,26 @@ pub(super) fn find_urgent_memtables(inputs: &[Snapshot], large_build_bytes: u64)
     is_urgent.then(|| start..start + run.count().max(1))
 }
 
-/// Returns the first run of the `inputs` at `candidates` that fits `max_file_bytes` of disk and `max_bytes` of memory,
+/// What remains of a build.
+pub(super) enum Plan {
+    Step(Step),
+    /// No step remains, except the rewrites of files that need up to `required_memory_bytes`, which exceeds the memory limit.
+    Settle {
+        required_memory_bytes: Option<u64>,
+    },
+}
+
+/// Returns the first run of the `inputs` at `candidates` that fits the limits of `options` and `max_bytes` of memory,
 /// and is not one finished file yet. A run has at least one input. `estimate_memory` returns the memory that an input
 /// adds to a build.
 pub(super) fn plan_step(
     inputs: &[Snapshot],
     candidates: Range<usize>,
     builder: &Builder,
-    max_file_bytes: u64,
+    options: &IndexOptions,
     max_bytes: u64,
     estimate_memory: impl Fn(&Snapshot) -> Result<MemoryEstimate, Corruption>,
-) -> Result<Option<Step>, Corruption> {
+) -> Result<Plan, Corruption> {
     let is_finished = |step: &Step| match &inputs[step.inputs.clone()] {
         [] => true,
         [input] => {
@@ -67,20 +77,34 @@ pub(super) fn plan_step(
         _ => false,
     };
     let mut step = Step { inputs: candidates.start..candidates.start, memory: MemoryEstimate::default() };
-    let mut file_bytes = 0;
+    let (mut file_bytes, max_file_bytes) = (0, options.disk_budget.get_max_file_bytes());
+    let (mut required_memory_bytes, limit_bytes) = (None, builder.directory.runtime.memory.get_limit_bytes());
     for (index, input) in candidates.clone().zip(&inputs[candidates]) {
         let memory = estimate_memory(input)?;
         file_bytes += estimate_output_bytes(input);
-        if step.memory.total_bytes + memory.total_bytes <= max_bytes && file_bytes <= max_file_bytes {
+        if step.memory.total_bytes + memory.total_bytes <= max_bytes
+            && file_bytes <= max_file_bytes
+            && step.memory.posting_bytes + memory.posting_bytes <= options.max_posting_bytes
+        {
             step.inputs.end += 1;
             step.memory.total_bytes += memory.total_bytes;
             step.memory.column_bytes += memory.column_bytes;
+            step.memory.posting_bytes += memory.posting_bytes;
         } else if is_finished(&step) {
             step = Step { inputs: index..index + 1, memory };
             file_bytes = estimate_output_bytes(input);
+            // The rewrite would abort the process at every start. The file keeps serving instead.
+            if memory.total_bytes > limit_bytes
+                && input.as_segment().is_some()
+                && input.count_live_rows() > 0
+                && !is_finished(&step)
+            {
+                required_memory_bytes = required_memory_bytes.max(Some(memory.total_bytes));
+                (step, file_bytes) = (Step { inputs: index + 1..index + 1, memory: MemoryEstimate::default() }, 0);
+            }
         } else {
             break;
         }
     }
-    Ok((!is_finished(&step)).then_some(step))
+    Ok(if is_finished(&step) { Plan::Settle { required_memory_bytes } } else { Plan::Step(step) })
 }

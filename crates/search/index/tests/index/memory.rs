@@ -123,3 +123,49 @@ fn a_row_that_is_inverted_in_place_keeps_its_terms() {
     subject.replica.finish_builds();
     subject.check_view();
 }
+
+/// Returns a subject with 128 documents of 200 distinct terms each.
+fn load_distinct_terms(max_posting_bytes: u64) -> Subject {
+    let mut subject = Subject::new(1, 64);
+    subject.replica.options.max_posting_bytes = max_posting_bytes;
+    reopen_with_limit(&mut subject.replica, 4 << 30);
+    for id in 0..128 {
+        let text = Vec::from_iter((0..200).map(|index| (id * 200 + index).to_string())).join(" ");
+        let content = Content { text: Some(Text::Plain(text)), ..Content::default() };
+        subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], id.to_string()), Change::Put(content))]));
+        subject.replica.finish_builds();
+    }
+    subject
+}
+
+#[test]
+fn a_merge_leaves_several_files_beyond_the_limit_of_posting_bytes() {
+    for (max_posting_bytes, expected_file_count) in [(1 << 30, 1), (1 << 10, 2)] {
+        let mut subject = load_distinct_terms(max_posting_bytes);
+        assert_eq!(reopen_with_limit(&mut subject.replica, 4 << 30), expected_file_count);
+        subject.check_view();
+    }
+}
+
+#[test]
+fn a_rewrite_beyond_the_memory_limit_waits_for_a_higher_one() {
+    let mut subject = load_distinct_terms(1 << 30);
+    reopen_with_limit(&mut subject.replica, 2 << 20);
+    subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], "1"), Change::Delete)]));
+    subject.apply_entry(&Entry::Purge);
+    subject.replica.index.set_only_replica(true);
+    for id in 128..512 {
+        subject.apply_entry(&create_metadata_write(&id.to_string(), Change::Put, r#"{"k":1}"#.to_owned()));
+        subject.replica.finish_builds();
+    }
+    subject.check_view();
+    let required_bytes = subject.replica.get_view().get_required_memory_bytes().unwrap();
+    for (limit_bytes, expected_bytes) in [(2 << 20, Some(required_bytes)), (required_bytes, None)] {
+        reopen_with_limit(&mut subject.replica, limit_bytes);
+        subject.replica.finish_builds();
+        subject.check_view();
+        let view = subject.replica.get_view();
+        assert_eq!(view.get_required_memory_bytes(), expected_bytes);
+        assert_eq!(view.estimate_garbage().0 > 0, expected_bytes.is_some());
+    }
+}
