@@ -7,12 +7,18 @@ The held request then creates the document in the target, and no later call remo
 
 **Cause.** A feed from the beginning has no earlier deletion, so the target has no `source_version` for that id.
 
-**Why it is open.** Three designs were examined, and none was built in the time left:
+**Fix.** A call without a cursor sends `begin_copy`. That takes a log index of shard 0 as a generation, and records it in every shard's table of
+deleted versions, for one tenant or all. A put of a lower generation is a conflict. A call that still runs adopts the new generation,
+reads the refused documents again, and repeats the current ones, so concurrent copies both finish. The new call takes its source position before
+the fence and checks the target after it.
 
-| Design | Obstacle |
+| Rejected design | Obstacle |
 |---|---|
 | Also copy the deletions that the source retains | The feed has no such start, and a purge erases their ids |
 | Let each call compare the target's new documents with the source | Nothing tells a late copy from a writer's document, and the request may follow the last call |
-| Let a call without a cursor fence earlier calls in each shard of the target | It is complete, but needs a new entry and checkpoint field, and would fail the earlier of two concurrent copies |
 
-**Test.** The expected failure `test_delayed_copy_restores_no_document_after_a_call_without_a_cursor`.
+**Cost.** One entry per shard for such a call, and two lookups per copied put. A fenced call reads its page again, one document at a time.
+A key with `tenants` must pass `tenant`. The fence lasts 7 days. A reindex of the target keeps it in one shard only, so by the code
+a request that is delayed beyond a whole reindex is not fenced.
+
+**Tests.** `tests/test_late_copies.py`. No independent tester has tried the fix.

@@ -10,4 +10,4 @@ Models that tested those parts listed them without a run. Another model followed
 | Each metadata leader restarts the replacement delay | Read: it does, which costs only time. A follower's timer would count its own isolation as the others' death |
 | `/ready` of an emptied node whose replica is moving away | Read: it waits while the shard lists the node |
 | A partial snapshot after a failed sync, the vocabulary's memory, one failed read with one replica | Fixed earlier: [1](bug-failed-sync-is-trusted.md), [2](bug-vocabulary-build-restarts.md), [3](bug-transient-error-stops-shard.md) |
-| `MAX_SEGMENT_TOKENS` ignores stop words and parts; more segments than file descriptors | Not tried |
+| `MAX_SEGMENT_TOKENS` ignores stop words and parts; more segments than file descriptors | The first is [fixed](bug-posting-offsets-overflow.md), and the second was not tried |

@@ -9,5 +9,5 @@ Models that tested storage faults listed these without trying them. Another mode
 | A partial snapshot file resumes after a failed sync | By the code, its unsynced end is written again |
 | The sync of a parity repair fails | By the code, the next read from the disk repeats the repair |
 | The memtable's vocabulary is not charged | [Fixed](bug-vocabulary-build-restarts.md) |
-| `MAX_SEGMENT_TOKENS` does not count stop words and parts, and list offsets have 31 bits | Not run. It takes 2 GiB of postings in one partition, and no check of the offsets was found |
+| `MAX_SEGMENT_TOKENS` does not count stop words and parts, and list offsets have 31 bits | [Fixed](bug-posting-offsets-overflow.md) |
 | More segments than file descriptors | Not run |

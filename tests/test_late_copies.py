@@ -30,9 +30,10 @@ def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(first_t
         Client(proxy.url, retry_timeout=0) as proxied_client,
     ):
         cluster.write_bulk(
-            cluster.create_collection("source"), [{"id": id, "tenant": "acme"} for id in ("kept", "deleted")]
+            cluster.create_collection("source", multi_tenant=True),
+            [{"id": id, "tenant": "acme"} for id in ("kept", "deleted")],
         )
-        cluster.create_collection("target", shards=8)
+        cluster.create_collection("target", shards=8, multi_tenant=True)
         source, target = client.open_collection("source"), client.open_collection("target")
         with contextlib.suppress(OutcomeUnknownError):
             reembed_documents(source, proxied_client.open_collection("target"), embed_documents, tenant=first_tenant)

@@ -169,3 +169,14 @@ fn a_rewrite_beyond_the_memory_limit_waits_for_a_higher_one() {
         assert_eq!(view.estimate_garbage().0 > 0, expected_bytes.is_some());
     }
 }
+
+#[test]
+#[should_panic(expected = "the deleted row remains")]
+fn a_purge_rewrites_a_segment_from_a_higher_memory_limit() {
+    let mut subject = load_distinct_terms(1 << 30);
+    reopen_with_limit(&mut subject.replica, 2 << 20);
+    subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], "1"), Change::Delete)]));
+    subject.apply_entry(&Entry::Purge);
+    subject.replica.finish_builds();
+    assert_eq!(subject.replica.get_view().estimate_garbage().0, 0, "the deleted row remains");
+}

@@ -1,0 +1,12 @@
+# The length of a feed page revealed the size of hidden fields
+
+**Found by** a model that read the code. Another reproduced it: 20 documents gave other pages once each had 600 kB of hidden text.
+
+**Cause.** Replicas and the coordinator counted whole documents, and the server removed the fields afterward.
+
+**Fix.** The coordinator removes them, after the second check of the key's filter, which moved there too. It continues a shard whose reply ended early, and cuts
+the page by visible bytes, asking again with a count if a reply goes beyond that. No peer message changes. Hidden bytes still take time, and a page ends at half of its timeout.
+
+**Cost.** A key with hidden fields reads one shard at a time, and the last reply of a full page twice. This was not timed.
+
+**Test.** `test_feed_pages_do_not_depend_on_the_size_of_hidden_fields`. No independent tester has tried the fix.
