@@ -352,3 +352,25 @@ def test_export_shrinks_a_page_that_times_out():
             assert "refund" in run_checked_command("export", "tickets", "--url", proxy.url, timeout=100).stdout
         finally:
             finished.set()
+
+
+def test_last_row_wins_if_only_the_key_of_an_earlier_part_has_expired(cluster, tmp_path):
+    (tmp_path / "rows").write_bytes(encode_lines({"id": "1", "text": text * 1000} for text in "ab"))
+    is_resumed = False
+
+    def expire_first_key(request, forward):
+        if len(request.body) > 2000:
+            return ProxyResponse(413)
+        if is_resumed and b"a" * 1000 in request.body:
+            # To the cluster, an expired key is an unknown one.
+            request.headers["idempotency-key"] += "-unknown"
+        response = forward(request)
+        return None if not is_resumed and b"b" * 1000 in request.body else response
+
+    with Proxy(cluster.get_port(1), expire_first_key) as proxy:
+        path = cluster.create_collection("expired-part")
+        options = ("--url", proxy.url, "--checkpoint=checkpoint", "--retry-timeout=0")
+        assert run_command("import", "expired-part", "rows", *options, cwd=tmp_path).returncode == 1
+        is_resumed = True
+        run_command("import", "expired-part", "rows", *options, cwd=tmp_path).check_returncode()
+        assert cluster.scroll_documents(path)["1"]["text"] == "b" * 1000

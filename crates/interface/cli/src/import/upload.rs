@@ -68,7 +68,7 @@ pub async fn upload_batches(
 
 /// Writes `lines` in order, and halves a part whose size a proxy refuses. `report` records the parts, so that a resumed
 /// import sends the same ones under the same idempotency keys. Only a lowered limit splits them further, if they have no
-/// appends. Each key covers the earlier parts too, so that all parts after a repeated one apply again.
+/// appends. Each key covers the earlier parts and their versions, so that all parts after a repeated one apply again.
 async fn write_lines(
     collection: Collection,
     lines: Bytes,
@@ -112,8 +112,11 @@ async fn write_lines(
                     if errors.any(|error| ClientError::Api(error).is_transient()) {
                         parts.clear();
                     }
+                    // A part whose key has expired gets new versions. One with appends is never sent that late.
+                    let results = part_outcomes.iter().flatten().filter(|_| first_send_time.is_none());
+                    previous_hash =
+                        results.fold(hash, |seed, result| xxh3_64_with_seed(&result.token.index.to_le_bytes(), seed));
                     outcomes.extend(part_outcomes);
-                    previous_hash = hash;
                     continue;
                 }
             }
