@@ -278,3 +278,49 @@ def test_import_that_only_skipped_rows_does_not_resume_in_another_collection(tmp
         cluster.send_checked(1, "DELETE", collection)
         cluster.create_collection()
         assert "another collection" in run_command(*command, cluster.get_url()).stderr
+
+
+def test_import_does_not_resume_after_its_alias_has_moved_to_more_shards(tmp_path):
+    def move_alias_and_refuse_last_batch(request, forward):
+        if b'"id":"10"' in request.body:
+            move_alias(cluster, "new")
+        return ProxyResponse(403) if b'"id":"20"' in request.body else forward(request)
+
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines({"id": str(index)} for index in range(30)))
+    command = ["import", "current", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint"]
+    command += ["--batch-size=10", "--concurrency=1", "--url"]
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_alias_and_refuse_last_batch) as proxy:
+        cluster.create_collection("old")
+        cluster.create_collection("new", shards=4)
+        move_alias(cluster, "old")
+        run_command(*command, proxy.url)
+        assert "another collection" in run_command(*command, cluster.get_url()).stderr
+
+
+def test_import_without_progress_starts_over_in_another_collection(tmp_path):
+    def refuse_writes(request, forward):
+        return ProxyResponse(403) if b'"id"' in request.body else forward(request)
+
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines([{"id": "1"}]))
+    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--url"]
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_writes) as proxy:
+        collection = cluster.create_collection()
+        run_command(*command, proxy.url)
+        cluster.send_checked(1, "DELETE", collection)
+        cluster.create_collection()
+        run_checked_command(*command, cluster.get_url())
+        assert list(cluster.scroll_documents(collection)) == ["1"]
+
+
+def test_retry_of_a_refused_deletion_follows_its_alias():
+    request = (1, "POST", f"{ALIAS}/delete_by_query", {"filter": {"status": {"$ne": "open"}}})
+    with Cluster(1) as cluster:
+        old_collection = cluster.create_collection("old")
+        cluster.write_bulk(old_collection, [{"id": "1"}])
+        lines = [{"id": status, "metadata": {"status": status}} for status in ("open", "closed")]
+        cluster.write_bulk(cluster.create_collection("new"), lines)
+        move_alias(cluster, "old")
+        assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).code == "invalid_request"
+        move_alias(cluster, "new")
+        assert cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)["deleted"] == 1
+        assert [list(cluster.scroll_documents(path)) for path in (old_collection, ALIAS)] == [["1"], ["open"]]

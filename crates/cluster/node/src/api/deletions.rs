@@ -6,7 +6,8 @@ use std::time::Duration;
 use raftsearch_coordinator::{CollectionRoutes, DeletionProgress, DeletionRecords, is_fenced};
 use raftsearch_metadata::{ClusterState, RequestId};
 use raftsearch_model::{
-    CollectionId, Consistency, Deletion, DeletionRequest, Document, Filter, FormatVersion, Result, SearchRequest, Token,
+    CollectionId, Consistency, Deletion, DeletionRequest, Document, Error, ErrorCode, Filter, FormatVersion, Result,
+    SearchRequest, Token,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -84,12 +85,10 @@ impl Context<'_> {
         }
     }
 
-    /// Returns the generation that the alias `name` stood for in the request's first attempt, which records that of `routes`.
-    async fn pin_collection(&self, name: &str, routes: &CollectionRoutes) -> Result<CollectionId> {
+    /// Returns the id of the record of the collection in which a keyed request through the alias `name` has first written.
+    fn compute_pin_id(&self, name: &str, routes: &CollectionRoutes) -> Option<RequestId> {
         let needs_record = name != routes.name && self.member.catalog.get_cluster_version() >= FormatVersion::V3;
-        let Some(request_id) = self.scope.request_id.filter(|_| needs_record) else { return Ok(routes.id) };
-        let scope = &RequestScope { request_id: Some(xxh3_128(&request_id).to_le_bytes()), api_key_id: None };
-        Context { scope, ..*self }.finish_request(routes.id, None, |_| Ok(None)).await
+        self.scope.request_id.filter(|_| needs_record).map(|request_id| xxh3_128(&request_id).to_le_bytes())
     }
 
     /// Deletes from the collection that `name` stands for at the first write, across its reindexes. Returns a
@@ -103,8 +102,9 @@ impl Context<'_> {
         let Self { member, deadline, .. } = *self;
         loop {
             let current = self.run_on_collection(name, |_| false, async |entry| Ok(entry)).await?;
-            let id = self.pin_collection(name, &current.routes).await?;
+            let pin_id = self.compute_pin_id(name, &current.routes);
             let snapshot = member.catalog.snapshot.load_full();
+            let id = pin_id.and_then(|id| snapshot.state.find_request_result(&id)).unwrap_or(Ok(current.routes.id))?;
             let target = match snapshot.state.find_successor(id).and_then(|it| snapshot.find_entry(&it.name)) {
                 Some(entry) => entry.routes.clone(),
                 None if id == current.routes.id => current.routes.clone(),
@@ -118,8 +118,12 @@ impl Context<'_> {
                     return Ok(None);
                 }
                 entry.routes.settings.check_search(&request.selection)?;
-                let records = MetadataRecords { context: *self, routes: &entry.routes, selection: &request.selection };
-                member.coordinator.delete_by_query(&entry.routes, request, progress, &records, deadline).await.map(Some)
+                let routes = &entry.routes;
+                let records = MetadataRecords { context: *self, routes, selection: &request.selection, pin_id };
+                let deletion =
+                    member.coordinator.delete_by_query(routes, request, progress, &records, deadline).await?;
+                // An attempt without a match has confirmed no page.
+                records.pin_collection().await.map(|()| Some(deletion))
             };
             match self.run_on_collection(&target.name, |_| false, delete).await {
                 Ok(Some(deletion)) => return Ok((target.id, deletion)),
@@ -142,9 +146,27 @@ struct MetadataRecords<'a> {
     context: Context<'a>,
     routes: &'a CollectionRoutes,
     selection: &'a SearchRequest,
+    /// See [`Context::compute_pin_id`].
+    pin_id: Option<RequestId>,
 }
 
 impl MetadataRecords<'_> {
+    /// Records the collection of `routes` under `pin_id`. Fails if a concurrent attempt has recorded another.
+    async fn pin_collection(&self) -> Result<()> {
+        if self.pin_id.is_none() {
+            return Ok(());
+        }
+        let scope = &RequestScope { request_id: self.pin_id, api_key_id: None };
+        let id = Context { scope, ..self.context }.finish_request(self.routes.id, None, |_| Ok(None)).await?;
+        let state = self.context.member.catalog.get_state();
+        let find_successor_id = |id| state.find_successor(id).map(|collection| collection.id);
+        let message = "another attempt has begun in another collection of the alias, and a retry continues it";
+        match find_successor_id(id) == find_successor_id(self.routes.id) {
+            true => Ok(()),
+            false => Err(Error::new(ErrorCode::OutcomeUnknown, message)),
+        }
+    }
+
     fn has_records(&self) -> bool {
         self.context.member.catalog.get_cluster_version() >= FormatVersion::V3
     }
@@ -158,6 +180,7 @@ impl MetadataRecords<'_> {
 
 impl DeletionRecords for MetadataRecords<'_> {
     async fn confirm_page(&self) -> Result<()> {
+        self.pin_collection().await?;
         self.context.confirm_request().await
     }
 

@@ -80,24 +80,28 @@ impl Checkpoint {
         let stored: Self = serde_json::from_slice(&bytes)
             .ok()
             .context("it is damaged or of another release; delete it to start over")?;
+        let has_progress = stored.get_row_count() > 0 || !stored.append_times.is_empty();
         if stored.input_hash != empty.input_hash {
-            let has_progress = stored.get_row_count() > 0 || !stored.append_times.is_empty();
             ensure!(!has_progress, "it belongs to another collection, input file or options; delete it to start over");
             return Ok(empty);
         }
-        if let Some(token) = stored.token {
-            let tokens = Vec::from_iter(stored.shard_tokens.values().copied().chain([token]));
-            let tokens = match collection.resolve_tokens(&tokens).await {
+        // `shard_tokens` may be of several collections of an alias, so `token` must resolve by itself.
+        let token_lists = [Vec::from_iter(stored.token), Vec::from_iter(stored.shard_tokens.values().copied())];
+        for tokens in token_lists.iter().filter(|tokens| !tokens.is_empty()) {
+            let tokens = match collection.resolve_tokens(tokens).await {
                 Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Vec::new(),
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
                     bail!("a node of format version 1 cannot check its collection; pass only upgraded nodes in --url")
                 }
                 result => result?,
             };
-            ensure!(
-                !tokens.is_empty(),
-                "its rows went to another collection of that name, or precede a forced recovery; delete it to start over"
-            );
+            if tokens.is_empty() {
+                ensure!(
+                    !has_progress,
+                    "its rows went to another collection of that name, or precede a forced recovery; delete it to start over"
+                );
+                return Ok(empty);
+            }
         }
         Ok(stored)
     }
