@@ -122,6 +122,21 @@ def recover_only_replica(cluster, collection):
     return lost_node, survivor
 
 
+def test_token_from_before_a_recovery_does_not_resolve_while_its_shard_has_no_leader():
+    with Cluster() as cluster:
+        collection = cluster.create_collection(replicas=1)
+        request = {"tokens": [cluster.write_bulk(collection, [{"id": "1"}])[0]["token"]]}
+        lost_node, _ = recover_only_replica(cluster, collection)
+        cluster.erase_directory(lost_node)
+        cluster.start_node(lost_node)
+        cluster.wait_until_ready()
+        cluster.wait_until_green()
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        cluster.stop_node(leader, signal.SIGTERM)
+        path = f"{collection}/resolve_tokens"
+        wait_until(lambda: cluster.send(leader % 3 + 1, "POST", path, request).code == "invalid_token", 30)
+
+
 def test_recovered_restores_of_one_backup_share_no_version(tmp_path):
     with Cluster() as cluster:
         collection, versions = cluster.create_collection(replicas=1), []
@@ -160,7 +175,10 @@ def test_session_reembedding_and_import_notice_the_loss_of_one_shard(tmp_path):
 
         _, survivor = recover_only_replica(cluster, collection)
         request = (survivor, "POST", f"{collection}/resolve_tokens", {"tokens": session.tokens})
-        assert cluster.send(*request).code == "invalid_token"
+        # Only a request that has waited for the shard's leader for its 2 s may leave the token unchecked.
+        response = cluster.send(*request)
+        assert response.code == "invalid_token" or response.seconds >= 1.9
+        wait_until(lambda: cluster.send(*request).code == "invalid_token")
         session.write_bulk(lines[:30])
         with pytest.raises(ApiError, match="forced recovery"):
             session.count()

@@ -17,6 +17,7 @@ use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
 const EPOCH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How a collection's shards relate to those that they replace.
 #[derive(Clone, Default)]
@@ -128,7 +129,8 @@ impl CollectionRoutes {
 }
 
 impl Coordinator {
-    /// Fails if a shard's leader has a later epoch than its token. `tokens` has at most one for each shard of `routes`.
+    /// Fails if a shard's leader, or else its placement, has a later epoch than its token. `tokens` has at most one for
+    /// each shard of `routes`.
     pub async fn check_epochs(&self, routes: &CollectionRoutes, tokens: &[Token], deadline: Instant) -> Result<()> {
         if let Some(token) = tokens.iter().find(|token| token.shard >= routes.settings.shards) {
             return Err(routes.create_foreign_token_error(token));
@@ -136,9 +138,20 @@ impl Coordinator {
         let shards = Vec::from_iter(tokens.iter().map(|token| token.shard));
         // A shard without a leader must not fail a session's search, which needs none.
         let deadline = deadline.min(self.runtime.now() + EPOCH_CHECK_TIMEOUT);
-        let mut pairs = tokens.iter().zip(self.get_read_indexes(routes, &shards, deadline).await.unwrap_or_default());
-        let outdated = pairs.find(|(token, index)| index.map(get_epoch) > Some(get_epoch(token.index)));
-        outdated.map_or(Ok(()), |(token, _)| Err(create_recovery_error(token)))
+        loop {
+            let indexes = self.get_read_indexes(routes, &shards, deadline).await.unwrap_or_default();
+            for (token, index) in tokens.iter().zip(&indexes) {
+                if index.map_or(routes.get_group(token.shard).get_placement().epoch, get_epoch) > get_epoch(token.index)
+                {
+                    return Err(create_recovery_error(token));
+                }
+            }
+            // A call fails at once while a recovered shard's placement names only lost nodes.
+            if indexes.iter().all(Option::is_some) || self.runtime.now() + EPOCH_CHECK_INTERVAL >= deadline {
+                return Ok(());
+            }
+            self.runtime.sleep(EPOCH_CHECK_INTERVAL).await;
+        }
     }
 
     /// Returns whether a shard of `routes` refuses reads as replaced, or `None` if that is unknown.

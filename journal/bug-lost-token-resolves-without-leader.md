@@ -1,0 +1,14 @@
+# The token of a lost write resolved while its shard had no known leader
+
+**Found by** a model that repeated the test of [the earlier fix](bug-clients-miss-forced-recovery.md) under load, and wrote none of it.
+
+**How it showed.** Right after `recover` had returned, `resolve_tokens` accepted such a token in 8 of 12 clusters, without waiting. A resumed import or re-embedding relies on that check.
+
+**Cause.** A failed call to the leader left the token unchecked. It fails at once while the shard's placement names only stopped nodes.
+
+**Fix.** The call is repeated for the 2 s that the check has, and without a leader the placement's epoch decides. All 12 clusters then refused the token, within about 0.2 s.
+
+**Tests.** `test_token_from_before_a_recovery_does_not_resolve_while_its_shard_has_no_leader`, `test_session_reembedding_and_import_notice_the_loss_of_one_shard`.
+
+**Cost.** Resolving a token of a shard without a leader takes 2 s. The token stays unchecked if the metadata has not learned the new epoch by then.
+No other model has tested the fix.
