@@ -15,4 +15,5 @@ took 100 entries and 0.90 CPU seconds.
 
 **Cost.** A patched text is copied once when it is stored, to drop its spare capacity.
 
-**Independent test.** None yet.
+**Independent test.** A model that wrote none of the fix sent 4,600 random bulk lines, most with appends, of up to 2 MiB a field, to the second release and to cluster versions 2 and 3.
+All results and documents were equal, and at version 2 so were the entries' boundaries.

@@ -16,5 +16,9 @@ Placeholders for the forbidden lines were rejected: a wider key could never appl
 **Tests.** `test_bulk_retry_applies_each_line_once_whichever_lines_its_api_key_permits` and
 `test_bulk_request_that_two_collections_applied_keeps_its_results_after_a_move_back_and_a_drop`.
 
-**Cost.** The coordinator encodes and hashes a keyed bulk request once more; the time was not measured. Each of its entries takes one more record, with 3 to 5 bytes
+**Cost.** The coordinator encodes and hashes a keyed bulk request once more. Each of its entries takes one more record, with 3 to 5 bytes
 for a written line. After a drop of the old collection, a retry applies the lines that only that collection had, as it does for any other request.
+
+**Independent test.** A model that wrote none of the fix retried 150,000 keyed appends with six API keys through a moving alias, under kills, partitions, emptied
+nodes, reindexes and an upgrade from the second release. No result changed and no line was lost; one applied twice, probably as [a late first attempt](bug-retry-after-alias-move-denies-write.md).
+Each entry reads the records of all earlier ones, which is quadratic: in a debug build, 700,000 keyed patches of one shard took 19 and 29 CPU seconds, against 8 and 9 without a key, and 175,000 took 4.0 against 3.6.

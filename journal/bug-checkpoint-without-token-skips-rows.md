@@ -9,3 +9,6 @@
 **Fix.** A new checkpoint starts with a token from `resolve_tokens?pin_collection=true`. Nodes of earlier releases give none, so there it still takes a write.
 
 **Test.** `test_import_that_only_skipped_rows_does_not_resume_in_another_collection`. **Cost.** One more request at the start.
+
+**Independent test.** A model that wrote none of the fix repeated the case, which was refused, and resumed imports that began after a reindex and a forced recovery.
+It found [a regression](bug-checkpoint-misjudges-its-collection.md), which is fixed.

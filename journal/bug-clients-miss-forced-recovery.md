@@ -14,3 +14,6 @@ a shard's token of the earliest epoch.
 
 **Cost.** `resolve_tokens` asks the leaders. It waits up to 2 s for a shard without one, and then leaves that token unchecked. A session that wrote to a recovered
 shard fails until the program starts a new one. A checkpoint or cursor grows by one token per shard.
+
+**Independent test.** A model that wrote none of the fix repeated the three cases, and each was refused. It found [a gap](bug-lost-token-resolves-without-leader.md)
+and [a regression](bug-checkpoint-misjudges-its-collection.md), which are fixed.

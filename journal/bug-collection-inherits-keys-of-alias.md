@@ -9,3 +9,5 @@
 **Fix.** Only a write through an alias makes them.
 
 **Test.** `test_collection_with_the_name_of_a_removed_alias_does_not_inherit_its_keys`. **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix repeated the case, and the collection stored all 100 lines.

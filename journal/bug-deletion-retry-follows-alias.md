@@ -12,3 +12,6 @@ while the old one kept 140,000 of its 150,000 documents.
 **Test.** `the_retry_of_a_deletion_stays_in_its_collection_after_the_alias_moves`.
 
 **Cost.** One more metadata commit and record for such a deletion. Cluster versions 1 and 2 have no records, so the bug remains there.
+
+**Independent test.** A model that wrote none of the fix repeated the case, and the retry stayed in its collection. It found
+[a regression](bug-refused-deletion-selects-collection.md), which is fixed.

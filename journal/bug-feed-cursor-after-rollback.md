@@ -17,3 +17,6 @@ The position's own index would not do: a lost write may have superseded a row be
 **Limits.** The hash has 24 bits. A cursor from before version 3, or from before the last 256 runs, is not checked.
 
 Tokens were left unchanged. The clients parse them to keep the highest of each shard, so a hash would change their format, and a token's write is lost in any case.
+
+**Independent test.** A model that wrote none of the fix returned three nodes to copies: all 30 later cursors expired on each node, and none of the 30 earlier ones.
+No cursor expired in 8,300 pages across kills, partitions, emptied nodes, changes of the replica count and an upgrade from the second release.

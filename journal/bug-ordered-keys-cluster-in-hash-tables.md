@@ -17,4 +17,5 @@ table then has another section name. The feed's order could not change, because 
 
 **Cost.** One multiplication for each lookup, which was not timed. Segments of versions 1 and 2 keep their tables, so such a reindex stays slow at cluster version 2.
 
-**Independent test.** None yet.
+**Independent test.** A model that wrote none of the fix checked the results of 108,000 random puts and deletes across an upgrade from the second release, purges, a kill
+and a reindex. All were right. It did not measure the time.

@@ -15,3 +15,6 @@ whose log lacks the retirement. A check of the serving node's metadata was rejec
 **Test.** `a_retired_shard_that_a_forced_recovery_recreates_never_serves`.
 
 **Cost.** One more peer message. A node that still runs an earlier release recovers the shard as before.
+
+**Independent test.** A model that wrote none of the fix recovered reindexed collections with one and three replicas, also beside nodes of the second release. Writes, purges
+and backups then succeeded, and retries returned their first results unless the old shard was recreated empty. It did not try a node with outdated metadata.

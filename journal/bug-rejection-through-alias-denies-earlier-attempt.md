@@ -16,3 +16,6 @@ import unknown after a failover.
 **Tests.** `test_rejection_through_an_alias_does_not_deny_an_earlier_attempt`, `test_applied_write_is_not_reported_as_invalid_after_its_alias_moves_at_version_2`.
 
 **Cost.** After a lost response, an invalid write through an alias ends as `outcome_unknown`, and a bulk line only after `retry_timeout`.
+
+**Independent test.** A model that wrote none of the fix repeated the case, and got `outcome_unknown`. An import through an alias now stops after `--retry-timeout`
+if a batch with an invalid row loses its response; resuming it rejected only that row.

@@ -30,3 +30,6 @@ conflicts end 15 minutes after the last write through 0.1.0. No fix was tried. I
 
 **Independent test.** A model that did not write the fix stored 156 wide integers with 0.1.0, also in lists and objects. Every keyed retry returned its first result, and
 [a range passed the guard](bug-range-deletes-rounded-integer.md), which is fixed. It did not try cursors.
+
+Another such model later retried bulk requests of 1, 40 and 3,000 lines with integers that 0.1.0 had rounded.
+All returned their first results at cluster versions 1, 2 and 3.
