@@ -26,4 +26,6 @@ word has no certain term, such as one Thai character, reads the whole tenant.
 
 **Independent test.** A model that wrote none of the fix compared about 110 texts with b27c869, and 8,400 random ones between the three analyzer
 versions. It found [an abort](bug-deletion-prefix-aborts-node.md) and [three kinds of spared documents](bug-deletion-spares-its-own-text.md), all
-fixed. Unlike in b27c869, the rule for slashes also spares `/1234567/48213` for `48213`, and `13800138000/88886666` for `13800138000`.
+fixed. Unlike in b27c869, the rule for slashes also spared `/1234567/48213` for `48213`, and `13800138000/88886666` for `13800138000`.
+So a slash now also separates long numbers in a path, and a searched number of nine digits from one of seven; see
+`a_slash_separates_a_local_phone_number_and_the_long_numbers_of_a_path`. The cost is that `123456789` selects `123456789/2024-001`, as in b27c869.

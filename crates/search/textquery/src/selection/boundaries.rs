@@ -94,12 +94,12 @@ impl FieldText {
         let starts_inside = !first_part.is_empty()
             && (underscores == [true, false]
                 || divides_number(range.start)
-                || (!(before.gap == "/" && self.separates_numbers(range.start - 1))
+                || (!(before.gap == "/" && self.separates_numbers(range.start - 1, &range))
                     && self.continues_before(first_part, &before, &after)));
         let ends_inside = !last_part.is_empty()
             && (underscores == [false, true]
                 || divides_number(range.end)
-                || (!(after.gap == "/" && self.separates_numbers(range.end))
+                || (!(after.gap == "/" && self.separates_numbers(range.end, &range))
                     && self.continues_after(last_part, &after)));
         let is_boundary = |offset| {
             let (before, after) = text.split_at(offset);
@@ -121,7 +121,8 @@ impl FieldText {
 
     /// Returns whether the slash at `offset` is that of a list: between two phone numbers with area codes, or two long
     /// numbers of one format, as in `48213/48214`. Otherwise it joins them, as in `48213/2` and `1234567/2024-001`.
-    fn separates_numbers(&self, offset: usize) -> bool {
+    /// It also separates long numbers in a path, and a phone number with an area code in `range` from a local one.
+    fn separates_numbers(&self, offset: usize, range: &Range<usize>) -> bool {
         let (before, after) = (&self.spelling.text[..offset], &self.spelling.text[offset + 1..]);
         let start = find_enclosing_number(&self.numbers, offset.saturating_sub(1))
             .map_or_else(|| before.trim_end_matches(is_digit).len(), |number| number.range.start);
@@ -131,7 +132,11 @@ impl FieldText {
         );
         let (left, right) = (&before[start..], &after[..length]);
         let has_digits = |count| [left, right].iter().all(|number| number.matches(is_digit).nth(count - 1).is_some());
-        has_digits(MIN_NATIONAL_DIGITS)
+        let reversed_prefix = Side::new(before.chars().rev()).rest;
+        let is_in_path = reversed_prefix.ends_with('/') || reversed_prefix.contains("//:");
+        let has_area_code = count_digits(&self.spelling.text[range.clone()]) >= MIN_NATIONAL_DIGITS;
+        has_digits(if has_area_code { *PHONE_DIGITS.start() } else { MIN_NATIONAL_DIGITS })
+            || (has_digits(MIN_LISTED_DIGITS) && is_in_path)
             || (has_digits(MIN_LISTED_DIGITS) && left.split(is_digit).eq(right.split(is_digit)))
     }
 

@@ -395,3 +395,12 @@ fn a_word_without_spaces_matches_with_its_format_characters() {
     ];
     check_cases(&["standard"], &json!({}), cases);
 }
+
+#[test]
+fn a_slash_separates_a_local_phone_number_and_the_long_numbers_of_a_path() {
+    let cases: &[Case] = &[
+        ("13800138000", &["13800138000/88886666", "88886666/13800138000"], &["13800138000/2"]),
+        ("48213", &["https://x.example/1234567/48213", "GET /48213/1234567"], &["1234567/48213"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
