@@ -3,6 +3,7 @@
 import pytest
 
 from support.cluster import Cluster
+from support.system import run_command
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the last character of a run shares the position of its pair")
@@ -11,3 +12,25 @@ def test_phrase_of_several_scripts_skips_no_character_at_analyzer_version_2():
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1", "text": "3个月"}, {"id": "2", "text": "3月份"}])
         assert list(cluster.scroll_documents(collection, text='"3月"', syntax="simple")) == ["2"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the index lacks a term of the query")
+@pytest.mark.parametrize(
+    ("route", "options", "query", "text"),
+    [("count", {}, '"ที่3"', "วันที่3"), ("delete_by_query", {"dry_run": True}, "王小明", "王\u2060小明")],
+)
+def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run(route, options, query, text):
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": text}])
+        request = {"text": query, "syntax": "simple", **options}
+        response = cluster.send_checked(1, "POST", f"{collection}/{route}", request)
+        assert response["count" if route == "count" else "matched"] == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the file is also valid with fewer rows")
+@pytest.mark.parametrize("content", ['text\n"5 inch\nscreen 24"\n', 'text,status\n"5 inch,\nscreen 24",\n'])
+def test_import_reads_two_rows_or_refuses_the_file(tmp_path, content):
+    (tmp_path / "rows").write_text(content)
+    result = run_command("import", "tickets", tmp_path / "rows", "--dry-run")
+    assert len(result.stdout.splitlines()) == (2 if result.returncode == 0 else 0)
