@@ -1,4 +1,4 @@
-# A flapping node leaves shards without a leader for up to 2.5 s (open)
+# A flapping node leaves shards without a leader for up to 2.5 s
 
 **Found by** a model that recorded histories under faults, and wrote none of the code.
 
@@ -6,6 +6,9 @@
 
 **Cause.** By reading: leaderships return to their preferred node as soon as it is live, and the next election [waits for it](bug-large-packet-loss-delays-failover.md) as for a restarted voter.
 
-**Open.** No fix was tried. A leadership should return only after a stable period.
+**Fix.** The election no longer waits. A process that returns from two outages within 10 s gets its leaderships back only after 5 s without another.
+A leader that must leave may still hand over to it, and a restart begins a new history.
 
-**Test.** `test_searches_through_other_nodes_succeed_while_one_flaps`, an expected failure that depends on timing.
+**Test.** `a_flapping_node_receives_no_leadership_until_it_is_stable`, on simulated time. It replaces a process test that depended on the machine's load.
+
+**Cost.** Leaderships stay unbalanced for those 5 s. The first two outages still cause a failover each.

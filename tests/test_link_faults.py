@@ -3,6 +3,7 @@
 import random
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -126,3 +127,16 @@ def test_lanes_stop_stalling_on_a_link_that_drops_large_packets_in_one_direction
             return sum(cluster.read_log(node).count("a lane has stalled") for node in (1, 3))
 
         assert not poll_until(lambda: write_and_count_stalls() > 3, 25)
+
+
+def test_reads_succeed_while_the_large_packets_of_their_leader_are_lost():
+    with PartitionableCluster() as cluster, ThreadPoolExecutor(2) as pool:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": " ".join(map(str, range(1000)))}])
+        cluster.wait_until_green()
+        leader = cluster.list_shards(collection)[0]["leader"]
+        followers = set(cluster.nodes) - {leader}
+        cluster.set_link_faults([(leader, node, "mtu") for node in followers])
+        assert set(pool.map(lambda node: cluster.send(node, "GET", f"{collection}/documents/1").status, followers)) == {
+            200
+        }

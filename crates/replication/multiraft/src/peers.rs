@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use raftsearch_model::NodeId;
-use raftsearch_recovery::Recovery;
+use raftsearch_recovery::{Recovery, WATERMARK_BYTES};
 use raftsearch_runtime::{HashMap, HashSet};
 use raftsearch_transport::Lane;
 
@@ -17,15 +17,27 @@ const FRAME_FLUSH_BYTES: usize = 1 << 20;
 const MAX_PEERS_WITHOUT_IDLING: usize = 4;
 /// A peer that has had no control message for this many ticks is idle.
 const IDLE_DELAY_TICKS: u64 = 10;
+/// A process flaps if it returns from two outages within this many quorum timeouts.
+const FLAPPING_WINDOW_QUORUM_TIMEOUTS: u64 = 10;
+/// It is stable again this many quorum timeouts after its last outage.
+const STABLE_PERIOD_QUORUM_TIMEOUTS: u64 = 5;
 
 /// A connected peer from which a frame has arrived.
 pub(crate) struct Peer {
     pub disk: DiskId,
     pub health: NodeHealth,
-    /// The tick of its first frame since it connected.
-    connection_tick: u64,
     is_live: bool,
     detector: FailureDetector,
+}
+
+/// The history of one process of a peer, across its connections.
+struct PeerProcess {
+    /// The watermark of its first frame, which identifies it.
+    watermark: [u8; WATERMARK_BYTES],
+    first_frame_tick: u64,
+    /// The tick at which it last became live after a timeout or a disconnection.
+    revival_tick: Option<u64>,
+    flapping_end_tick: u64,
 }
 
 #[derive(Default)]
@@ -44,6 +56,7 @@ struct Outbox {
 pub(crate) struct Peers {
     recovery: Recovery,
     peers: HashMap<NodeId, Peer>,
+    processes: HashMap<NodeId, PeerProcess>,
     /// The disks from which this process has accepted a frame.
     pub known_disks: HashSet<DiskId>,
     outboxes: HashMap<NodeId, Outbox>,
@@ -65,6 +78,7 @@ impl Peers {
         Self {
             recovery,
             peers: HashMap::default(),
+            processes: HashMap::default(),
             known_disks: HashSet::default(),
             outboxes: HashMap::default(),
             pending_frames: Default::default(),
@@ -89,9 +103,34 @@ impl Peers {
             && self.recovery.is_peer_running(member.node, member.disk)
     }
 
-    /// Returns whether one process of `node` has been connected since before `tick`.
-    pub fn is_connected_since(&self, node: NodeId, tick: u64) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.connection_tick < tick)
+    /// Returns whether the process that last greeted as `node` sent a frame before `tick`. It may have disconnected since.
+    pub fn is_same_process_since(&self, node: NodeId, tick: u64) -> bool {
+        self.processes.get(&node).is_some_and(|process| {
+            process.first_frame_tick < tick && self.recovery.is_from_current_process(node, &process.watermark)
+        })
+    }
+
+    /// Returns whether the process of `node` has had repeated outages, and no stable period since.
+    pub fn is_flapping(&self, node: NodeId) -> bool {
+        self.processes.get(&node).is_some_and(|process| self.tick < process.flapping_end_tick)
+    }
+
+    /// Records that a frame with `watermark` has made `node` live.
+    fn record_revival(&mut self, node: NodeId, watermark: [u8; WATERMARK_BYTES]) {
+        let (tick, quorum_ticks) = (self.tick, self.timeouts.quorum_ticks);
+        match self.processes.get_mut(&node) {
+            Some(process) if self.recovery.is_from_current_process(node, &process.watermark) => {
+                let is_recent = |previous_tick| tick <= previous_tick + FLAPPING_WINDOW_QUORUM_TIMEOUTS * quorum_ticks;
+                if process.revival_tick.replace(tick).is_some_and(is_recent) {
+                    process.flapping_end_tick = tick + STABLE_PERIOD_QUORUM_TIMEOUTS * quorum_ticks;
+                }
+            }
+            _ => {
+                let process =
+                    PeerProcess { watermark, first_frame_tick: tick, revival_tick: None, flapping_end_tick: 0 };
+                self.processes.insert(node, process);
+            }
+        }
     }
 
     /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
@@ -104,7 +143,7 @@ impl Peers {
             Entry::Vacant(entry) => {
                 self.known_disks.insert(disk);
                 let detector = FailureDetector::new(self.timeouts, self.tick);
-                entry.insert(Peer { disk, health: header.health, connection_tick: self.tick, is_live: false, detector })
+                entry.insert(Peer { disk, health: header.health, is_live: false, detector })
             }
         };
         (peer.disk, peer.health) = (disk, header.health);
@@ -114,6 +153,9 @@ impl Peers {
         peer.is_live |= has_revived;
         let is_live = peer.is_live;
         self.has_liveness_changed |= has_revived;
+        if has_revived {
+            self.record_revival(node, header.watermark);
+        }
         if has_revived || was_silent || header.is_probe {
             self.send_empty_frame(node);
         }

@@ -52,6 +52,12 @@ impl Recovery {
         self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.get_running_disk() == Some(disk_id))
     }
 
+    /// Returns whether the process that created `watermark` is the one that last greeted as `peer`.
+    pub fn is_from_current_process(&self, peer: NodeId, watermark: &[u8; WATERMARK_BYTES]) -> bool {
+        let boot_id = (&watermark[..]).get_u64_le();
+        self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.checking_boot == Some(boot_id))
+    }
+
     /// Returns whether `peer` is unknown, or is not connected and its last handshake has failed.
     pub fn is_peer_unreachable(&self, peer: NodeId) -> bool {
         !self.boot.transport.is_connected(peer)

@@ -28,6 +28,8 @@ pub(crate) struct PeerState {
     pub replaced_boot: Option<BootId>,
     /// The peer's disk whose watermarks have been compared with this disk's history.
     pub checking_disk: Option<DiskId>,
+    /// The process that supplied those watermarks. It may still be starting, or be a copy that is not verified yet.
+    pub checking_boot: Option<BootId>,
     /// Since that comparison, the peer has verified another process on a copy of this disk.
     pub has_chosen_copy: bool,
     /// Why the peer could not be greeted since its last greeting.
@@ -273,6 +275,7 @@ impl State {
         self.raise_cluster_version(greeting.get_versions().oldest.try_into().unwrap_or_default());
         let peer = self.track_peer(sender, &greeting.address);
         (peer.checking_disk, peer.last_error, peer.has_chosen_copy) = (Some(sender_boot.disk_id), None, false);
+        peer.checking_boot = Some(sender_boot.boot_id);
         peer.newest_version = Some(greeting.get_versions().newest);
         if greeting.verified_boot == Some(own_boot.boot_id) {
             peer.verified_by = Some(sender_boot.boot_id);

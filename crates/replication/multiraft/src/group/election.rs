@@ -5,7 +5,8 @@
 //!
 //! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
 //! vote could then elect a leader that lacks committed entries. After a restart, a pre-vote therefore needs the grant of
-//! every running voter, so that the newest log among them wins.
+//! every running voter, so that the newest log among them wins. A closed connection is no restart: the process keeps
+//! its log and its watermarks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -204,7 +205,8 @@ impl Group {
         let list_running_voters = || self.configuration.iter_voters().filter(|voter| context.peers.is_running(voter));
         // The other replicas of a new group may not exist yet.
         let must_wait = self.raft.term > 0
-            && list_running_voters().any(|voter| !context.peers.is_connected_since(voter.node, election.leader_tick))
+            && list_running_voters()
+                .any(|voter| !context.peers.is_same_process_since(voter.node, election.leader_tick))
             && list_running_voters().any(|voter| !election.granting_voters.contains(&voter.replica));
         let has_granted =
             |voter: &Member| voter.replica == self.raft.id || election.granting_voters.contains(&voter.replica);

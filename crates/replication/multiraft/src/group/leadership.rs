@@ -185,6 +185,7 @@ impl Group {
         let successors = self.configuration.voters.iter().filter(|voter| {
             voter.replica != self.raft.id
                 && (must_leave || preferred_leader == Some(voter.node))
+                && (must_leave || sole_node.is_some() || !context.peers.is_flapping(voter.node))
                 && self.is_caught_up(context, voter.replica)
                 && context
                     .peers

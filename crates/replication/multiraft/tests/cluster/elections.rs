@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use raftsearch_multiraft::{GroupId, Tuning};
 use raftsearch_runtime::Pool;
+use raftsearch_simulation::LinkConditions;
 
 use crate::harness::{Cluster, GROUP, TIMEOUT, milliseconds, run_cluster, run_group};
 
@@ -68,6 +69,42 @@ fn writes_resume_within_500_ms_after_a_one_way_partition() {
                 let (source, target) = if is_inbound { (other, failed) } else { (failed, other) };
                 cluster.simulation.get_network().block_link(source, target);
             }
+        });
+    }
+}
+
+#[test]
+fn an_election_does_not_wait_for_a_disconnected_process_that_has_not_restarted() {
+    check_failover(100, |cluster| {
+        // The handshakes with node 1 fail only at their timeout, so it still counts as running.
+        for node in [2, 3] {
+            let conditions = LinkConditions { max_frame_bytes: Some(0), ..LinkConditions::default() };
+            cluster.simulation.get_network().set_link_conditions(
+                cluster.get_host(1),
+                cluster.get_host(node),
+                conditions,
+            );
+        }
+        cluster.get_host(1).reset_connections();
+    });
+}
+
+#[test]
+fn a_flapping_node_receives_no_leadership_until_it_is_stable() {
+    for resets_connections in [false, true] {
+        run_group(Tuning::default(), async |cluster| {
+            for outage_index in 0..8 {
+                cluster.isolate(1);
+                if resets_connections {
+                    cluster.get_host(1).reset_connections();
+                }
+                cluster.sleep(1_200).await;
+                cluster.heal();
+                cluster.sleep(2_000).await;
+                assert_eq!(cluster.list_leaders(GROUP) == [1], outage_index == 0, "after outage {outage_index}");
+            }
+            cluster.sleep(5_000).await;
+            assert_eq!(cluster.list_leaders(GROUP), [1]);
         });
     }
 }

@@ -2,9 +2,9 @@
 
 use raftsearch_multiraft::{ProposeError, RecoveryConfig, Tuning};
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::DiskImage;
+use raftsearch_simulation::{DiskImage, LinkConditions};
 
-use crate::harness::{Cluster, GROUP, milliseconds, run_cluster};
+use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 
 /// Runs `test` on three nodes with [`GROUP`] on the first two, which node 1 leads.
 fn run_pair(test: impl AsyncFnOnce(&Cluster)) {
@@ -53,6 +53,31 @@ fn a_rolled_back_voter_does_not_outvote_a_running_voter_that_forgot_its_watermar
             let latency = milliseconds(500)..=milliseconds(500);
             cluster.get_host(3 - rolled_back_node).set_pool_latency(Pool::Disk, latency);
             cluster.list_nodes().for_each(|node| cluster.start(node));
+            cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_lagging_voter_that_kept_running_detects_the_restarts_of_its_peers() {
+    for is_file_copy in [true, false] {
+        run_group(Tuning::default(), async |cluster| {
+            cluster.sleep(2_000).await;
+            // Node 3 hears the leader, but misses the write.
+            let conditions = LinkConditions { max_frame_bytes: Some(1_400), ..LinkConditions::default() };
+            cluster.simulation.get_network().set_link_conditions(cluster.get_host(1), cluster.get_host(3), conditions);
+            let disk = cluster.get_host(2).get_disk();
+            let image = disk.create_image();
+            cluster.write_through(&[1], GROUP, 3_000).await;
+            [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
+            cluster.heal();
+            if is_file_copy {
+                disk.restore_files(&image)
+            } else {
+                disk.restore_image(&image)
+            }
+            cluster.get_host(1).set_pool_latency(Pool::Disk, milliseconds(500)..=milliseconds(500));
+            [1, 2].into_iter().for_each(|node| cluster.start(node));
             cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
         });
     }
