@@ -1,4 +1,4 @@
-# `recover --source-node` never finishes if that node missed a drop (open)
+# `recover --source-node` never finishes if that node missed a drop
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -6,6 +6,12 @@
 
 **Cause.** By reading: the kept metadata has the collection again, but the other nodes have tombstones of its groups, and refuse to recreate them.
 
-**Open.** No fix was tried. Repeating the drop would delete replicas that the operator may have chosen that node for, and a replay keeps the highest tombstone, so none can be withdrawn.
+**Fix.** Each node of this release reports the groups that it has destroyed, and the plan recreates a shard only on another node. The drop is then lost like any other change
+that the kept metadata lacks, and can be repeated. A destroyed shard also counts as evidence of a missed reindex, so that the new shards take its place; that has no test.
 
-**Test.** `test_recovery_finishes_with_a_source_node_that_missed_a_drop`, an expected failure.
+The recovery does not repeat the drop, which would delete replicas that the operator may have chosen that node for.
+
+**Test.** `test_recovery_finishes_with_a_source_node_that_missed_a_drop`.
+
+**Cost and limit.** A node's report lists every group that it ever destroyed. No tombstone can be withdrawn, so the collection gets no replica on such a disk,
+and can lack copies until it is dropped again.

@@ -223,3 +223,25 @@ def test_replica_is_recovered_after_read_errors_in_an_earlier_attempt():
             return cluster.read_json(collection).get("document_count") == 500
 
         assert poll_until(is_recovered, 40)
+
+
+def test_recovery_finishes_with_a_source_node_that_missed_a_drop():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection(shards=10)
+        cluster.write_bulk(collection, [{"id": id} for id in range(100)])
+        cluster.wait_until_green()
+        cluster.stop_node(1, signal.SIGTERM)
+        wait_until(lambda: cluster.send(2, "DELETE", collection).status in (200, 404))
+        wait_until(lambda: not any(cluster.get_data_directory(2).glob("data/groups/[1-9]*")))
+        for node in (3, 4, 5):
+            cluster.stop_node(node)
+        cluster.start_node(1)
+        path, request = "/v1/cluster/recovery", {"lost_nodes": [3, 4, 5], "source_node": 1}
+        wait_until(lambda: cluster.send(2, "POST", path, request).status == 200)
+        assert poll_until(lambda: cluster.send(2, "POST", path, request | {"accept_data_loss": True}).status == 200, 30)
+        wait_until(lambda: cluster.send(2, "GET", collection).status == 200)
+        cluster.send_checked(2, "DELETE", collection)
+        for node in (3, 4, 5):
+            cluster.erase_directory(node)
+            cluster.start_node(node)
+        cluster.wait_until_green()

@@ -1,8 +1,5 @@
 """Open bugs of `recover`."""
 
-import signal
-import time
-
 import pytest
 
 from support.cluster import Cluster
@@ -32,20 +29,3 @@ def test_revocation_returns_after_a_recovery_and_joins():
             cluster.join_node(node)
         cluster.wait_until_ready()
         assert cluster.send(1, "DELETE", f"/v1/keys/{key['id']}", timeout=10).status == 200
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the other node has tombstones of the dropped shards")
-def test_recovery_finishes_with_a_source_node_that_missed_a_drop():
-    with Cluster(5) as cluster:
-        collection = cluster.create_collection(shards=10)
-        cluster.write_bulk(collection, [{"id": id} for id in range(100)])
-        cluster.wait_until_green()
-        cluster.stop_node(1, signal.SIGTERM)
-        cluster.send_checked(2, "DELETE", collection)
-        time.sleep(1)  # Node 2 destroys its replicas.
-        for node in (3, 4, 5):
-            cluster.stop_node(node)
-        cluster.start_node(1)
-        path, request = "/v1/cluster/recovery", {"lost_nodes": [3, 4, 5], "source_node": 1}
-        wait_until(lambda: cluster.send(2, "POST", path, request).status == 200)
-        assert poll_until(lambda: cluster.send(2, "POST", path, request | {"accept_data_loss": True}).status == 200, 5)

@@ -1,7 +1,7 @@
 //! The messages of [`crate::services::RECOVERY_SERVICE`]. Only peers that support version 3 get [`Call::GetProgress`]
 //! and [`Call::Discard`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -70,6 +70,8 @@ pub struct Progress {
     pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
     /// See [`raftsearch_metadata::StateExtension::lineages`].
     pub lineages: BTreeMap<String, Arc<Lineage>>,
+    /// The dropped groups of which the node's disk never holds a replica again.
+    pub destroyed_groups: BTreeSet<GroupId>,
 }
 
 /// A request to one node.

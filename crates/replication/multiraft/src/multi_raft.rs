@@ -235,6 +235,13 @@ impl MultiRaft {
         self.shared.send(Command::DestroyGroup(group));
     }
 
+    /// Returns the groups that [`Self::destroy_group`] has removed from this disk, or none if the node has stopped.
+    pub async fn list_destroyed_groups(&self) -> Vec<GroupId> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared.send(Command::ListDestroyedGroups(sender));
+        receiver.await.unwrap_or_default()
+    }
+
     /// Enqueues the removal of the local `replica` and its files. It must no longer be a member of `group`.
     pub fn remove_replica(&self, group: GroupId, replica: crate::ReplicaId) {
         self.shared.send(Command::RemoveReplica(group, replica));

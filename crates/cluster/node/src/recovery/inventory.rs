@@ -79,6 +79,7 @@ pub(super) async fn create_progress(member: &Member) -> Progress {
         first_groups,
         founding_settings,
         lineages,
+        destroyed_groups: member.multiraft.list_destroyed_groups().await.into_iter().collect(),
     }
 }
 

@@ -138,6 +138,12 @@ impl Planner<'_> {
         self.inventories.get(&node).is_some_and(|inventory| inventory.disk == disk)
     }
 
+    /// Returns whether `node` runs, and has not destroyed `group` in a drop that the kept metadata has missed.
+    fn can_create_replica(&self, node: NodeId, group: GroupId) -> bool {
+        self.inventories.contains_key(&node)
+            && self.progresses.get(&node).is_none_or(|progress| !progress.destroyed_groups.contains(&group))
+    }
+
     fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
         self.progresses.get(&node)?.replicas.get(&group)
     }
@@ -153,7 +159,8 @@ impl Planner<'_> {
     ) -> bool {
         let can_vote = |voter: &Member| {
             self.has_disk(voter.node, voter.disk)
-                && (is_initial || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
+                && ((is_initial && self.can_create_replica(voter.node, group))
+                    || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
         };
         let is_confirmed = |voter: &Member| {
             can_vote(voter)
@@ -227,10 +234,13 @@ impl Planner<'_> {
                 )
             })?;
             let initial = Configuration::create_initial(&placement.initial_members, None);
-            let is_being_created =
-                !has_replicas && is_unreported && initial.has_quorum(|voter| self.has_disk(voter.node, voter.disk));
+            let is_being_created = !has_replicas
+                && is_unreported
+                && initial.has_quorum(|voter| {
+                    self.has_disk(voter.node, voter.disk) && self.can_create_replica(voter.node, group)
+                });
             let mut nodes = placement.target.voters.iter().chain(self.inventories.keys());
-            let node = nodes.find(|node| self.inventories.contains_key(node)).filter(|_| !is_being_created);
+            let node = nodes.find(|&&node| self.can_create_replica(node, group)).filter(|_| !is_being_created);
             let descriptor = create_descriptor(self.state, collection, shard);
             let call = Call::Recreate { group, epoch, descriptor, target: placement.target.clone() };
             return Ok(node.map(|&node| (describe(RecoveryCause::AllReplicasLost, node, 0), call)));

@@ -60,6 +60,7 @@ pub(crate) enum Command {
         configuration: Arc<Configuration>,
     },
     DestroyGroup(GroupId),
+    ListDestroyedGroups(oneshot::Sender<Vec<GroupId>>),
     RemoveReplica(GroupId, ReplicaId),
     SetTarget(GroupId, Box<Target>),
     ForceRecovery {

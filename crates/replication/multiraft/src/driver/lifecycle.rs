@@ -43,6 +43,10 @@ impl Tombstones {
         self.highest_replicas.get(&group).is_some_and(|&highest| replica <= highest)
     }
 
+    pub fn list_destroyed_groups(&self) -> Vec<GroupId> {
+        self.highest_replicas.keys().copied().filter(|&group| self.contains(group, ALL_REPLICAS)).collect()
+    }
+
     pub fn is_removal_pending(&self, group: GroupId) -> bool {
         self.pending_removals.iter().any(|&(_, pending)| pending == group)
     }

@@ -231,6 +231,7 @@ impl Driver {
                 self.create_group(group, descriptor, configuration);
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
+            Command::ListDestroyedGroups(sender) => _ = sender.send(self.tombstones.list_destroyed_groups()),
             Command::RemoveReplica(id, replica) => {
                 if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
                     self.remove_replica(id);
