@@ -12,7 +12,7 @@ a shard's token of the earliest epoch.
 
 **Test.** `test_session_reembedding_and_import_notice_the_loss_of_one_shard`. The same change of the Rust client's sessions has no test.
 
-**Cost.** `resolve_tokens` asks the leaders. It waits up to 2 s for a shard without one, and then leaves that token unchecked. A session that wrote to a recovered
+**Cost.** `resolve_tokens` asks the leaders. It [waits](bug-lost-token-resolves-without-leader.md) for a shard without one. A session that wrote to a recovered
 shard fails until the program starts a new one. A checkpoint or cursor grows by one token per shard.
 
 **Independent test.** A model that wrote none of the fix repeated the three cases, and each was refused. It found [a gap](bug-lost-token-resolves-without-leader.md)

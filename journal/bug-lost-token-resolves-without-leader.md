@@ -6,9 +6,10 @@
 
 **Cause.** A failed call to the leader left the token unchecked. It fails at once while the shard's placement names only stopped nodes.
 
-**Fix.** The call is repeated for the 2 s that the check has, and without a leader the placement's epoch decides. All 12 clusters then refused the token, within about 0.2 s.
+**Fix.** The call is repeated until the deadline, and the request is then `shards_unreachable`. A later epoch in the placement refuses the token without a leader.
+All 12 clusters then refused the token.
 
 **Tests.** `test_token_from_before_a_recovery_does_not_resolve_while_its_shard_has_no_leader`, `test_session_reembedding_and_import_notice_the_loss_of_one_shard`.
 
-**Cost.** Resolving a token of a shard without a leader takes 2 s. The token stays unchecked if the metadata has not learned the new epoch by then.
+**Cost.** Resolving needs a leader of each token's shard. So does a session's search that has to resolve its tokens, as after an alias's move.
 No other model has tested the fix.

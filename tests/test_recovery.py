@@ -175,10 +175,7 @@ def test_session_reembedding_and_import_notice_the_loss_of_one_shard(tmp_path):
 
         _, survivor = recover_only_replica(cluster, collection)
         request = (survivor, "POST", f"{collection}/resolve_tokens", {"tokens": session.tokens})
-        # Only a request that has waited for the shard's leader for its 2 s may leave the token unchecked.
-        response = cluster.send(*request)
-        assert response.code == "invalid_token" or response.seconds >= 1.9
-        wait_until(lambda: cluster.send(*request).code == "invalid_token")
+        assert cluster.send(*request).code == "invalid_token"
         session.write_bulk(lines[:30])
         with pytest.raises(ApiError, match="forced recovery"):
             session.count()

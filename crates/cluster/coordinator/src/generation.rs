@@ -16,7 +16,6 @@ use raftsearch_shard::{Command, Import, decode_output};
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
-const EPOCH_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How a collection's shards relate to those that they replace.
@@ -129,15 +128,13 @@ impl CollectionRoutes {
 }
 
 impl Coordinator {
-    /// Fails if a shard's leader, or else its placement, has a later epoch than its token. `tokens` has at most one for
-    /// each shard of `routes`.
+    /// Fails if a shard's leader, or else its placement, has a later epoch than its token, or if it has no leader by
+    /// `deadline`. `tokens` has at most one for each shard of `routes`.
     pub async fn check_epochs(&self, routes: &CollectionRoutes, tokens: &[Token], deadline: Instant) -> Result<()> {
         if let Some(token) = tokens.iter().find(|token| token.shard >= routes.settings.shards) {
             return Err(routes.create_foreign_token_error(token));
         }
         let shards = Vec::from_iter(tokens.iter().map(|token| token.shard));
-        // A shard without a leader must not fail a session's search, which needs none.
-        let deadline = deadline.min(self.runtime.now() + EPOCH_CHECK_TIMEOUT);
         loop {
             let indexes = self.get_read_indexes(routes, &shards, deadline).await.unwrap_or_default();
             for (token, index) in tokens.iter().zip(&indexes) {
@@ -146,10 +143,11 @@ impl Coordinator {
                     return Err(create_recovery_error(token));
                 }
             }
-            // A call fails at once while a recovered shard's placement names only lost nodes.
-            if indexes.iter().all(Option::is_some) || self.runtime.now() + EPOCH_CHECK_INTERVAL >= deadline {
-                return Ok(());
+            let Some(position) = indexes.iter().position(Option::is_none) else { return Ok(()) };
+            if self.runtime.now() + EPOCH_CHECK_INTERVAL >= deadline {
+                return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shards[position]]));
             }
+            // A call fails at once while a recovered shard's placement names only lost nodes.
             self.runtime.sleep(EPOCH_CHECK_INTERVAL).await;
         }
     }
