@@ -7,7 +7,15 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, find_files_containing, flip_byte, write_large_documents
+from support.disks import (
+    LARGE_TEXT,
+    MemoryVolume,
+    damage_marker,
+    fill_volume,
+    find_files_containing,
+    flip_byte,
+    write_large_documents,
+)
 from support.requests import encode_lines
 from support.system import poll_until, run_command, wait_until
 
@@ -104,6 +112,32 @@ def test_quarantine_leaves_space_to_rebuild_one_of_two_replicas():
         cluster.start_node(2)
         wait_until(lambda: list(cluster.get_data_directory(2).glob("quarantine-*")))
         assert poll_until(lambda: cluster.send(2, "GET", "/ready").status == 200, 15), cluster.get_health()
+
+
+def test_full_disk_keeps_the_quarantined_files_of_a_shard_whose_other_replicas_are_damaged():
+    with Cluster(volumes={1: MemoryVolume(256)}) as cluster:
+        collection, other_collection = cluster.create_collection(), cluster.create_collection("articles")
+        for path in (collection, other_collection):
+            cluster.write_bulk(path, [{"id": id, "text": "refund " * 50} for id in range(200)])
+        cluster.wait_until_green()
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")  # It checkpoints every group.
+        for id in ("marker", "2"):
+            cluster.write_bulk(other_collection, [{"id": id, "text": f"article {id}"}])
+            wait_until(functools.partial(find_files_containing, cluster.get_data_directory(1), f"article {id}"))
+        cluster.stop_node(1, signal.SIGTERM)
+        cluster.stop_all_nodes()
+        damage_marker(cluster, 1, "article marker")
+        for node in (2, 3):
+            for file in cluster.get_data_directory(node).glob("data/groups/1/*"):
+                flip_byte(file, file.stat().st_size - 10)
+        for node in cluster.nodes:
+            cluster.start_node(node)
+        directory = wait_until(lambda: list(cluster.get_data_directory(1).glob("quarantine-*")))[0]
+        wait_until(lambda: cluster.read_json(f"{other_collection}/documents/2"))
+        assert any(directory.glob("groups/2/*"))
+        fill_volume(cluster.volumes[1])
+        wait_until(lambda: not any(directory.glob("groups/2/*")))
+        assert not poll_until(lambda: not any(directory.glob("groups/1/*")), 3)
 
 
 def test_delete_succeeds_behind_a_large_write_on_a_disk_that_just_filled():
