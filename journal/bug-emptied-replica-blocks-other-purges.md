@@ -17,3 +17,6 @@ A final round that takes over 1 s now empties such replicas of other collections
 
 **Cost.** Such a purge also has the other shard rewritten without its garbage, and checkpointed. While the replica is being emptied, it stores no
 entry. With a long log, the purge still times out unless the other replicas of that shard are a healthy majority.
+
+**Independent test.** A model that wrote none of the fix saw the second test fail in 3 of 3 runs without it. Three purges beside writes to the emptied
+replica's shard succeeded and left no deleted text, two of them across a peer's crash.

@@ -12,3 +12,6 @@
 **Test.** `test_node_with_an_emptied_replica_becomes_ready_after_a_restart`.
 
 **Cost.** None known.
+
+**Independent test.** A model that wrote none of the fix restarted such a node under load, and it became ready. A peer whose directory was erased
+next was not ready after 60 s. By the code, its promotion needs a majority of caught-up voters.

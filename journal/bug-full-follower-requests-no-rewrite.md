@@ -22,3 +22,6 @@ the deletions with one full follower, and 4 and 9 s after them with two.
 **Still open.** A node limits its files to 1/12 of its own disk, and its reserve must hold its largest file. In the first rerun, the follower of 256 MiB
 received a segment of 116 MiB, and had no headroom with 106 MiB free. A fix needs the peers' capacities before they merge, which no message carries, and
 was not tried. `test_snapshot_from_a_larger_disk_leaves_headroom` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix saw the test fail in 3 of 3 runs without it, and repeatedly filled disks under overwrites of up to 3.5 MB.
+With disks from 400 MiB, both runs were green within 8 s of the filler's removal. With disks from 128 MiB, [a node could stay full](open-bugs.md).

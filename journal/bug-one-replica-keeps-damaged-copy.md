@@ -13,3 +13,7 @@ only then proposes the removal of the others. After damage it is rebuilt from th
 
 **Cost.** The change reads each shard once more, and waits while the remaining replica's disk is slow. Damage between the verification and the end of the parity
 rewrite still cannot be repaired.
+
+**Independent test.** A model that wrote none of the fix reran the case, drained three nodes with only replicas, and changed to one replica beside crashes, full disks,
+an emptied peer, a damaged log record and a node of the second release. No document was lost. It found that
+[slow disks block the change](bug-slow-disk-blocks-change-to-one-replica.md).

@@ -10,6 +10,10 @@ give one. The removal of quarantined files relied on the same proof.
 
 **Fix.** Both read a document from the leader instead. The reindex then waits until the replica is repaired or it is cancelled.
 
-**Test.** `test_reindex_does_not_switch_to_a_damaged_shard`, which failed before. The quarantine's case has no test.
+**Test.** `test_reindex_does_not_switch_to_a_damaged_shard`, which failed before. So did
+`test_full_disk_keeps_the_quarantined_files_of_a_shard_whose_other_replicas_are_damaged`.
 
 **Cost.** One call for each new shard, instead of one for each leader's node.
+
+**Independent test.** A model that wrote none of the fix reran the case, and finished eight reindexes across a crash, with one and three replicas, tenants and a node of
+the second release. Without the fix, a full disk deleted the quarantined files of a shard whose other replicas were damaged. With it, they stay.

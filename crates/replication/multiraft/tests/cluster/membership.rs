@@ -2,8 +2,9 @@
 
 use raftsearch_model::EPOCH_SHIFT;
 use raftsearch_multiraft::{ForcedRecoveryError, ProposeError, Tuning};
+use raftsearch_runtime::Pool;
 
-use crate::harness::{Cluster, GROUP, run_cluster, run_group};
+use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 
 async fn force_recovery(cluster: &Cluster, node: u64, epoch: u64) -> Result<u64, ForcedRecoveryError> {
     cluster.find_node(node).unwrap().force_recovery(GROUP, epoch.into()).await
@@ -209,4 +210,29 @@ fn a_replica_on_a_full_disk_can_become_the_only_one() {
         cluster.set_target(GROUP, &[2], &[]);
         cluster.wait_until_placed(GROUP, &[2], &[]).await;
     });
+}
+
+#[test]
+#[should_panic(expected = "replicas remain")]
+fn known_issue_a_replica_on_a_slow_disk_can_become_the_only_one() {
+    for slow_nodes in [&[1, 2, 3][..], &[2]] {
+        run_group(Tuning::default(), async |cluster| {
+            for &node in slow_nodes {
+                cluster.get_host(node).set_pool_latency(Pool::Log, milliseconds(300)..=milliseconds(300));
+            }
+            for step in 0..150 {
+                if step == 50 {
+                    assert!(cluster.find_node(1).unwrap().list_degraded_nodes().contains(&2));
+                    cluster.set_target(GROUP, &[2], &[]);
+                }
+                if let Some(&leader) = cluster.list_leaders(GROUP).first() {
+                    cluster.propose(leader, GROUP, 8).await.ok();
+                }
+                // The interval lets the slow follower catch up.
+                cluster.sleep(1500).await;
+            }
+            let replica_count = cluster.get_replica(2, GROUP).get_configuration().iter_members().count();
+            assert_eq!(replica_count, 1, "replicas remain with slow_nodes {slow_nodes:?}");
+        });
+    }
 }
