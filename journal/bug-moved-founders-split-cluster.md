@@ -17,4 +17,7 @@ Two rules were rejected. Dialing once no original answers lets a restore drill r
 **Tests.** `test_founders_that_move_together_reach_a_member_that_has_not_moved`, and the expected failure
 `test_copies_of_all_founders_reach_a_member_that_has_not_moved`.
 
-**Cost.** About 45 bytes in each identity file. A block-level clone that is mounted under its unmounted original's device number counts as that original.
+**Cost.** About 45 bytes in each identity file.
+
+**Independent test.** A model that wrote none of the fix ran restore drills on block-level clones. Running originals were unharmed, but
+[a clone that got its stopped original's device number replaced it](bug-clone-reuses-device-number.md).

@@ -1,11 +1,13 @@
 """A node whose data directory is copied to a machine with another address."""
 
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
-from support.disks import copy_directory
+from support.disks import Ext4Volume, copy_directory
 from support.system import poll_until, wait_until
 
 SEED_NODE, MOVED_NODE = 4, 5
@@ -54,3 +56,33 @@ def test_founders_that_move_together_reach_a_member_that_has_not_moved():
             cluster.wait_until_ready(founders)
             assert poll_until(lambda: cluster.get_health(4).get("status") == "green", 30)
             cluster.create_collection(f"tickets{index}", node=4)
+
+
+@pytest.mark.skipif(not any(Path("/sys/block").glob("*/diskseq")), reason="needs sysfs of Linux 5.15 or later")
+def test_clones_under_the_device_number_of_their_originals_do_not_replace_them(tmp_path):
+    cluster, founders = Cluster(), [1, 2, 3]
+    cluster.get_data_directory = lambda node: (volume.path if node in founders else tmp_path) / f"node{node}"
+
+    def stop_founders_and_copy_image(source, target):
+        for node in founders:
+            cluster.stop_node(node, signal.SIGTERM)
+        volume.unmount()
+        subprocess.run(["cp", "--sparse=always", source, target], check=True)
+        volume.mount()
+
+    with Ext4Volume() as volume, cluster:
+        cluster.join_node(4)
+        cluster.wait_until_ready()
+        cluster.wait_until_green()
+        get_original_port = cluster.get_peer_port
+        stop_founders_and_copy_image(volume.pool.path / "image", tmp_path / "original")
+        cluster.move_founders(founders)
+        cluster.wait_until_ready(founders)
+        assert not poll_until(lambda: cluster.get_health(4).get("status") == "green", 3)
+        stop_founders_and_copy_image(tmp_path / "original", volume.pool.path / "image")
+        cluster.get_peer_port = get_original_port
+        for node in founders:
+            del cluster.membership_arguments[node]
+            cluster.start_node(node)
+        cluster.wait_until_green(4)
+        assert not list(volume.path.glob("*/quarantine-*"))
