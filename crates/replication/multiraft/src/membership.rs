@@ -63,9 +63,15 @@ pub(crate) fn plan_next_configuration(
     let is_eligible = |member: &Member| current.voters.contains(member) || cluster.is_caught_up(member);
     let mut voters: Vec<Member> =
         target.voters.iter().filter_map(|&node| find_replica(node).copied()).filter(is_eligible).collect();
-    // While a replica of the target is missing, voters may be added but none is removed.
-    if voters.len() < target.voters.len() && !current.voters.iter().all(|voter| voters.contains(voter)) {
-        return None;
+    // While a replica of the target is missing, voters may be added up to the target's count, but none is removed.
+    if voters.len() < target.voters.len() {
+        let is_superseded = |voter: &Member| find_replica(voter.node) != Some(voter);
+        if current.voters.iter().any(is_superseded) {
+            return None;
+        }
+        voters.retain(|voter| !current.voters.contains(voter));
+        voters.truncate(target.voters.len().saturating_sub(current.voters.len()));
+        voters.extend(&current.voters);
     }
     voters.sort_unstable_by_key(|voter| voter.replica);
     voters.dedup();

@@ -185,6 +185,18 @@ fn a_group_below_its_target_gains_the_voters_that_are_available() {
 }
 
 #[test]
+fn a_group_below_its_target_gains_voters_beside_one_that_is_to_leave() {
+    run_cluster(1, 4, Tuning::default(), async |cluster| {
+        cluster.create_group(GROUP, &[1], 1);
+        cluster.get_host(4).kill();
+        cluster.set_target(GROUP, &[2, 3, 4], &[]);
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+        cluster.start(4);
+        cluster.wait_until_placed(GROUP, &[2, 3, 4], &[]).await;
+    });
+}
+
+#[test]
 fn a_damaged_replica_is_repaired_before_it_becomes_the_only_one() {
     for node in [1, 2] {
         run_group(Tuning::create_for_small_logs(), async |cluster| {
