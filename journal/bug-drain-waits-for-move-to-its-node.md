@@ -12,3 +12,6 @@ the replica, and then waits for no incoming slot, which other stuck moves may ho
 **Test.** `drain_redirects_the_unfinished_moves_to_its_node`.
 
 **Cost.** A shard with replicas on two draining nodes can now have two learners at once.
+
+**Independent test.** A model that wrote none of the fix repeated the case, and ran 25 random sequences of joins, drains, kills, pauses and
+changes of `replicas` under writes. Every drain ended, and no write was lost.

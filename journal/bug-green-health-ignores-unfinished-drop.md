@@ -14,3 +14,5 @@ The cancelled copy's shards lost their majority before their drop, so every purg
 **Test.** `test_health_names_a_drop_that_waits_for_a_lost_shard`.
 
 **Cost.** Health is yellow for a moment during an ordinary drop.
+
+**Independent test.** A model that wrote none of the fix repeated only the first case, once. Every purge succeeded.

@@ -11,3 +11,5 @@
 **Test.** `test_replica_is_recovered_after_read_errors_in_an_earlier_attempt`.
 
 **Cost.** A halted replica with lasting damage reads its checkpoint every 8 s. The advice stays wrong until the next of these checks.
+
+**Independent test.** A model that wrote none of the fix repeated only the first case, which passed.

@@ -19,3 +19,5 @@ dropped ones. The wait is gone. Deleting the replica at once was rejected: a rec
 
 **Independent test.** A model that did not write the first fix returned the lost node 18 times, also beside one peer, beside restarting peers, and without a
 new collection. No write was lost.
+Another, which wrote neither fix, returned it while the metadata had no leader. After a restart it served none of eight kinds of request. After a pause
+or partition it served, and lost, a write in the first 30 ms, within the [known limit](../docs/guarantees.md#limits), and nothing later.

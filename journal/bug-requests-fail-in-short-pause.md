@@ -13,3 +13,6 @@ later write is refused at once. Nothing is sent to the silent node, so the refus
 **Tests.** `requests_outlast_a_short_pause_of_a_needed_replica`, and for the bound `write_waits_less_than_two_seconds_for_a_paused_only_replica`.
 
 **Cost.** If a pause or partition takes a majority away, writes fail later in its first 1.75 s, and reads in its first 3 s or so.
+
+**Independent test.** A model that wrote none of the fix sent about 3,200 requests of nine kinds across pauses and partitions, with one and three replicas.
+With default timeouts, pauses of 1.2 s failed nothing. Longer ones refused writes after 1.8 s at most, and no refused write applied.

@@ -11,3 +11,6 @@
 **Test.** `drains_in_two_zones_keep_the_zones_apart_after_every_move`.
 
 **Cost.** One more pass over the nodes for each topology.
+
+**Independent test.** A model that wrote none of the fix repeated the case, and ran a few random sequences of joins and drains in three zones.
+No shard with three replicas was seen without one in each zone.

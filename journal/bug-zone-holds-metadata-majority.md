@@ -11,3 +11,5 @@
 **Test.** `no_zone_of_three_has_the_metadata_majority`.
 
 **Cost.** Such a cluster's metadata no longer survives every failure of two nodes.
+
+**Independent test.** A model that wrote none of the fix repeated only the first case, which passed.
