@@ -18,7 +18,8 @@ the fence and checks the target after it.
 | Let each call compare the target's new documents with the source | Nothing tells a late copy from a writer's document, and the request may follow the last call |
 
 **Cost.** One entry per shard for such a call, and two lookups per copied put. A fenced call reads its page again, one document at a time.
-A key with `tenants` must pass `tenant`. The fence lasts 7 days. A reindex of the target keeps it in one shard only, so by the code
-a request that is delayed beyond a whole reindex is not fenced.
+A key with `tenants` must pass `tenant`. The fence lasts 7 days.
+
+At first a reindex of the target kept the fence in one shard only, which the test's last case showed. The first old shard now gives it to every new one.
 
 **Tests.** `tests/test_late_copies.py`. No independent tester has tried the fix.

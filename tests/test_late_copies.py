@@ -8,10 +8,19 @@ from raftsearch import Client, OutcomeUnknownError, reembed_documents
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
+from support.system import run_checked_command
 
 
-@pytest.mark.parametrize(("first_tenant", "second_tenant"), [(None, None), ("acme", None), (None, "acme")])
-def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(first_tenant, second_tenant):
+@pytest.mark.parametrize(
+    ("first_tenant", "second_tenant", "has_reindex"),
+    [
+        (None, None, False),
+        ("acme", None, False),
+        (None, "acme", False),
+        (None, None, True),
+    ],
+)
+def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(first_tenant, second_tenant, has_reindex):
     held_requests = []
 
     def hold_puts(request, forward):
@@ -40,6 +49,8 @@ def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(first_t
         source.delete("deleted", tenant="acme")
         reembed_documents(source, target, embed_documents, tenant=second_tenant)
         cluster.restart_node(1, signal.SIGTERM)
+        if has_reindex:
+            run_checked_command("reindex", "target", "--shards=7", "--url", cluster.get_url())
         proxy.forward_request(held_requests[0])
         assert target.get("deleted", tenant="acme") is None
 

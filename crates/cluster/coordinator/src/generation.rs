@@ -11,7 +11,7 @@ use raftsearch_model::{
     get_epoch,
 };
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Command, Import, decode_output};
+use raftsearch_shard::{Command, Import, VersionOrigin, decode_output};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
@@ -176,7 +176,11 @@ impl Coordinator {
         }
         for version in deleted_versions {
             let shard = DocumentKey::compute_shard_of_hash(version.key_hash, shard_count);
-            batches.entry(shard).or_default().deleted_versions.push(version);
+            let shards = match version.origin {
+                Some(VersionOrigin::CopyGeneration) if source == 0 => 0..shard_count,
+                _ => shard..shard + 1,
+            };
+            shards.for_each(|shard| batches.entry(shard).or_default().deleted_versions.push(version));
         }
         let imports = batches.into_iter().map(|(shard, batch)| async move {
             let action = LeaderAction::Propose(Command::Import(Import { source, is_bulk, ..batch }).encode());

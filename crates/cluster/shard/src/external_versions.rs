@@ -33,6 +33,8 @@ pub enum VersionOrigin {
         /// The version that the copy gave the document. Unlike the record's log index, a reindex keeps it.
         document_version: LogIndex,
     },
+    /// The start of a copy, whose generation is the record's version. Every shard has the record.
+    CopyGeneration,
 }
 
 /// The external version at which a document was deleted. It names the document only by hashes, so a purge keeps it.
@@ -58,7 +60,8 @@ impl DeletedVersion {
         log_index: LogIndex,
         origin: Option<VersionOrigin>,
     ) -> Self {
-        let seed = if matches!(origin, Some(VersionOrigin::Copy { .. })) { 2 } else { 1 };
+        let seed =
+            if matches!(origin, Some(VersionOrigin::Copy { .. } | VersionOrigin::CopyGeneration)) { 2 } else { 1 };
         let second_hash = xxh3_64_with_seed(key.tenant.as_bytes(), xxh3_64_with_seed(key.id.as_bytes(), seed));
         Self { key_hash: key.compute_hash(), second_hash, external_version, log_index, origin }
     }
@@ -66,7 +69,7 @@ impl DeletedVersion {
     /// Returns the record that refuses copies into `tenant` below `generation`. That of the empty tenant applies to all.
     pub fn from_copy_generation(tenant: &str, generation: u64) -> Self {
         // No document has an empty id.
-        Self::new(&DocumentKey::new(tenant, ""), generation, 0, Some(VersionOrigin::Copy { document_version: 0 }))
+        Self::new(&DocumentKey::new(tenant, ""), generation, 0, Some(VersionOrigin::CopyGeneration))
     }
 
     fn from_record(record: Record<'_>) -> Self {
@@ -86,7 +89,7 @@ impl DeletedVersion {
         let tenant_digest = match origin {
             None => None,
             Some(VersionOrigin::Deletion { tenant_digest }) => Some(tenant_digest),
-            Some(VersionOrigin::Copy { .. }) => return None,
+            Some(VersionOrigin::Copy { .. } | VersionOrigin::CopyGeneration) => return None,
         };
         Some(ExportedVersion { key_hash, second_hash, tenant_digest, external_version, log_index })
     }
