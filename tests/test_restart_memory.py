@@ -60,3 +60,16 @@ def test_start_does_not_load_the_entries_of_a_replica_whose_checkpoints_failed()
         cluster.restart_node(1, signal.SIGKILL)
         assert cluster.read_memory_mib(1, "VmHWM") < 500
         assert wait_until(lambda: cluster.read_json(path))["version"] == version
+
+
+def test_one_large_document_does_not_postpone_the_rewrite_of_its_segment():
+    with Cluster(1, environment={"RAFTSEARCH_MEMORY_LIMIT": "1GiB"}) as cluster:
+        collection = cluster.create_collection()
+        lines = [
+            {"id": f"{id:06}", "metadata": {"watchers": list(range(10_000 if id == 1 else 1))}} for id in range(100_000)
+        ]
+        for start in range(0, len(lines), 2000):
+            cluster.write_bulk(collection, lines[start : start + 2000])
+        for id in (50, 0, 2):
+            cluster.send_checked(1, "DELETE", f"{collection}/documents/{id:06}")
+            cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")

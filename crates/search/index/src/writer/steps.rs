@@ -94,7 +94,8 @@ pub(super) fn plan_step(
             step = Step { inputs: index..index + 1, memory };
             file_bytes = estimate_output_bytes(input);
             // The rewrite would abort the process at every start. The file keeps serving instead.
-            if memory.total_bytes > limit_bytes
+            // `column_bytes` does not count, because one large row in its sample inflates it.
+            if memory.total_bytes - memory.column_bytes > limit_bytes
                 && input.as_segment().is_some()
                 && input.count_live_rows() > 0
                 && !is_finished(&step)
