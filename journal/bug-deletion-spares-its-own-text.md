@@ -15,3 +15,6 @@ and `a_word_without_spaces_matches_with_its_format_characters`.
 
 **Cost.** `PROJ-12's` spares `PROJ-12`. As in other scripts, a quotation's phrase and its literals may match at different places of a document.
 As in b27c869, the index does not supply a document with such a format character for a text without it.
+
+**Open.** Another model found that `1234567,89` spares the identical text, unlike in b27c869. By the code, its candidates need a term for each part, and the index
+has one for the whole. No fix was tried. `test_deletion_selects_a_long_number_with_a_comma` is an expected failure.

@@ -7,7 +7,7 @@
 **Cause.** By reading: the kept metadata has the collection again, but the other nodes have tombstones of its groups, and refuse to recreate them.
 
 **Fix.** Each node of this release reports the groups that it has destroyed, and the plan recreates a shard only on another node. The drop is then lost like any other change
-that the kept metadata lacks, and can be repeated. A destroyed shard also counts as evidence of a missed reindex, so that the new shards take its place; that has no test.
+that the kept metadata lacks, and can be repeated. Counting a destroyed shard as evidence of a missed reindex [was wrong](bug-recovery-adopts-unrelated-collection.md).
 
 The recovery does not repeat the drop, which would delete replicas that the operator may have chosen that node for.
 

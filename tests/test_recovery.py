@@ -242,3 +242,23 @@ def test_recovery_finishes_with_a_source_node_that_missed_a_drop():
             cluster.erase_directory(node)
             cluster.start_node(node)
         cluster.wait_until_green()
+
+
+def test_recovery_takes_no_new_collection_for_the_reindex_of_a_dropped_one():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection(replicas=5)
+        cluster.write_bulk(collection, [{"id": "old"}])
+        cluster.wait_until_green()
+        cluster.send_checked(1, "POST", f"{collection}/purge")  # Every replica then has the document.
+        cluster.stop_node(1, signal.SIGTERM)
+        wait_until(lambda: cluster.send(2, "DELETE", collection).status in (200, 404))
+        wait_until(lambda: not any(cluster.get_data_directory(2).glob("data/groups/[1-9]*")))
+        cluster.create_collection(node=2, replicas=4)
+        cluster.write_bulk(collection, [{"id": "new"}], 2)
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url(2))
+        for node in (3, 4, 5):
+            cluster.stop_node(node)
+        cluster.start_node(1)
+        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True}
+        wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
+        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/old"), 20)

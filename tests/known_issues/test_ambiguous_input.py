@@ -34,3 +34,11 @@ def test_import_reads_two_rows_or_refuses_the_file(tmp_path, content):
     (tmp_path / "rows").write_text(content)
     result = run_command("import", "tickets", tmp_path / "rows", "--dry-run")
     assert len(result.stdout.splitlines()) == (2 if result.returncode == 0 else 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the candidates need a term for each part of the number")
+def test_deletion_selects_a_long_number_with_a_comma():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": "1234567,89"}])
+        assert cluster.send_checked(1, "POST", f"{collection}/delete_by_query", {"text": "1234567,89"})["deleted"] == 1

@@ -9,16 +9,14 @@ use raftsearch_multiraft::GroupId;
 use super::{Inventory, Progress};
 use crate::catalog::decode_descriptor;
 
-/// Returns whether a replica of `collection` is retired, dropped or destroyed, and no metadata has a reindex or a drop that explains it.
+/// Returns whether a replica of `collection` is retired or dropped, and no metadata has a reindex or a drop that explains it.
 pub(super) fn has_lost_replacement(
     state: &ClusterState,
     collection: &Collection,
     progresses: &BTreeMap<NodeId, Progress>,
 ) -> bool {
     let has_dropped_replica = |progress: &Progress| {
-        collection.iter_groups().any(|(group, _)| {
-            progress.destroyed_groups.contains(&group) || progress.replicas.get(&group).is_some_and(|it| it.is_dropped)
-        })
+        collection.iter_groups().any(|(group, _)| progress.replicas.get(&group).is_some_and(|it| it.is_dropped))
     };
     state.find_live_collection(&collection.name).is_some_and(|live| live.id == collection.id)
         && progresses.values().all(|progress| !progress.reindex_sources.contains(&collection.id))

@@ -1,0 +1,14 @@
+# `recover --source-node` replaced a collection with an unrelated one of its name
+
+**Found by** a model that tested [the fix that caused it](bug-source-node-missed-drop.md), and wrote none of the code.
+
+**Symptom.** The source node had missed a drop, a new creation and its reindex. The recovery retired the 60 documents that it had kept, and their
+alias served the other collection.
+
+**Cause.** A destroyed shard counted as evidence of a missed reindex, although a drop destroys shards too.
+
+**Fix.** That part of the fix is undone.
+
+**Test.** `test_recovery_takes_no_new_collection_for_the_reindex_of_a_dropped_one`.
+
+**Cost.** As before, a missed reindex is recognized only while one of its retired shards still exists.
