@@ -12,4 +12,6 @@ An import that had finished no row refused to run after its collection was creat
 
 **Tests.** `test_import_does_not_resume_after_its_alias_has_moved_to_more_shards`, `test_import_without_progress_starts_over_in_another_collection`.
 
-**Cost.** One more request when an import resumes. No other model has tested the fix.
+**Cost.** One more request when an import resumes.
+
+**Independent test.** A model that wrote none of the fix reran the script that showed the missing rows after an alias's move, which passes. It tried no other input.

@@ -9,3 +9,5 @@
 **Test.** `the_last_punctuation_of_a_prefix_may_have_an_asterisk` in `features/deletion_text.rs`. Its request aborted the earlier build.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix sent about 10,000 deletions, nearly all dry runs, and 5,000 searches with random texts and options under four analyzers. No node aborted.

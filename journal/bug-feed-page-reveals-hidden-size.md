@@ -9,4 +9,6 @@ the page by visible bytes, asking again with a count if a reply goes beyond that
 
 **Cost.** A key with hidden fields reads one shard at a time, and the last reply of a full page twice. This was not timed.
 
-**Test.** `test_feed_pages_do_not_depend_on_the_size_of_hidden_fields`. No independent tester has tried the fix.
+**Test.** `test_feed_pages_do_not_depend_on_the_size_of_hidden_fields`.
+
+**Independent test.** A model that wrote none of the fix followed the feed with three restricted keys during writes of large documents and seven kills. None of 647 pages had a hidden field or a repeated change, and no follower missed a final version.

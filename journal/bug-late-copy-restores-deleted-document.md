@@ -22,4 +22,6 @@ A key with `tenants` must pass `tenant`. The fence lasts 7 days.
 
 At first a reindex of the target kept the fence in one shard only, which the test's last case showed. The first old shard now gives it to every new one.
 
-**Tests.** `tests/test_late_copies.py`. No independent tester has tried the fix.
+**Tests.** `tests/test_late_copies.py`.
+
+**Independent test.** A model that wrote none of the fix released a held request after three concurrent copies, also with kills, a purge, a reindex or a tenant's deletion. All 12 targets had exactly the ids of their sources.

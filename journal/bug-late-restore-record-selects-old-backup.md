@@ -13,3 +13,5 @@
 
 **Cost.** A server that never answers an upload delays a restore by `AWS_TIMEOUT`. One that stores a file after it has failed both the upload and
 the read still leaves the record.
+
+**Independent test.** A model that wrote none of the fix reran the script that showed the bug, which passes. It tried no other input.

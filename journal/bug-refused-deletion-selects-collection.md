@@ -13,4 +13,6 @@ and left all 100 documents behind the alias.
 **Test.** `test_retry_of_a_refused_deletion_follows_its_alias`. On real nodes, 334 deletions with three concurrent attempts raced a move, and each
 deleted all documents of exactly one collection.
 
-**Cost.** One more request to the metadata group for each page of such a deletion. No other model has tested the fix.
+**Cost.** One more request to the metadata group for each page of such a deletion.
+
+**Independent test.** A model that wrote none of the fix reran the script that showed the bug, which passes. It tried no other input.

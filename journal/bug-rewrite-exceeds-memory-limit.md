@@ -12,4 +12,6 @@ The log and a purge name the limit that it needs. Leaving the build pending was 
 **Cost, and what stays open.** The file keeps its deleted rows, patches, format and lack of parity until the limit is raised. The estimate is high, so this also
 postpones some rewrites that would have fit. A rewrite within the limit needs a streaming merge of the vocabulary and dictionaries, which was not built.
 
-**Tests.** `a_rewrite_beyond_the_memory_limit_waits_for_a_higher_one`, and the expected failure `a_purge_rewrites_a_segment_from_a_higher_memory_limit`. No independent tester has tried the fix.
+**Tests.** `a_rewrite_beyond_the_memory_limit_waits_for_a_higher_one`, and the expected failure `a_purge_rewrites_a_segment_from_a_higher_memory_limit`.
+
+**Independent test.** A model that wrote none of the fix purged patched documents and uneven metadata under a constant limit. It found that one document with large metadata in the sample postponed a rewrite that fitted. It tried no upgrade.

@@ -8,4 +8,6 @@
 
 **Fix.** They return a transient one. It has no cost.
 
-**Tests.** `transient_failure_of_a_token_resolution_is_returned`, and `test_session_survives_a_reindex_and_the_move_of_an_alias`. No independent tester has tried the fix.
+**Tests.** `transient_failure_of_a_token_resolution_is_returned`, and `test_session_survives_a_reindex_and_the_move_of_an_alias`.
+
+**Independent test.** A model that wrote none of the fix reran the script that showed the bug in the Python client, which passes. It tried no other input.
