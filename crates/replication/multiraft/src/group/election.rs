@@ -5,8 +5,8 @@
 //!
 //! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
 //! vote could then elect a leader that lacks committed entries. After a restart, a pre-vote therefore needs the grant of
-//! every running voter, so that the newest log among them wins. A closed connection is no restart: the process keeps
-//! its log and its watermarks.
+//! every running voter, so that the newest log among them wins. That lasts until the replica has an entry that a leader
+//! committed in its own term. A closed connection is no restart: the process keeps its log and its watermarks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -26,7 +26,7 @@ const ATTEMPTS_PER_BACKOFF_STEP: u32 = 4;
 /// The wait after a term change doubles up to this many times, so that an election also completes on slow disks.
 const MAX_TERM_BACKOFF_SHIFT: u32 = 6;
 /// A running voter that has not granted a pre-vote after this many quorum timeouts counts as unreachable.
-const UNANIMITY_QUORUM_TIMEOUTS: u64 = 3;
+pub(super) const UNANIMITY_QUORUM_TIMEOUTS: u64 = 3;
 
 pub(super) struct Election {
     /// The tick of the last message from a leader.
@@ -41,7 +41,7 @@ pub(super) struct Election {
     observed_vote: (u64, ReplicaId),
     /// The leader that was last suspected. It gets no turn.
     suspect: ReplicaId,
-    /// The last tick at which a leader was known, or 0.
+    /// The last tick at which a leader was known and an entry of its term was committed in this log, or 0.
     leader_tick: u64,
     /// The voters that have granted a pre-vote for the next term.
     granting_voters: BTreeSet<ReplicaId>,
@@ -134,7 +134,7 @@ impl Group {
         let election = &mut self.election;
         let vote = (self.raft.term, self.raft.vote);
         let has_vote_changed = std::mem::replace(&mut election.observed_vote, vote) != vote;
-        if self.raft.leader_id != INVALID_ID {
+        if self.raft.leader_id != INVALID_ID && self.raft.commit_to_current_term() {
             election.leader_tick = context.tick;
         }
         if self.raft.leader_id != INVALID_ID || has_vote_changed {
@@ -198,16 +198,24 @@ impl Group {
         }
     }
 
+    /// Returns whether a running voter has restarted since `leader_tick`, so that a majority may lack committed entries.
+    pub(super) fn has_restarted_voter(&self, context: &Context) -> bool {
+        self.configuration.iter_voters().any(|voter| {
+            context.peers.is_running(voter)
+                && !context.peers.is_same_process_since(voter.node, self.election.leader_tick)
+        })
+    }
+
     /// Records that `sender` has granted a pre-vote, and returns whether grants may be counted.
     pub(super) fn record_pre_vote_grant(&mut self, context: &Context, sender: ReplicaId) -> bool {
+        let has_restarted_voter = self.has_restarted_voter(context);
         let election = &mut self.election;
         election.granting_voters.insert(sender);
-        let list_running_voters = || self.configuration.iter_voters().filter(|voter| context.peers.is_running(voter));
+        let mut running_voters = self.configuration.iter_voters().filter(|voter| context.peers.is_running(voter));
         // The other replicas of a new group may not exist yet.
         let must_wait = self.raft.term > 0
-            && list_running_voters()
-                .any(|voter| !context.peers.is_same_process_since(voter.node, election.leader_tick))
-            && list_running_voters().any(|voter| !election.granting_voters.contains(&voter.replica));
+            && has_restarted_voter
+            && running_voters.any(|voter| !election.granting_voters.contains(&voter.replica));
         let has_granted =
             |voter: &Member| voter.replica == self.raft.id || election.granting_voters.contains(&voter.replica);
         let is_timer_running = must_wait && self.configuration.has_quorum(has_granted);

@@ -83,6 +83,64 @@ fn a_lagging_voter_that_kept_running_detects_the_restarts_of_its_peers() {
     }
 }
 
+/// Restarts all nodes with node 2 rolled back, and returns once node 1 leads. Only node 1 has the last write, and its
+/// links lose that entry.
+async fn elect_leader_that_cannot_replicate(cluster: &Cluster) {
+    cluster.get_host(3).kill();
+    cluster.sleep(2_000).await;
+    let disk = cluster.get_host(2).get_disk();
+    let image = disk.create_image();
+    cluster.write_through(&[1], GROUP, 30_000).await;
+    [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
+    disk.restore_image(&image);
+    set_max_frame_bytes(cluster, Some(20_000));
+    cluster.list_nodes().for_each(|node| cluster.start(node));
+    cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
+}
+
+/// Limits the frames that node 1 sends.
+fn set_max_frame_bytes(cluster: &Cluster, max_frame_bytes: Option<usize>) {
+    for node in [2, 3] {
+        let conditions = LinkConditions { max_frame_bytes, ..LinkConditions::default() };
+        cluster.simulation.get_network().set_link_conditions(cluster.get_host(1), cluster.get_host(node), conditions);
+    }
+}
+
+#[test]
+fn a_rolled_back_voter_does_not_outvote_a_disconnected_leader_that_has_replicated_nothing() {
+    run_group(Tuning::default(), async |cluster| {
+        elect_leader_that_cannot_replicate(cluster).await;
+        cluster.sleep(500).await;
+        // Greetings pass, but the handshakes of the lanes do not.
+        set_max_frame_bytes(cluster, Some(1_400));
+        cluster.get_host(1).reset_connections();
+        cluster.sleep(1_000).await;
+        set_max_frame_bytes(cluster, None);
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+    });
+}
+
+#[test]
+fn a_stalled_leader_does_not_resign_to_a_rolled_back_voter_before_the_unanimity_timeout() {
+    run_group(Tuning::default(), async |cluster| {
+        elect_leader_that_cannot_replicate(cluster).await;
+        cluster.sleep(3_500).await;
+        set_max_frame_bytes(cluster, None);
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+    });
+}
+
+#[test]
+fn a_leader_that_cannot_replicate_after_a_restart_is_replaced() {
+    run_group(Tuning::default(), async |cluster| {
+        elect_leader_that_cannot_replicate(cluster).await;
+        let start = cluster.simulation.get_elapsed();
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+        let duration = cluster.simulation.get_elapsed() - start;
+        assert!(duration < milliseconds(7_000), "{duration:?}");
+    });
+}
+
 #[test]
 fn a_survivor_that_kept_running_replaces_each_disk_of_a_pair() {
     run_pair(async |cluster| {
