@@ -116,9 +116,13 @@ Two runs shared each machine, which had 4 cores, or 8 for `c6ccd79` and `86479d1
 From `dc2c752` on, the bound counts each edited document once again. A model that did not write it found it equal to the one before `be31b5d`, and tightened it for the last three rows:
 the time of exited threads counts, and a document's puts no longer add up to its size.
 
+A third model added a fixed step of 10,000 short appends to one text of 840 KB, which fails the binary from before [appends in place](bug-appends-copy-their-document.md).
+A refused line of grouped edits now counts an eighth of its bytes (`appends_that_use_a_core_until_their_timeout_exceed_the_bound`). No hour has run with these rules.
+
 **It is still weaker than the promise of linear work.**
 
-- 8 MiB of edited documents allow about 20 CPU seconds, which is also a write's timeout. Quadratic work on one shard therefore ends below the bound. In the two hours, 18 steps
+- Interleaved edits and list edits, which are open bugs, still count their refused lines, as do the writes of version 1.
+  8 MiB of edited documents allow about 20 CPU seconds, which is also a write's timeout. Quadratic work on one shard therefore ends below the bound. In the two hours, 18 steps
   of appends lasted about that long. The bound caught neither the [interleaved appends](bug-interleaved-appends-reindex.md) nor the grouped ones, whose tests count entries instead.
 - A patch counts its document even if that does not exist, and a reindex counts all earlier input. The quadratic reindex was allowed thousands of seconds, and only the 180 s caught it.
 

@@ -12,6 +12,8 @@ use crate::requests::{Generator, ROW_BYTES, Request, SEARCH_TIMEOUT_MS, SHARD_BY
 use crate::values::{choose, sample_count, sample_filter, sample_text, sample_vector};
 
 const LANGUAGES: [&str; 6] = ["en", "de", "fr", "ru", "tr", "zh"];
+/// These lines fit the smallest `--body-mib`.
+const GROUPED_APPEND_COUNT: usize = 10_000;
 
 impl Generator {
     /// Returns requests of one kind, which are sent at once.
@@ -69,7 +71,7 @@ impl Generator {
         let content_bytes = sample_count(&mut self.random, self.max_body_bytes * 7 / 8 / line_count);
         let (id_count, is_variant) = (sample_count(&mut self.random, line_count), self.random.random());
         let first_number = if kind == "external" { self.random.random_range(0..4) << 20 } else { 0 };
-        let (mut body, mut numbers, mut implied_bytes) = (String::new(), BTreeSet::new(), 0);
+        let (mut body, mut numbers, mut implied_bytes_by_line) = (String::new(), BTreeSet::new(), Vec::new());
         for line in 0..line_count {
             let number = first_number + line % id_count;
             let (id, tenant) = (self.format_key(number), self.format_key(0));
@@ -79,13 +81,35 @@ impl Generator {
             }
             writeln!(body, r#"{{"id":"{id}","tenant":"{tenant}"{members}}}"#).expect("a string accepts every write");
             self.record_write(number, members.len(), kind != "external");
-            implied_bytes += row_bytes;
-            if numbers.insert(number) {
-                implied_bytes += self.large_documents.get(&number).unwrap_or(&256);
-            }
+            let document_bytes =
+                if numbers.insert(number) { *self.large_documents.get(&number).unwrap_or(&256) } else { 0 };
+            implied_bytes_by_line.push(row_bytes + document_bytes);
         }
-        let path = format!("/bulk?timeout_ms={WRITE_TIMEOUT_MS}");
-        Request { implied_bytes, ..self.create_request(kind, Method::POST, &path, body) }
+        let mut request = self.create_edits(kind, body, implied_bytes_by_line);
+        // The allowance for the open bugs in journal/bug-interleaved-appends-reindex.md.
+        let is_interleaved = kind != "external" && id_count > 1 && request.implied_bytes_by_line.len() > id_count;
+        if is_interleaved || kind == "tags" {
+            request.implied_bytes_by_line.clear();
+        }
+        request
+    }
+
+    fn create_edits(&self, kind: &'static str, body: String, implied_bytes_by_line: Vec<usize>) -> Request {
+        let (path, implied_bytes) =
+            (format!("/bulk?timeout_ms={WRITE_TIMEOUT_MS}"), implied_bytes_by_line.iter().sum());
+        Request { implied_bytes, implied_bytes_by_line, ..self.create_request(kind, Method::POST, &path, body) }
+    }
+
+    /// Returns the put of a large text and many short appends to it, which sampled steps rarely combine.
+    pub fn create_grouped_appends(&self) -> [Request; 2] {
+        let put = json!({"id": "log", "tenant": "t", "text": "refund ".repeat(120_000)}).to_string();
+        let line = format!("{}\n", json!({"op": "patch", "id": "log", "tenant": "t", "append": "a"}));
+        let mut implied_bytes_by_line = vec![0; GROUPED_APPEND_COUNT];
+        implied_bytes_by_line[0] = put.len();
+        [
+            self.create_edits("put", put, Vec::new()),
+            self.create_edits("grouped appends", line.repeat(GROUPED_APPEND_COUNT), implied_bytes_by_line),
+        ]
     }
 
     fn sample_changes(&mut self) -> Request {

@@ -106,6 +106,9 @@ impl Run<'_> {
         self.check_builds_and_restart(seed, &start_times, &generator.path)?;
         if self.options.feature_steps > 0 {
             let start_times = self.nodes.read_cpu_times()?;
+            for request in generator.create_grouped_appends() {
+                self.run_step(&[request], Some(&generator.path))?;
+            }
             for step in 0..self.options.feature_steps {
                 if step == self.options.feature_steps / 2 {
                     self.run_step(&[generator.sample_reindex()], Some(&generator.path))?;
@@ -128,16 +131,25 @@ impl Run<'_> {
     fn run_step(&mut self, requests: &[Request], collection: Option<&str>) -> Result<Vec<u16>> {
         let (start, start_times) = (Instant::now(), self.nodes.read_cpu_times()?);
         let (http, url) = (&self.nodes.http, &self.nodes.cluster.get_url(1));
-        let send = |request: &Request| -> Result<(u16, u64)> {
+        let send = |request: &Request| -> Result<(u16, u64, usize)> {
             match http
                 .request(request.method.clone(), format!("{url}{}", request.path))
                 .body(request.body.clone())
                 .send()
             {
-                Ok(mut response) => Ok((response.status().as_u16(), response.copy_to(&mut std::io::sink())?)),
+                Ok(response) if response.status() == 200 && !request.implied_bytes_by_line.is_empty() => {
+                    let body = response.bytes()?;
+                    let json: serde_json::Value = serde_json::from_slice(&body)?;
+                    let items = json["items"].as_array().context("a bulk response has no items")?;
+                    Ok((200, body.len() as u64, request.count_input_bytes(items)))
+                }
+                Ok(mut response) => {
+                    let response_bytes = response.copy_to(&mut std::io::sink())?;
+                    Ok((response.status().as_u16(), response_bytes, request.count_input_bytes(&[])))
+                }
                 Err(error) if error.is_timeout() || error.is_connect() => Err(error.into()),
                 Err(error) if request.body.len() <= MAX_UNRESERVED_BODY_BYTES => Err(error.into()),
-                Err(_) => Ok((0, 0)),
+                Err(_) => Ok((0, 0, request.count_input_bytes(&[]))),
             }
         };
         let responses: Result<Vec<_>> = std::thread::scope(|scope| {
@@ -155,13 +167,14 @@ impl Run<'_> {
         collection.map_or(Ok(()), |path| self.nodes.wait_until_applied(path)).context(subject.clone())?;
         let mut bound = FIXED_SECONDS + start.elapsed().as_secs_f64() * IDLE_LOAD;
         let mut statuses = Vec::new();
-        for (request, (status, response_bytes)) in requests.iter().zip(responses.context(subject.clone())?) {
+        for (request, (status, response_bytes, mut byte_count)) in
+            requests.iter().zip(responses.context(subject.clone())?)
+        {
             *self.report.response_counts.entry(request.kind).or_default().entry(status).or_default() += 1;
             // A limit, an absent document or a deadline explains these errors.
             let is_explained = matches!(status, 0 | 200..=202 | 400 | 404 | 413 | 429 | 503 | 504);
             ensure!(is_explained, "{subject}: {} {} returned status {status}", request.method, request.path);
             statuses.push(status);
-            let mut byte_count = request.body.len() + request.implied_bytes;
             match request.kind {
                 "search" | "filter" | "highlight" | "facets" | "boosts" | "groups" | "histograms" | "ranges" => {
                     bound += 2.0 * SEARCH_TIMEOUT_MS as f64 / 1000.0;
@@ -198,5 +211,34 @@ impl Run<'_> {
         self.report.peak_work_ratio = self.report.peak_work_ratio.max(seconds / bound);
         ensure!(seconds <= bound && peak_mib <= self.options.memory_mib, "a node exceeded a bound: {summary}");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const TIMEOUT_SECONDS: f64 = requests::WRITE_TIMEOUT_MS as f64 / 1000.0;
+
+    /// Returns the CPU bound of a request whose lines after `applied_count` end with `code` at its timeout.
+    fn compute_bound(request: &Request, applied_count: usize, code: &str) -> f64 {
+        let mut items = vec![json!({"version": 1}); applied_count];
+        items.resize(request.implied_bytes_by_line.len(), json!({"error": {"code": code}}));
+        let input_seconds = request.count_input_bytes(&items) as f64 * MAX_FOREGROUND_SECONDS_PER_BYTE;
+        FIXED_SECONDS + TIMEOUT_SECONDS * IDLE_LOAD + input_seconds
+    }
+
+    #[test]
+    fn appends_that_use_a_core_until_their_timeout_exceed_the_bound() {
+        let [_, mut request] = Generator::new(1, 32 << 20).create_grouped_appends();
+        let line_count = request.implied_bytes_by_line.len();
+        assert!(compute_bound(&request, line_count, "") < TIMEOUT_SECONDS / 2.0);
+
+        request.body = request.body.replace(r#""a""#, &format!(r#""{:1000}""#, "a"));
+        assert!(compute_bound(&request, 100, "overloaded") < TIMEOUT_SECONDS / 2.0);
+        assert!(compute_bound(&request, line_count, "") > TIMEOUT_SECONDS);
+        assert!(compute_bound(&request, 100, "outcome_unknown") > TIMEOUT_SECONDS);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
+use raftsearch_model::ErrorCode;
 use raftsearch_model::limits::*;
 use rand::prelude::*;
 use reqwest::Method;
@@ -25,6 +26,26 @@ pub(crate) struct Request {
     pub body: String,
     /// The input besides the body: each patched document once, a vector's space for each row, and the created shards.
     pub implied_bytes: usize,
+    /// Each bulk line's part of `implied_bytes`. If it is empty, the lines count whether or not they are applied.
+    pub implied_bytes_by_line: Vec<usize>,
+}
+
+impl Request {
+    /// Returns the input that accounts for CPU time, given the `items` of a bulk response.
+    pub fn count_input_bytes(&self, items: &[Value]) -> usize {
+        let count_unused_bytes = |((line, &implied_bytes), item): ((&str, &usize), &Value)| {
+            match serde_json::from_value::<Option<ErrorCode>>(item["error"]["code"].clone()) {
+                Ok(Some(ErrorCode::OutcomeUnknown)) => 0,
+                // The line was only parsed and forwarded.
+                Ok(Some(code)) if matches!(code.get_http_status(), 429 | 503 | 504) => {
+                    implied_bytes + line.len() * 7 / 8
+                }
+                _ => 0,
+            }
+        };
+        let lines = self.body.lines().zip(&self.implied_bytes_by_line).zip(items);
+        self.body.len() + self.implied_bytes - lines.map(count_unused_bytes).sum::<usize>()
+    }
 }
 
 /// The requests to one collection.
@@ -55,7 +76,8 @@ impl Generator {
     }
 
     pub fn create_request(&self, kind: &'static str, method: Method, path: &str, body: impl ToString) -> Request {
-        Request { kind, method, path: format!("{}{path}", self.path), body: body.to_string(), implied_bytes: 0 }
+        let (path, body) = (format!("{}{path}", self.path), body.to_string());
+        Request { kind, method, path, body, implied_bytes: 0, implied_bytes_by_line: Vec::new() }
     }
 
     pub fn create_collection(&mut self) -> Request {
