@@ -90,8 +90,18 @@ wipes now strike two nodes while a third is cut off. With wipes made the most fr
 1,700 ordinary seeds passed. Of 3,200 with such frequent wipes, none lost a write silently, and three raised false alarms. In two, a pair had moved before it lost both disks, which the
 check now follows. The third is the last item here.
 
+**Fifth review.** A model that wrote none of them read the lines that changed in existing checks from `1e59556` to `64b28ed`. Of the tests that left `tests/known_issues`,
+it looked for each one's successor, without comparing all assertions. Three checks were weaker than before. Nobody else has checked these corrections:
+
+| Accepted or avoided | Now |
+|---|---|
+| After overlapping losses, a node that was down counted as a lost disk, so a run could skip its final checks with an intact majority | It keeps its last disk until a fault destroys that. `stopped_nodes_with_intact_disks_are_no_lost_majority` |
+| The format archives removed the histories from every feed cursor, also when recording | Only for the comparison with an older cursor, and both must continue the feed alike |
+| `edits.rs` no longer checked appends to one document at version 3 | It does again |
+
 These remain:
 
+- After overlapping losses, a replica that reports damage, or a node with a new disk id, counts as lost even if no fault caused that.
 - The simulator damages one node at a time, also with five replicas.
 - Only the simulator checks availability, the refusal within 2 s, and a restart during the repair of two replicas.
 - `overloaded` passes in the simulator's other runs and in `verify`. The error of a feed's first page may name any shard.

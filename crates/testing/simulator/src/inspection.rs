@@ -76,14 +76,20 @@ impl Cluster {
         self.find_newest_configurations().into_iter().filter(is_stopped).count()
     }
 
-    /// Returns whether overlapping losses have taken the disks of half of a group's voters, or both of a pair.
+    /// Returns whether overlapping losses have taken the disks of half of a group's voters, or both of a pair. A node that is
+    /// down, or never finishes its start, still has its disk.
     pub(crate) fn has_lost_majority(&self) -> bool {
+        for member in self.list_members() {
+            if let Some(multiraft) = self.get_multiraft(member.id) {
+                member.last_disk.set(Some(multiraft.get_recovery().get_disk_id()));
+            }
+        }
         if !self.may_have_lost_majority.get() {
             return false;
         }
         let lacks_majority = |group, voters: &[(NodeId, DiskId)]| {
             let is_lost = |&&(node, disk): &&(NodeId, DiskId)| {
-                self.get_multiraft(node).is_none_or(|multiraft| multiraft.get_recovery().get_disk_id() != disk)
+                self.get_member(node).last_disk.get() != Some(disk)
                     || self.find_replica(node, group).is_some_and(|replica| replica.is_damaged())
             };
             let lost_count = voters.iter().filter(is_lost).count();

@@ -77,6 +77,8 @@ pub struct Member {
     pub(crate) is_damaged: Cell<bool>,
     /// Whether a process has started since the last wipe or rollback of any disk in a redundant cluster.
     pub(crate) has_restarted: Cell<bool>,
+    /// The disk that a process was last seen with, unless a fault has destroyed it since.
+    pub(crate) last_disk: Cell<Option<raftsearch_multiraft::DiskId>>,
     /// Whether a drain was requested.
     pub(crate) is_leaving: Cell<bool>,
     /// Whether the node is never started again.
@@ -98,6 +100,7 @@ impl Member {
             full_disks: FaultCounter::default(),
             is_damaged: Cell::default(),
             has_restarted: Cell::default(),
+            last_disk: Cell::default(),
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
             votes: RefCell::default(),

@@ -217,6 +217,18 @@ mod tests {
     }
 
     #[test]
+    fn stopped_nodes_with_intact_disks_are_no_lost_majority() {
+        let cluster = Cluster::new(Simulation::new(0), 3, 0, Default::default());
+        cluster.run(async {
+            cluster.wait_until_healthy().await.unwrap();
+            cluster.may_have_lost_majority.set(true);
+            assert!(!cluster.has_lost_majority());
+            cluster.list_hosts()[..2].iter().for_each(|host| host.kill());
+            assert!(!cluster.has_lost_majority());
+        });
+    }
+
+    #[test]
     fn overlapping_wipes_stop_a_group_without_a_silent_loss() {
         run_until_counted(3, true, "simulator_stopped_clusters_total");
     }

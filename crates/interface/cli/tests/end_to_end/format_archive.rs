@@ -82,10 +82,6 @@ impl Fixture {
             Some(send(builder)).filter(|reply| reply.status < 500 && reply.status != 429)
         });
         reply.body.as_object_mut().unwrap().remove("took_ms");
-        // Earlier releases' feed cursors have the same positions, but no histories.
-        if let Some(Ok(cursor)) = reply.body["cursor"].as_str().map(str::parse::<FeedCursor>) {
-            reply.body["cursor"] = FeedCursor { histories: Vec::new(), ..cursor }.to_string().into();
-        }
         if reply.status == 200 { reply.body } else { reply.body["error"]["code"].take() }
     }
 
@@ -154,6 +150,17 @@ impl Fixture {
             if let Some(fields) = actual.as_object_mut().filter(|_| expected.is_object()) {
                 // Later releases may add fields to a response.
                 fields.retain(|name, _| expected.get(name).is_some());
+            }
+            // Feed cursors before version 3 have the same positions, but no histories. Both must continue the feed.
+            let feed_cursor = actual["cursor"].as_str().and_then(|cursor| cursor.parse::<FeedCursor>().ok());
+            if let Some(cursor) = feed_cursor.filter(|_| actual["cursor"] != expected["cursor"]) {
+                let (path, _) = request["path"].as_str().unwrap().split_once("cursor=").unwrap();
+                let [changes, recorded_changes] = [&actual, expected].map(|page| {
+                    let path = format!("{path}cursor={}", page["cursor"].as_str().unwrap());
+                    self.send_as_admin("GET", &path, Value::Null)["changes"].take()
+                });
+                assert_eq!(changes, recorded_changes);
+                actual["cursor"] = FeedCursor { histories: Vec::new(), ..cursor }.to_string().into();
             }
             // A cursor is opaque, so the recorded one and the new one must both continue the recorded page.
             for (index, hit) in actual.get_mut("hits").and_then(Value::as_array_mut).into_iter().flatten().enumerate() {

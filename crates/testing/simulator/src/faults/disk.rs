@@ -162,6 +162,7 @@ impl FaultInjector<'_> {
                 host.cut_power();
                 host.get_disk().wipe();
             };
+            member.last_disk.set(None);
             self.stop_member(member, wipe).await;
         }
         is_allowed
