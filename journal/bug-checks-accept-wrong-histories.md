@@ -91,7 +91,7 @@ wipes now strike two nodes while a third is cut off. With wipes made the most fr
 check now follows. The third is the last item here.
 
 **Fifth review.** A model that wrote none of them read the lines that changed in existing checks from `1e59556` to `64b28ed`. Of the tests that left `tests/known_issues`,
-it looked for each one's successor, without comparing all assertions. Three checks were weaker than before. Nobody else has checked these corrections:
+it looked for each one's successor, without comparing all assertions. Three checks were weaker than before. It corrected them:
 
 | Accepted or avoided | Now |
 |---|---|
@@ -99,9 +99,15 @@ it looked for each one's successor, without comparing all assertions. Three chec
 | The format archives removed the histories from every feed cursor, also when recording | Only for the comparison with an older cursor, and both must continue the feed alike |
 | `edits.rs` no longer checked appends to one document at version 3 | It does again |
 
+**Sixth review.** Another model checked those three corrections, and tightened two:
+
+| Still accepted | Now |
+|---|---|
+| After overlapping losses, a replica that reported damage, a node with a new disk id, and one that was down at every poll counted as lost without any fault | Only on a node whose disk a fault has damaged, wiped, destroyed or rolled back. `new_disk_ids_are_a_lost_majority_only_after_a_fault` |
+| `edits.rs` allowed at most 30 of 30 appends in one entry, which is always true | One entry must have all 30 |
+
 These remain:
 
-- After overlapping losses, a replica that reports damage, or a node with a new disk id, counts as lost even if no fault caused that.
 - The simulator damages one node at a time, also with five replicas.
 - Only the simulator checks availability, the refusal within 2 s, and a restart during the repair of two replicas.
 - `overloaded` passes in the simulator's other runs and in `verify`. The error of a feed's first page may name any shard.

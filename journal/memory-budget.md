@@ -117,7 +117,8 @@ From `dc2c752` on, the bound counts each edited document once again. A model tha
 the time of exited threads counts, and a document's puts no longer add up to its size.
 
 A third model added a fixed step of 10,000 short appends to one text of 840 KB, which fails the binary from before [appends in place](bug-appends-copy-their-document.md).
-A refused line of grouped edits now counts an eighth of its bytes (`appends_that_use_a_core_until_their_timeout_exceed_the_bound`). No hour has run with these rules.
+A refused line of grouped edits now counts an eighth of its bytes (`appends_that_use_a_core_until_their_timeout_exceed_the_bound`).
+A fourth model checked both rules. `b27c869` fails the fixed step with 9.71 of 5.45 CPU seconds, and `0eb0f02` uses 0.26 of 3.76. The development build in CI used up to 1.18 of 3.86.
 
 **It is still weaker than the promise of linear work.**
 

@@ -77,7 +77,7 @@ impl Cluster {
     }
 
     /// Returns whether overlapping losses have taken the disks of half of a group's voters, or both of a pair. A node that is
-    /// down, or never finishes its start, still has its disk.
+    /// down, or never finishes its start, still has its disk. Damage or a new disk id counts only if a fault explains it.
     pub(crate) fn has_lost_majority(&self) -> bool {
         for member in self.list_members() {
             if let Some(multiraft) = self.get_multiraft(member.id) {
@@ -89,8 +89,11 @@ impl Cluster {
         }
         let lacks_majority = |group, voters: &[(NodeId, DiskId)]| {
             let is_lost = |&&(node, disk): &&(NodeId, DiskId)| {
-                self.get_member(node).last_disk.get() != Some(disk)
-                    || self.find_replica(node, group).is_some_and(|replica| replica.is_damaged())
+                let member = self.get_member(node);
+                let has_other_disk = member.last_disk.get() != Some(disk);
+                let is_damaged = self.find_replica(node, group).is_some_and(|replica| replica.is_damaged());
+                (member.has_lost_disk.get() && has_other_disk)
+                    || (member.is_damaged.get() && (has_other_disk || is_damaged))
             };
             let lost_count = voters.iter().filter(is_lost).count();
             lost_count >= if voters.len() == 2 { 2 } else { voters.len().div_ceil(2).max(1) }

@@ -79,6 +79,8 @@ pub struct Member {
     pub(crate) has_restarted: Cell<bool>,
     /// The disk that a process was last seen with, unless a fault has destroyed it since.
     pub(crate) last_disk: Cell<Option<raftsearch_multiraft::DiskId>>,
+    /// Whether a fault has ever wiped, destroyed or rolled back the disk.
+    pub(crate) has_lost_disk: Cell<bool>,
     /// Whether a drain was requested.
     pub(crate) is_leaving: Cell<bool>,
     /// Whether the node is never started again.
@@ -101,6 +103,7 @@ impl Member {
             is_damaged: Cell::default(),
             has_restarted: Cell::default(),
             last_disk: Cell::default(),
+            has_lost_disk: Cell::default(),
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
             votes: RefCell::default(),
@@ -135,11 +138,18 @@ impl Member {
         }
     }
 
+    /// Records that a fault destroys the disk.
+    pub(crate) fn record_disk_loss(&self) {
+        self.last_disk.set(None);
+        self.has_lost_disk.set(true);
+    }
+
     /// Kills the process, and rolls its disk back to `image`, in place or as a copy of the files.
     pub(crate) fn restore_disk(&self, image: &DiskImage, is_block_level: bool) {
         tracing::info!(node = self.id, is_block_level, "rolling a disk back");
         self.host.kill();
         self.votes.take();
+        self.has_lost_disk.set(true);
         match is_block_level {
             true => self.host.get_disk().restore_image(image),
             false => self.host.get_disk().restore_files(image),

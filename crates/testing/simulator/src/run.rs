@@ -229,6 +229,24 @@ mod tests {
     }
 
     #[test]
+    fn new_disk_ids_are_a_lost_majority_only_after_a_fault() {
+        let cluster = Cluster::new(Simulation::new(0), 3, 0, Default::default());
+        cluster.run(async {
+            cluster.wait_until_healthy().await.unwrap();
+            cluster.may_have_lost_majority.set(true);
+            let members = &cluster.list_members()[..2];
+            for member in members {
+                member.host.cut_power();
+                member.host.get_disk().wipe();
+            }
+            cluster.simulation.sleep(Duration::from_secs(5)).await;
+            assert!(!cluster.has_lost_majority());
+            members.iter().for_each(|member| member.record_disk_loss());
+            assert!(cluster.has_lost_majority());
+        });
+    }
+
+    #[test]
     fn overlapping_wipes_stop_a_group_without_a_silent_loss() {
         run_until_counted(3, true, "simulator_stopped_clusters_total");
     }

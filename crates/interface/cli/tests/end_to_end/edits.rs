@@ -97,7 +97,7 @@ fn a_refused_edit_changes_nothing() {
 /// From version 3 on, an entry counts each document once.
 #[test]
 fn many_appends_to_a_large_document_are_split_into_bounded_entries() {
-    for (version, document_count, max_entry_lines) in [(2, 1, 8), (3, 10, 8), (3, 1, 30)] {
+    for (version, document_count, entry_line_counts) in [(2, 1, 1..=8), (3, 10, 1..=8), (3, 1, 30..=30)] {
         let arguments = vec![format!("--hold-cluster-version={version}")];
         let cluster = TestCluster::start_with(3, |config| config.node_arguments = arguments);
         let collection = create_collection(&cluster);
@@ -113,7 +113,7 @@ fn many_appends_to_a_large_document_are_split_into_bounded_entries() {
         let response = send_lines();
         assert_eq!((&response["errors"], &send_lines()), (&json!(false), &response));
         let versions: Vec<_> = response["items"].as_array().unwrap().iter().map(|item| &item["version"]).collect();
-        assert!(versions.chunk_by(PartialEq::eq).all(|entry| entry.len() <= max_entry_lines), "{versions:?}");
+        assert!(versions.chunk_by(PartialEq::eq).all(|entry| entry_line_counts.contains(&entry.len())), "{versions:?}");
         for id in 0..document_count {
             let document = collection.get(&format!("/documents/{id}")).expect_success();
             let expected = (id..30).step_by(document_count).map(|number| number.to_string());

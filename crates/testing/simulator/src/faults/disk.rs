@@ -162,7 +162,7 @@ impl FaultInjector<'_> {
                 host.cut_power();
                 host.get_disk().wipe();
             };
-            member.last_disk.set(None);
+            member.record_disk_loss();
             self.stop_member(member, wipe).await;
         }
         is_allowed

@@ -42,7 +42,7 @@ impl FaultInjector<'_> {
             self.note_state_loss();
             member.host.cut_power();
             member.is_retired.set(true);
-            member.last_disk.set(None);
+            member.record_disk_loss();
             if self.cluster.sample_event(0.5) {
                 drop(self.cluster.drain_member(member).await);
             }
