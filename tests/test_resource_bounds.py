@@ -71,7 +71,15 @@ def test_repeated_prefix_search_finishes_in_a_large_memtable():
         for id in range(50):
             cluster.write_bulk(collection, [{"id": id, "text": line * (300_000 // len(line))}])
         request = {"text": "refu", "prefix": True, "include_fields": [], "timeout_ms": 300}
-        assert poll_until(lambda: cluster.send(1, "POST", f"{collection}/search", request).status == 200, 10)
+        start_ticks = cluster.read_cpu_ticks(1)
+
+        def has_search_finished():
+            status = cluster.send(1, "POST", f"{collection}/search", request).status
+            # The rows take about 3 CPU seconds to analyze once. The wall time depends on the machine's load.
+            assert cluster.read_cpu_ticks(1) - start_ticks < 800
+            return status == 200
+
+        wait_until(has_search_finished, 180)
 
 
 def test_highlighting_stops_at_the_deadline():
