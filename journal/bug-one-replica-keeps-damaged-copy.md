@@ -6,13 +6,13 @@
 
 **Cause.** The remaining replica only had to be caught up. The rewrite that adds parity found the damage after the peers were gone.
 
-**Fix.** The voter that is to remain first becomes the leader, also on a full disk, so no new message is needed. It writes a checkpoint and verifies its files, and
-only then proposes the removal of the others. After damage it is rebuilt from them, and starts over.
+**Fix.** The voter that is to remain writes a checkpoint and verifies its files, and only then are the others removed. At first it had to become the leader for that.
+After damage it is rebuilt from them, and starts over.
 
 **Test.** `a_damaged_replica_is_repaired_before_it_becomes_the_only_one`.
 
-**Cost.** The change reads each shard once more, and waits while the remaining replica's disk is slow. Damage between the verification and the end of the parity
-rewrite still cannot be repaired.
+**Cost.** The change reads each shard once more. Damage between the verification and the end of the parity rewrite
+was [fixed later](bug-replicas-removed-before-parity.md).
 
 **Independent test.** A model that wrote none of the fix reran the case, drained three nodes with only replicas, and changed to one replica beside crashes, full disks,
 an emptied peer, a damaged log record and a node of the second release. No document was lost. It found that

@@ -1,4 +1,4 @@
-# A change to one replica does not end on slow disks (open)
+# A change to one replica did not end on slow disks
 
 **Found by** a model that tested [the fix that caused it](bug-one-replica-keeps-damaged-copy.md), and wrote none of that.
 
@@ -7,6 +7,13 @@
 **Cause.** The remaining voter must lead first, but a node with a slow disk declines leaderships.
 
 **Failed attempt.** That voter received the leadership whatever its node's health, and kept it unless it was damaged or stalled. The test then passed with three
-slow disks, but not with one, and in the first case 1 of 6 shards still had two replicas after 45 s. Probably a slow follower does not count as caught up.
+slow disks, but not with one, and in the first case 1 of 6 shards still had two replicas after 45 s. The slow voter's heartbeat response carries its new term before
+its vote is durable and its vote requests leave. The old leader steps down and wins again, so each transfer only cost an election.
 
-**Test.** `known_issue_a_replica_on_a_slow_disk_can_become_the_only_one` is an expected failure.
+**Fix.** The remaining voter no longer has to lead. It learns the target from [the log](bug-replicas-removed-before-parity.md), and its heartbeat responses say
+that it is not ready until it has verified its files. The leader accepts only a response whose commit index covers that entry, and a follower is not ready while a
+committed configuration waits for its disk. No message changes.
+
+**Test.** `a_replica_on_a_slow_disk_can_become_the_only_one`, which was an expected failure.
+
+**Cost.** The remaining voter receives no leadership transfer while it prepares. A follower of an earlier release reports that it is ready without a verification.

@@ -61,6 +61,10 @@ impl StateMachineFactory for Factory {
         raftsearch_shard::is_drop_entry(data)
     }
 
+    fn is_adding_parity(&self, reader: &Reader) -> bool {
+        reader.downcast_ref::<ShardReader>().is_some_and(|reader| reader.get_view().is_adding_parity())
+    }
+
     fn repair_open_files(&self, reader: &Reader) {
         // The files remember what could not be repaired.
         reader.downcast_ref::<ShardReader>().and_then(|reader| reader.get_view().scrub().ok());

@@ -209,7 +209,7 @@ impl Applier {
             self.applied = Position { index: self.applied.index + 1, term: entry.term };
             if entry.is_configuration {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
-                machine.set_only_replica(self.configuration.target.voters.len() == 1);
+                machine.set_only_replica(self.configuration.is_only_replica(self.shared.node));
             }
         }
         self.announce_applied();
@@ -361,7 +361,7 @@ fn open_state_machine(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> 
     let result = shared.runtime.disk.create_directory(&directory);
     result.and_then(|()| move_received_files(shared, group, checkpoint.get_files())).map_err(DirectoryError)?;
     let mut machine = shared.factory.open(group, handle.get_descriptor(), &directory, checkpoint.state.as_ref())?;
-    machine.set_only_replica(checkpoint.configuration.target.voters.len() == 1);
+    machine.set_only_replica(checkpoint.configuration.is_only_replica(shared.node));
     machine.publish(checkpoint.index);
     Ok(machine)
 }

@@ -89,6 +89,11 @@ impl Configuration {
         replica < self.next_replica && self.find_member(replica).is_none()
     }
 
+    /// Returns whether the replica on `node` is meant to have no peer that could repair it.
+    pub(crate) fn is_only_replica(&self, node: NodeId) -> bool {
+        matches!(self.target.voters[..], [voter] if voter == node || self.voters.len() == 1)
+    }
+
     /// Returns whether the voters that satisfy `predicate` are a quorum.
     pub fn has_quorum(&self, mut predicate: impl FnMut(&Member) -> bool) -> bool {
         let mut has_majority =

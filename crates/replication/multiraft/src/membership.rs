@@ -72,6 +72,9 @@ pub(crate) fn plan_next_configuration(
         voters.retain(|voter| !current.voters.contains(voter));
         voters.truncate(target.voters.len().saturating_sub(current.voters.len()));
         voters.extend(&current.voters);
+    } else if matches!(voters[..], [voter] if current.voters.len() > 1 && !current.voters.contains(&voter)) {
+        // Only a voter can prepare to replace several. See `group::only_replica`.
+        voters.extend(current.voters.iter().filter(|voter| find_replica(voter.node) == Some(voter)));
     }
     voters.sort_unstable_by_key(|voter| voter.replica);
     voters.dedup();

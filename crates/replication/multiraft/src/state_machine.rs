@@ -152,6 +152,11 @@ pub trait StateMachineFactory: Send + Sync {
         false
     }
 
+    /// Returns whether the state machine of `reader` is still rewriting files after [`StateMachine::set_only_replica`].
+    fn is_adding_parity(&self, _reader: &Reader) -> bool {
+        false
+    }
+
     /// Verifies the files that the state machine of `reader` has open, and repairs what their redundancy allows. It blocks.
     fn repair_open_files(&self, _reader: &Reader) {}
 

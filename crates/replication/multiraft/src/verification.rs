@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
-use raftsearch_runtime::Pool;
+use raftsearch_runtime::{Pool, SpaceLevel};
 use tokio::sync::oneshot;
 
 use crate::driver::Command;
@@ -32,14 +32,16 @@ impl MultiRaft {
     }
 }
 
-/// Verifies the files of `handle` once `checkpoint` has finished or timed out. Sets the returned flag if they are intact,
-/// and otherwise has the replica rebuilt.
-pub(crate) fn spawn_verification(handle: Arc<ReplicaHandle>, checkpoint: oneshot::Receiver<()>) -> Arc<AtomicBool> {
+/// Verifies the files of `handle` once `checkpoint` has finished, or has timed out on a full disk. Sets the returned flag
+/// if they are intact, and otherwise has the replica rebuilt.
+pub(crate) fn spawn_verification(handle: Arc<ReplicaHandle>, mut checkpoint: oneshot::Receiver<()>) -> Arc<AtomicBool> {
     let (is_verified, runtime) = (Arc::<AtomicBool>::default(), handle.shared.runtime.clone());
     let flag = is_verified.clone();
     runtime.clone().spawn(async move {
-        let deadline = runtime.now() + handle.shared.tuning.quorum_timeout * CHECKPOINT_QUORUM_TIMEOUTS;
-        runtime.timeout_at(deadline, checkpoint).await.ok();
+        let timeout = handle.shared.tuning.quorum_timeout * CHECKPOINT_QUORUM_TIMEOUTS;
+        while runtime.timeout_at(runtime.now() + timeout, &mut checkpoint).await.is_err()
+            && handle.shared.disk_budget.get_status().level < SpaceLevel::Full
+        {}
         match verify_files(&handle, &[]).await {
             Ok(()) => flag.store(true, Relaxed),
             Err(error) => {

@@ -44,6 +44,7 @@ pub struct View {
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
+    pub(crate) is_adding_parity: bool,
     pub(crate) required_memory_bytes: Option<u64>,
     /// The rows of the inputs of unfinished builds.
     pub(crate) merging_row_count: u64,
@@ -71,6 +72,11 @@ impl View {
     /// Returns whether a build that the log has called for has not finished.
     pub fn has_pending_builds(&self) -> bool {
         self.has_pending_builds
+    }
+
+    /// Returns whether a pending build replaces a file that lacks the parity which an only replica needs.
+    pub fn is_adding_parity(&self) -> bool {
+        self.is_adding_parity
     }
 
     /// Returns the memory limit that postponed rewrites need, if there are any. Their inputs keep their deleted rows.
@@ -188,6 +194,7 @@ impl IndexReader {
             space,
             analyzer,
             has_pending_builds: false,
+            is_adding_parity: false,
             required_memory_bytes: None,
             merging_row_count: 0,
             directory,

@@ -267,18 +267,15 @@ impl Driver {
             && self.context.tick >= self.maintenance.rewrite_tick + QUIESCENCE_DELAY_TICKS;
         let rewrite_interval_bytes = u64::from(tuning.wal_segment_bytes).min(limits.retained_bytes / 4);
         let purge_position = self.maintenance.purge_position;
-        let unmirrored_end = writer.get_log().find_unmirrored_end();
-        let release_position = purge_position.max(unmirrored_end.unwrap_or(0));
-        let is_purging = self.is_purging() || unmirrored_end.is_some();
+        let is_purging = self.is_purging();
         let is_purge_overdue =
             self.context.tick >= self.maintenance.purge_tick + PURGE_QUORUM_TIMEOUTS * self.context.quorum_ticks;
         // A purge cannot end before the entries of a damaged replica are written again, in up to two copies.
-        let purge_budget_bytes =
-            if self.is_purging() { self.context.space.headroom_bytes.max(0) as u64 / 2 } else { 0 };
+        let purge_budget_bytes = if is_purging { self.context.space.headroom_bytes.max(0) as u64 / 2 } else { 0 };
         Horizons {
-            checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(release_position),
-            retention_position: end_position.saturating_sub(limits.retained_bytes).max(release_position),
-            backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(release_position),
+            checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(purge_position),
+            retention_position: end_position.saturating_sub(limits.retained_bytes).max(purge_position),
+            backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
             is_purging,
             rewrite_budget_bytes: purge_budget_bytes.max(self.context.space.free_bytes / REWRITE_DIVISOR),
             limit_position: end_position.saturating_sub(limit_bytes).max(if is_purge_overdue {
@@ -311,6 +308,10 @@ impl Driver {
     /// Starts checkpoints, compacts logs, and releases the WAL segments that no group needs.
     pub(super) fn maintain_logs(&mut self) {
         self.update_log_mirroring();
+        let unmirrored_end = self.context.writer.get_log().find_unmirrored_end();
+        if let Some(position) = unmirrored_end.filter(|&position| position > self.maintenance.purge_position) {
+            self.purge_below(position);
+        }
         let mut horizons = self.compute_horizons();
         let writer = &self.context.writer;
         if let Some((_, sequence)) = self.maintenance.pending_release.take_if(|(batch, _)| writer.is_durable(*batch)) {

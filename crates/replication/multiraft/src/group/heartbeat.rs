@@ -102,7 +102,10 @@ impl Group {
 
     /// The response travels in the next tick's frame. Its term makes a deposed leader step down.
     pub(super) fn queue_heartbeat_response(&self, context: &mut Context, leader: &Member) {
-        let is_ready = self.handle.is_ready() && !self.handle.is_cold() && !self.is_stalled(context);
+        let is_ready = self.handle.is_ready()
+            && !self.handle.is_cold()
+            && !self.is_stalled(context)
+            && !self.delays_removal_of_peers(context);
         let body = Body::HeartbeatResponse { commit: self.get_commit_position(), is_ready };
         context.peers.send_with_next_tick(leader.node, &self.create_envelope(leader.replica, body));
     }
@@ -125,7 +128,7 @@ impl Group {
         }
         let Some(follower) = self.find_follower(term, sender.replica) else { return false };
         (follower.response_tick, follower.has_answered) = (context.tick, true);
-        follower.is_ready = is_ready;
+        (follower.is_ready, follower.commit_index) = (is_ready, commit.index);
         self.retransmit_if_stalled(sender.replica)
     }
 

@@ -8,7 +8,7 @@ use raftsearch_model::{LogIndex, NodeId};
 
 use super::{Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::driver::ReadSender;
-use crate::wire::{NodeHealth, Position};
+use crate::wire::Position;
 use crate::{Configuration, Member, ReplicaId};
 
 /// A follower counts as responsive while its last heartbeat response is at most this old.
@@ -21,6 +21,8 @@ pub(super) struct Follower {
     pub response_tick: u64,
     pub has_answered: bool,
     pub is_ready: bool,
+    /// Its commit index in the response that set `is_ready`.
+    pub commit_index: LogIndex,
     /// Its matched index at its previous heartbeat response.
     pub previous_matched_index: LogIndex,
     /// The consecutive heartbeat responses at which it lagged and had made no progress.
@@ -38,6 +40,7 @@ impl Follower {
             response_tick: tick,
             has_answered: false,
             is_ready: false,
+            commit_index: 0,
             previous_matched_index: 0,
             stalled_count: 0,
             rejection_count: 0,
@@ -166,12 +169,8 @@ impl Group {
     /// Hands the leadership to the preferred leader, or to any fit voter if this replica should not keep it.
     fn transfer_if_misplaced(&mut self, context: &mut Context) {
         let is_outgoing = !self.configuration.voters.iter().any(|voter| voter.replica == self.raft.id);
-        // The voter that is to remain alone must lead first, even if its disk is full.
-        let sole_node = self.find_sole_target_voter(context).map(|voter| voter.node);
-        let must_lead = |node: NodeId, health: NodeHealth| sole_node == Some(node) && health.is_disk_full;
-        let must_stay = must_lead(context.shared.node, context.peers.own_health) && !self.handle.is_damaged();
-        let must_leave = is_outgoing || (self.declines_leadership(context) && !must_stay);
-        let preferred_leader = sole_node.or(self.get_target().preferred_leader);
+        let must_leave = is_outgoing || self.declines_leadership(context);
+        let preferred_leader = self.get_target().preferred_leader;
         let is_preferred = preferred_leader.is_none_or(|node| node == context.shared.node);
         if !must_leave && (is_preferred || context.transfer_budget == 0 || self.raft.has_pending_conf()) {
             return;
@@ -185,12 +184,9 @@ impl Group {
         let successors = self.configuration.voters.iter().filter(|voter| {
             voter.replica != self.raft.id
                 && (must_leave || preferred_leader == Some(voter.node))
-                && (must_leave || sole_node.is_some() || !context.peers.is_flapping(voter.node))
+                && (must_leave || !context.peers.is_flapping(voter.node))
                 && self.is_caught_up(context, voter.replica)
-                && context
-                    .peers
-                    .get_live_member(voter)
-                    .is_some_and(|peer| !peer.health.declines_leadership || must_lead(voter.node, peer.health))
+                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         });
         let Some(&successor) = successors.min_by_key(|voter| self.get_leader_rank(voter)) else { return };
         tracing::debug!(group = %self.id, node = successor.node, "transferring the leadership");

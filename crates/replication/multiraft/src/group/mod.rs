@@ -9,6 +9,7 @@ mod heartbeat;
 mod installation;
 mod leadership;
 mod messages;
+mod only_replica;
 mod persistence;
 mod reconfiguration;
 mod replication;
@@ -137,7 +138,7 @@ pub(crate) struct Group {
     configuration: Arc<Configuration>,
     /// The newest target that was set on this node.
     local_target: Option<Target>,
-    /// The version of the last target that made this replica verify its files, and whether they have passed.
+    /// The index of the last configuration that made this replica verify its files, and whether they have passed.
     verification: Option<(u64, Arc<AtomicBool>)>,
     /// Recent senders that `configuration` does not list, so that they can be answered.
     unlisted_senders: Vec<Member>,
@@ -271,6 +272,7 @@ impl Group {
         self.observe_role(context);
         let has_committed = self.commit_by_survivor_quorum(context);
         self.measure_stalls(context);
+        self.start_verification_if_due(context);
         if self.handle.is_halted() {
             self.tick_halted(context);
         } else if self.is_leader() {

@@ -14,7 +14,6 @@ use super::{Context, Group};
 use crate::handle::ABSENT;
 use crate::membership::{ClusterView, is_target_reached, plan_next_configuration};
 use crate::record::{ReplicaRecord, encode_value};
-use crate::verification::spawn_verification;
 use crate::wire::Body;
 use crate::{Configuration, DiskId, GroupId, Member, ReplicaId, Target};
 
@@ -108,44 +107,23 @@ impl Group {
         self.configuration.is_removed(self.raft.id)
     }
 
-    /// Returns the voter, out of several, that the target keeps as the only one.
-    pub(super) fn find_sole_target_voter(&self, context: &Context) -> Option<Member> {
-        let voters = &self.configuration.voters;
-        let is_kept = |voter: &Member| {
-            self.get_target().voters == [voter.node]
-                && context.find_disk(voter.node).is_none_or(|disk| disk == voter.disk)
-        };
-        voters.iter().copied().find(is_kept).filter(|_| voters.len() > 1)
-    }
-
-    /// A voter becomes the only one by its own proposal, once it has verified the files that no peer can repair afterward.
-    /// Returns false until then, and starts the verification. A new replica has verified its files on receipt.
-    fn may_remove_other_voters(&mut self, context: &Context) -> bool {
-        let Some(voter) = self.find_sole_target_voter(context) else { return true };
-        if voter.replica != self.raft.id || self.handle.is_damaged() {
-            return false;
-        }
-        let version = self.get_target().version;
-        if let Some((_, is_verified)) = self.verification.as_ref().filter(|verification| verification.0 == version) {
-            return is_verified.load(Relaxed);
-        }
-        let checkpoint = self.request_new_checkpoint();
-        self.verification = Some((version, spawn_verification(self.handle.clone(), checkpoint)));
-        false
-    }
-
     pub(super) fn propose_next_configuration(&mut self, context: &Context) {
         let view = LeaderView { group: self, context };
-        if is_target_reached(&self.configuration, self.get_target(), &view)
+        let must_log_target = self.must_log_target();
+        if (!must_log_target && is_target_reached(&self.configuration, self.get_target(), &view))
             || self.raft.has_pending_conf()
             || !self.raft.commit_to_current_term()
         {
             return;
         }
-        let Some(mut next) = plan_next_configuration(&self.configuration, self.get_target(), &view) else { return };
-        if next.voters.len() == 1 && !self.may_remove_other_voters(context) {
-            return;
-        }
+        let mut next = match plan_next_configuration(&self.configuration, self.get_target(), &view) {
+            Some(next) if next.voters.len() > 1 => next,
+            _ if must_log_target => {
+                Configuration { target: self.get_target().clone(), ..(*self.configuration).clone() }
+            }
+            Some(next) if self.may_keep_only(context, next.voters[0].replica) => next,
+            _ => return,
+        };
         next.index = self.raft.raft_log.last_index() + 1;
         tracing::debug!(group = %self.id, "proposing {next:?}");
         self.raft.pending_conf_index = next.index;

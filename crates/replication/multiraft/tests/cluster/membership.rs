@@ -214,6 +214,32 @@ fn a_damaged_replica_is_repaired_before_it_becomes_the_only_one() {
 }
 
 #[test]
+fn a_new_replica_votes_beside_the_others_before_it_becomes_the_only_one() {
+    run_cluster(1, 3, Tuning::default(), async |cluster| {
+        cluster.create_group(GROUP, &[1, 2], 1);
+        cluster.write_many(GROUP, 10).await;
+        cluster.get_host(3).set_pool_latency(Pool::Background, milliseconds(1000)..=milliseconds(1000));
+        cluster.set_target(GROUP, &[3], &[]);
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+        cluster.wait_until_placed(GROUP, &[3], &[]).await;
+    });
+}
+
+#[test]
+fn a_cancelled_change_to_one_replica_is_logged() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.write_many(GROUP, 10).await;
+        cluster.get_host(2).set_pool_latency(Pool::Background, milliseconds(5000)..=milliseconds(5000));
+        for voters in [&[2][..], &[1, 2, 3]] {
+            cluster.set_target(GROUP, voters, &[]);
+            cluster.sleep(1000).await;
+            let configuration = cluster.get_replica(2, GROUP).get_configuration();
+            assert_eq!((&configuration.target.voters[..], configuration.voters.len()), (voters, 3));
+        }
+    });
+}
+
+#[test]
 fn a_replica_on_a_full_disk_can_become_the_only_one() {
     run_group(Tuning::default(), async |cluster| {
         cluster.write_many(GROUP, 10).await;
@@ -225,8 +251,7 @@ fn a_replica_on_a_full_disk_can_become_the_only_one() {
 }
 
 #[test]
-#[should_panic(expected = "replicas remain")]
-fn known_issue_a_replica_on_a_slow_disk_can_become_the_only_one() {
+fn a_replica_on_a_slow_disk_can_become_the_only_one() {
     for slow_nodes in [&[1, 2, 3][..], &[2]] {
         run_group(Tuning::default(), async |cluster| {
             for &node in slow_nodes {

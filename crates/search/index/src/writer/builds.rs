@@ -100,6 +100,13 @@ impl State {
         built: Option<BuiltSegment>,
     ) -> Result<bool, Corruption> {
         let Some((index, build)) = self.find_build(job) else { return Ok(false) };
+        // A step that began before the replica became the only one is repeated, so that no file without parity appears.
+        if self.builder.needs_parity()
+            && self.layout.segments[index].format_version >= FormatVersion::V2
+            && built.as_ref().is_some_and(|built| !built.segment.blocks.has_parity())
+        {
+            return Ok(true);
+        }
         let first_input = self.get_snapshot_range(index..index + 1).start;
         let inputs = first_input + step.start..first_input + step.end;
         let mut build = build.clone();
@@ -135,7 +142,7 @@ impl State {
         self.publish_between_entries();
     }
 
-    fn publish_between_entries(&mut self) {
+    pub(super) fn publish_between_entries(&mut self) {
         if !self.has_unpublished_changes {
             self.publish();
         }

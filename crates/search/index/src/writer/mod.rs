@@ -289,6 +289,7 @@ impl Index {
         let was_only_replica = std::mem::replace(&mut state.builder.is_only_replica, is_only_replica);
         if is_only_replica && !was_only_replica && state.log_index > 0 {
             state.add_missing_parity();
+            state.publish_between_entries();
             state.checkpoint_request.store(true, std::sync::atomic::Ordering::Relaxed);
         }
     }

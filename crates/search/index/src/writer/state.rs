@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
 use super::space::sum_memtable_bytes;
+use super::steps::lacks_parity;
 use crate::build::Builder;
 use crate::hashing::HashedKey;
 use crate::history::{History, Revision};
@@ -293,6 +294,7 @@ impl State {
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
+            is_adding_parity: self.builder.needs_parity() && self.iterate_pending_inputs().any(lacks_parity),
             required_memory_bytes: self
                 .layout
                 .segments

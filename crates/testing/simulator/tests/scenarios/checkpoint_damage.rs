@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use raftsearch_blockfile::locate_parts;
+use raftsearch_multiraft::GroupId;
+use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
 use raftsearch_simulator::Member;
 
@@ -95,6 +97,34 @@ fn earlier_files_get_parity_after_a_change_to_one_replica() {
         harness.sleep_millis(3000).await;
         let [holder, ..] = harness.list_roles().await;
         holder.host.kill();
+        ["segment", "state"].iter().for_each(|extension| flip_bits(&holder, extension, |_| 100));
+        harness.assert_tickets(0..20).await;
+        assert_eq!(harness.get_counter(DAMAGE_COUNTER), 0);
+    });
+}
+
+#[test]
+fn files_have_parity_before_the_other_replicas_are_removed() {
+    run_scenario(0..4, (1, 3), async |harness| {
+        harness.write_checkpoint().await;
+        harness.commit(&harness.cluster.get_member(1), [create_put(0, "closed")]).await;
+        let set_build_delay = |delay: Duration| {
+            harness.cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(Pool::Background, delay..=delay))
+        };
+        set_build_delay(Duration::from_secs(2));
+        harness.set_replica_count(1).await.unwrap();
+        let is_only_replica = |member: &Member| {
+            let replica = member.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId(1));
+            replica
+                .is_some_and(|replica| replica.is_leader() && replica.get_configuration().iter_members().count() == 1)
+        };
+        let find_holder = async || {
+            let mut members = harness.cluster.list_members().into_iter();
+            members.find(|member| is_only_replica(member)).ok_or("replicas remain".into())
+        };
+        let holder = harness.cluster.wait_until(Duration::from_secs(60), find_holder).await.unwrap();
+        holder.host.kill();
+        set_build_delay(Duration::from_millis(1));
         ["segment", "state"].iter().for_each(|extension| flip_bits(&holder, extension, |_| 100));
         harness.assert_tickets(0..20).await;
         assert_eq!(harness.get_counter(DAMAGE_COUNTER), 0);
