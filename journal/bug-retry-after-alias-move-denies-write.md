@@ -9,10 +9,10 @@ document's copy. If the new collection had other dimensions, the client raised `
 
 **Fix.** From cluster version 3 on, the metadata keeps the collections that an alias has left, for 15 to 30 minutes. A keyed write asks them first,
 as it asks the retired shards of a reindex, and before it is checked against the new settings. Those shards still accept writes, so the lookup is a log
-entry, which follows any attempt that is already in the log. It holds only the key's hash and the fingerprint. It leaves no record, so that
+entry, which follows any attempt that is already in the log. It holds only the key's hash and the fingerprint. It leaves no record of the write, so that
 the same key can still be used under the old collection's own name.
 
-A first attempt that reaches the old shard only after the lookup applies there, and its retry in the new collection: once in each. A drop of the old
+The lookup also [fences a late first attempt](bug-late-attempt-applies-in-old-collection.md). A drop of the old
 collection discards its keys. Versions 1 and 2 have neither the record nor the entry, so the bug remains there.
 
 **Test.** `tests/test_retries.py`, and `idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends`.

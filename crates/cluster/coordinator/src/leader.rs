@@ -92,7 +92,7 @@ impl Coordinator {
         deadline: Instant,
         mut may_retry: impl FnMut() -> bool,
     ) -> Result<LeaderReply, LeaderFailure> {
-        // A lookup has no effect, so it fails as a read does, whatever became of its earlier attempts.
+        // A lookup changes no document, so it fails as a read does, whatever became of its earlier attempts.
         let is_proposal = matches!(&action, LeaderAction::Propose(entry) if !is_lookup_entry(entry));
         let retry_margin = MAX_RETRY_MARGIN.min((deadline - self.runtime.now()) / 10);
         let mut is_unresolved = false;

@@ -173,7 +173,7 @@ pub fn encode_keyed_write(
     }
 }
 
-/// Returns an entry without effect whose output is that of an earlier write with the alias and the idempotency key of
+/// Returns an entry without operations whose output is that of an earlier write with the alias and the idempotency key of
 /// `entry`, or else that of a fenced write. Returns `None` if `entry` has no such key.
 pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
     let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };

@@ -25,7 +25,7 @@ pub fn writes_documents(entry: &[u8]) -> bool {
     matches!(Entry::parse(entry), Some((_, Entry::Write(_) | Entry::Import(_))))
 }
 
-/// Returns whether `entry` is a result of [`crate::encode_lookup`], and so has no effect.
+/// Returns whether `entry` is a result of [`crate::encode_lookup`], and so changes no document.
 pub fn is_lookup_entry(entry: &[u8]) -> bool {
     matches!(decode_idempotency(entry), Some(Idempotency { scope: IdempotencyScope::Lookup { .. }, .. }))
 }

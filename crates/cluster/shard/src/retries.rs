@@ -3,18 +3,22 @@
 //! A write is recorded under its scoped key, with a fingerprint of its operations. From version 3 on, a record also has the
 //! names that the write came through, and the result of each bulk line is recorded by its number in the request's body.
 //! Attempts that send a shard different lines of one body therefore apply each line once.
+//!
+//! A lookup fences its key against the attempts that resolved their alias before it did, so that a late one cannot apply in
+//! the collection that the alias has left.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use raftsearch_model::{FormatVersion, Operation, WriteOptions};
+use raftsearch_model::{FormatVersion, LogIndex, Operation, WriteOptions};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128, xxh3_128_with_seed};
 
 use crate::command::DecodedWrite;
 use crate::idempotency::{Record, ScopedKey, compute_scoped_key};
 use crate::key_table::KeyTable;
 use crate::output::{LineResult, Output};
+use crate::state_machine::deserialize_last_field;
 use crate::{Idempotency, IdempotencyScope, compute_fingerprint};
 
 /// The request that a keyed write is a part of. Entries below version 3 omit it.
@@ -26,6 +30,21 @@ pub struct WriteOrigin {
     bulk_hash: Option<u128>,
     /// The index of each of the write's operations among those lines, in ascending order.
     line_numbers: Vec<usize>,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    alias_resolution: Option<AliasResolution>,
+}
+
+/// When an attempt has resolved the alias that its request was sent to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct AliasResolution {
+    /// The result of [`hash_header`]. A collision only makes an outdated attempt resolve its alias again.
+    header_hash: u64,
+    metadata_index: LogIndex,
+}
+
+/// Returns a hash of the `Idempotency-Key` header in `idempotency_key`, which is the same for every API key.
+fn hash_header(idempotency_key: &str) -> u64 {
+    xxh3_64(idempotency_key.rsplit(WriteOptions::TENANT_SCOPE_PREFIX).next().unwrap_or_default().as_bytes())
 }
 
 impl WriteOrigin {
@@ -36,8 +55,7 @@ impl WriteOrigin {
 
     /// Creates the origin of a bulk request to `name`. Its `lines` include the refused ones.
     pub fn from_bulk_request(name: &str, idempotency_key: &str, lines: &[Operation]) -> Self {
-        let header = idempotency_key.rsplit(WriteOptions::TENANT_SCOPE_PREFIX).next().unwrap_or_default();
-        let mut hasher = Xxh3::with_seed(xxh3_64(header.as_bytes()));
+        let mut hasher = Xxh3::with_seed(hash_header(idempotency_key));
         lines.iter().for_each(|line| hasher.update(&compute_fingerprint(&[line]).to_le_bytes()));
         Self { bulk_hash: Some(hasher.digest128()), ..Self::new(name) }
     }
@@ -45,6 +63,35 @@ impl WriteOrigin {
     /// Returns the origin of the entry that has the lines at `line_numbers`.
     pub fn with_line_numbers(&self, line_numbers: &[usize]) -> Self {
         Self { line_numbers: line_numbers.to_vec(), ..*self }
+    }
+
+    /// Returns the origin of an attempt that has resolved its alias in the metadata at `metadata_index`.
+    pub fn with_alias_resolution(&self, idempotency_key: &str, metadata_index: LogIndex) -> Self {
+        let resolution = AliasResolution { header_hash: hash_header(idempotency_key), metadata_index };
+        Self { alias_resolution: Some(resolution), ..self.clone() }
+    }
+
+    /// Returns the record that fences earlier attempts through the same alias. Its fingerprint is the metadata index.
+    fn create_alias_fence(&self) -> Option<PendingRecord> {
+        let AliasResolution { header_hash, metadata_index } = self.alias_resolution?;
+        let key = xxh3_128_with_seed(&header_hash.to_le_bytes(), self.name_hash?).to_le_bytes();
+        Some(PendingRecord { key, fingerprint: metadata_index, extension: None })
+    }
+
+    /// Returns whether a lookup of another attempt has resolved the alias later, and so to another collection.
+    pub(crate) fn is_fenced(&self, table: &KeyTable) -> anyhow::Result<bool> {
+        let Some(fence) = self.create_alias_fence() else { return Ok(false) };
+        Ok(table.find_record(&fence.key, |record| record.fingerprint > fence.fingerprint)?.unwrap_or(false))
+    }
+
+    /// Fences the attempts that have resolved the alias before this one.
+    pub(crate) fn fence_earlier_attempts(&self, table: &mut KeyTable) -> anyhow::Result<()> {
+        if let Some(fence) = self.create_alias_fence()
+            && table.find_record(&fence.key, |record| record.fingerprint)? < Some(fence.fingerprint)
+        {
+            fence.insert(table, &Output::Dropped);
+        }
+        Ok(())
     }
 }
 

@@ -238,7 +238,9 @@ struct ManifestExtension {
     front_offset: Option<u32>,
 }
 
-fn deserialize_last_field<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
+pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
@@ -385,6 +387,7 @@ impl ShardStateMachine {
     ) -> anyhow::Result<Output> {
         let earlier = write.find_earlier_results(&self.idempotency)?;
         if write.is_lookup() {
+            write.origin.fence_earlier_attempts(&mut self.idempotency)?;
             return Ok(earlier.into_output().unwrap_or(Output::Dropped));
         }
         if let Some(output) = earlier.find_final_output(&write.operations) {
@@ -392,7 +395,7 @@ impl ShardStateMachine {
             write.record_name(&mut self.idempotency, earlier);
             return Ok(output);
         }
-        if matches!(self.reindex.fence, Fence::Frozen(_)) {
+        if matches!(self.reindex.fence, Fence::Frozen(_)) || write.origin.is_fenced(&self.idempotency)? {
             return Ok(Output::Dropped);
         }
         self.reindex.has_writes = true;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey};
 use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::{Error, ErrorCode, Result, check_collection_name};
+use raftsearch_shard::WriteOrigin;
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -57,22 +58,22 @@ impl Node {
 }
 
 impl Context<'_> {
-    /// Returns the `routes` of `name`. For a keyed write through an alias, they include the collections that it has recently stood for.
+    /// Returns the `routes` of `name`. For a keyed write through an alias, they include the collections that it has recently stood for,
+    /// and come with the origin of this attempt. Such a write is fenced if the alias has left `routes`.
     pub(super) fn select_write_routes(
         &self,
         name: &str,
         routes: &Arc<CollectionRoutes>,
         idempotency_key: Option<RequestKey<'_>>,
-    ) -> Result<Arc<CollectionRoutes>> {
+    ) -> Result<(Arc<CollectionRoutes>, Option<WriteOrigin>)> {
+        let Some(key) = idempotency_key.filter(|_| name != routes.name) else { return Ok((routes.clone(), None)) };
         let snapshot = self.member.catalog.snapshot.load();
-        let moves = snapshot
-            .state
-            .extension_3
-            .alias_moves
-            .get(name)
-            .filter(|_| idempotency_key.is_some() && name != routes.name);
-        let Some(moves) = moves else { return Ok(routes.clone()) };
+        if snapshot.state.aliases.get(name) != Some(&routes.name) {
+            return Err(create_not_found_error(name));
+        }
+        let origin = Some(key.origin.with_alias_resolution(key.text, snapshot.state.index));
+        let Some(moves) = snapshot.state.extension_3.alias_moves.get(name) else { return Ok((routes.clone(), origin)) };
         let entries = Vec::from_iter(moves.iter().filter_map(|(_, target)| snapshot.find_entry(target)));
-        routes.derive_alias_routes(entries.iter().map(|entry| &*entry.routes)).map(Arc::new)
+        Ok((Arc::new(routes.derive_alias_routes(entries.iter().map(|entry| &*entry.routes))?), origin))
     }
 }

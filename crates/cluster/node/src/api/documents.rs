@@ -31,7 +31,8 @@ impl Node {
         let (operation, origin) = (&operation, &WriteOrigin::new(collection));
         let key = options.idempotency_key.as_deref().map(|text| RequestKey { text, origin });
         let write = |entry: Entry| async move {
-            let routes = context.select_write_routes(collection, &entry.routes, key)?;
+            let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
+            let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
             let result = member.coordinator.write(&routes, operation.clone(), key, deadline).await;
             result.map_err(|error| {
                 check_operation(collection, &routes, operation)
@@ -81,7 +82,8 @@ impl Node {
                 check_operation(collection, &entry.routes, operation)
                     .inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
-            let routes = context.select_write_routes(collection, &entry.routes, key)?;
+            let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
+            let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
             let outcomes = member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
             if results.is_empty() {
                 results = outcomes;

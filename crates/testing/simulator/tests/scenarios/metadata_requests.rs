@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_model::{
     Action, ApiKey, CollectionRequest, DeletionRequest, ErrorCode, Filter, FormatVersion, Grant, ReindexRequest,
     Result, SearchRequest, WriteOptions,
@@ -206,6 +207,54 @@ fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() 
     });
 }
 
+/// Each write's coordinator pauses at another step. Meanwhile the alias moves, and a retry succeeds on another node.
+#[test]
+fn a_late_attempt_does_not_apply_in_the_collection_that_its_alias_has_left() {
+    run_scenario(0..2, (2, 3), async |harness| {
+        let create_other = async |node: Node| {
+            let request = CollectionRequest::new(node.get_collection("main").await?.settings.dimensions);
+            node.create_collection("other", request).await
+        };
+        call_node(harness, create_other).await.unwrap();
+        let write_ticket = async |member: &Member, id: usize| {
+            let options = WriteOptions { idempotency_key: Some(id.to_string()), timeout: TIMEOUT };
+            let write = async move |node: Node| match id % 2 {
+                0 => node.write("alias", create_put(id, "open"), options).await,
+                _ => node.write_bulk("alias", vec![create_put(id, "open")], options).await?.remove(0),
+            };
+            member.call(2 * TIMEOUT, write).await.unwrap().unwrap()
+        };
+        call_node(harness, async |node| node.set_alias("alias", "main").await).await.unwrap();
+        for (round, target) in ["other", "main", "other", "main"].into_iter().enumerate() {
+            harness.converge().await;
+            let [leader, coordinator, _] = harness.list_metadata_roles();
+            let ids = round * 40..(round + 1) * 40;
+            let send_first_attempt = async |id: usize| {
+                harness.cluster.simulation.sleep(Duration::from_micros(50) * (id - ids.start) as u32).await;
+                write_ticket(&coordinator, id).await
+            };
+            let send_retries = async {
+                harness.sleep_millis(2).await;
+                coordinator.host.pause();
+                let move_alias = async move |node: Node| node.set_alias("alias", target).await;
+                leader.call(TIMEOUT, move_alias).await.unwrap().unwrap();
+                let results = join_all(ids.clone().map(|id| write_ticket(&leader, id))).await;
+                coordinator.host.resume();
+                results
+            };
+            let (first_results, retry_results) =
+                futures::join!(join_all(ids.clone().map(send_first_attempt)), send_retries);
+            assert_eq!(first_results, retry_results);
+            for id in ids {
+                let read_copies = async move |node: Node| {
+                    join_all(["main", "other"].map(|name| node.get_document(name, create_key(id), TIMEOUT))).await
+                };
+                assert_eq!(leader.call(TIMEOUT, read_copies).await.unwrap().iter().flatten().count(), 1);
+            }
+        }
+    });
+}
+
 #[test]
 fn an_unanswered_lookup_in_a_dropped_collection_leaves_no_outcome_unknown() {
     run_scenario(0..3, (4, 3), async |harness| {
@@ -231,7 +280,7 @@ fn an_unanswered_lookup_in_a_dropped_collection_leaves_no_outcome_unknown() {
             harness.sleep_millis(3000).await;
             harness.cluster.simulation.get_network().heal();
         };
-        futures::join!(drop_collection, futures::future::join_all((0..20).map(write_ticket)));
+        futures::join!(drop_collection, join_all((0..20).map(write_ticket)));
     });
 }
 
