@@ -23,13 +23,27 @@ shard also accepts the fingerprint of the rounded operations. Where that does no
 
 **Limit.** A search for the integer does not find the float. Its digits are lost, and thousands of integers round to it.
 
-## Retries that still conflict
-
-A line with a dot segment or a null text field is accepted by only one of the releases, so the shard's lines differ. No line applies twice, and the
-conflicts end 15 minutes after the last write through 0.1.0. No fix was tried. It would keep the old parser, and commit a lookup of its result.
-
 **Independent test.** A model that did not write the fix stored 156 wide integers with 0.1.0, also in lists and objects. Every keyed retry returned its first result, and
 [a range passed the guard](bug-range-deletes-rounded-integer.md), which is fixed. It did not try cursors.
 
 Another such model later retried bulk requests of 1, 40 and 3,000 lines with integers that 0.1.0 had rounded.
 All returned their first results at cluster versions 1, 2 and 3.
+
+## Lines that only one release accepts
+
+**Symptom.** The keyed retry of a write that 0.1.0 had applied was a 400 or 409 if it had a dot segment, or a bulk line with a null text field, an integer id,
+half of a surrogate pair or a field of a later release.
+
+**Cause.** A shard's fingerprint covers the lines that reach it, and those differ between the releases.
+
+**Fix.** In a collection that began at version 1, a keyed request also determines the lines that 0.1.0 accepts. Where they differ and the key is in use in the shard, they
+are sent too, and get their first results or a conflict. The lines that 0.1.0 refused then get its errors. If a shard has only lines with dot segments, a placeholder
+shows whether the key is in use. A shard that 0.1.0 sent nothing applies the lines that it refused.
+
+**Tests.** The two in `tests/test_upgrade.py` whose names end with `only_one_release_accepts_returns_the_first_result` and `accepted_other_lines`. 250 random bulk
+requests with 7,652 lines were retried in a mixed cluster and at version 3. Before the fix 5,480 lines got a conflict or lost their result, and with it none.
+
+**Cost.** In such a collection, a keyed bulk request is scanned once more. A keyed put with a dot segment commits a placeholder before its 400, so its
+repetition with `allow_dot_segments` needs a new key.
+
+**Limit.** A reindex between the attempts ends this, since the new shards do not begin at version 1.

@@ -1,5 +1,6 @@
 """Rolling upgrades from each earlier release."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -184,6 +185,52 @@ def test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_
         cluster.write_bulk(collection, [{"id": id, "metadata": {"iccid": value}} for id, value in values.items()])
         assert delete_documents({"$nin": [WIDE_INTEGER]}) == 200
         assert list(cluster.scroll_documents(collection)) == ["rounded"]
+
+
+@pytest.mark.parametrize("line", [{"id": "a/../b"}, {"id": "2", "text": {"body": None}}])
+def test_keyed_retry_of_a_line_that_only_one_release_accepts_returns_the_first_result(line):
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        request = (1, "POST", f"{cluster.create_collection(shards=1)}/bulk", encode_lines([{"id": "1"}, line]))
+        expected = cluster.send_checked(*request, headers={"Idempotency-Key": "key"})
+        cluster.replace_binary(1)
+        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 3)
+        assert cluster.send(*request, headers={"Idempotency-Key": "key"}).body == expected
+
+
+def list_outcomes(response):
+    return [item.get("error", {}).get("code") or item for item in response.body.get("items", [response.body])]
+
+
+@pytest.mark.parametrize("version", [1, 3])
+def test_keyed_retry_returns_the_first_results_although_the_first_release_accepted_other_lines(version):
+    unknown_lines = [
+        {"id": "null", "text": {"body": None}},
+        {"id": 1},
+        {"id": "surrogate", "text": "\ud83d"},
+        {"id": "versioned", "external_version": 1},
+    ]
+    bodies = [[{"id": "a/../b"}], *([{"id": "plain"}, line] for line in [{"id": "c/./d"}, *unknown_lines])]
+    bodies.append([*unknown_lines, *({"id": f"{index}{'/..' * (index % 2)}"} for index in range(100, 200))])
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        collection = cluster.create_collection(shards=1)
+        requests = [("POST", f"{collection}/bulk", "\n".join(map(json.dumps, lines)).encode()) for lines in bodies]
+        requests.append(("PUT", f"{collection}/documents/e%2F..%2Ff", {}))
+
+        def send_request(index, key):
+            return list_outcomes(cluster.send(1, *requests[index], headers={"Idempotency-Key": str(key)}))
+
+        expected = [send_request(index, index) for index in range(len(requests))]
+        assert expected[0][0]["result"] == expected[-1][0]["result"] == "created"
+        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = str(version)
+        cluster.replace_binary(1, BINARY)
+        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
+        documents = cluster.scroll_documents(collection)
+        assert [send_request(index, index) for index in range(len(requests))] == expected
+        # Neither a new key, its repetition nor the key of another body lets a dot segment through.
+        for index, key in [(0, "new"), (0, "new"), (0, 1), (-1, "new"), (-1, "new")]:
+            assert send_request(index, key) == ["invalid_request"]
+        assert send_request(1, 0) == ["idempotency_conflict"]
+        assert cluster.scroll_documents(collection) == documents
 
 
 @pytest.mark.parametrize("version", [1, 2, 3])

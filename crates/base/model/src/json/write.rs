@@ -185,21 +185,26 @@ pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
     Ok(Operation { key: DocumentKey::new(parse_tenant(tenant)?, id), change, if_version })
 }
 
+/// Returns the lines of `body` that are not blank, with their numbers.
+pub(super) fn split_lines(body: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
+    let (body, mut start) = (strip_byte_order_mark(body), 0);
+    let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+    let lines = ends.map(move |end| body[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
+    lines.zip(1_usize..).filter(|(line, _)| !line.is_empty())
+}
+
+pub(super) fn add_line_number(error: Error, line_number: usize) -> Error {
+    Error::new(error.code, format!("line {line_number}: {error}"))
+}
+
 /// Decodes a bulk request into one item for each line that is not blank. A malformed line fails alone.
 pub fn decode_bulk_request(body: &[u8]) -> Result<Vec<Result<Operation>>> {
-    let body = strip_byte_order_mark(body);
-    let split_lines = || {
-        let mut start = 0;
-        let ends = memchr::memchr_iter(b'\n', body).chain([body.len()]);
-        let lines = ends.map(move |end| body[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
-        lines.zip(1_usize..).filter(|(line, _)| !line.is_empty())
-    };
-    let line_count = split_lines().count();
+    let line_count = split_lines(body).count();
     check_limit("the line count of the bulk request", line_count, MAX_BULK_LINES)?;
     let mut items = Vec::with_capacity(line_count);
-    items.extend(split_lines().map(|(line, line_number)| {
-        decode_bulk_line(line).map_err(|error| Error::new(error.code, format!("line {line_number}: {error}")))
-    }));
+    items.extend(
+        split_lines(body).map(|(line, number)| decode_bulk_line(line).map_err(|it| add_line_number(it, number))),
+    );
     Ok(items)
 }
 

@@ -14,6 +14,7 @@ mod reindex;
 mod requests;
 mod synonyms;
 mod upgrade;
+mod version_1_retries;
 
 use std::future::Future;
 use std::sync::Arc;
