@@ -9,7 +9,7 @@ from raftsearch import ApiError, BulkError, Client
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.system import run_checked_command, run_command
+from support.system import run_checked_command, run_command, wait_until
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
 ALIAS = "/v1/collections/current"
@@ -210,6 +210,22 @@ def test_session_searches_with_the_tokens_of_9000_earlier_shards():
         token = session.put("1", text="refund").token
         assert [hit.id for hit in session.search(text="refund").hits] == ["1"]
         assert session.tokens == [token]
+
+
+def test_partial_search_of_a_session_omits_no_copy_of_its_write_after_its_alias_moves():
+    with Cluster() as cluster, Client(cluster.get_url(), retry_timeout=0) as client:
+        cluster.create_collection("old")
+        move_alias(cluster, "old")
+        lines = [{"id": str(index), "text": "refund"} for index in range(30)]
+        tokens = [item["token"] for item in cluster.write_bulk(ALIAS, lines)]
+        session = client.open_collection("current").start_session(tokens)
+        cluster.write_bulk(cluster.create_collection("new", shards=3, replicas=1), lines)
+        move_alias(cluster, "new")
+        assert len(session.search("refund", limit=30, allow_partial=True).hits) == 30
+        cluster.stop_node(3)
+        wait_until(lambda: cluster.send(1, "GET", "/v1/aliases").status == 200)
+        with pytest.raises(ApiError, match="shards_unreachable"):
+            session.search("refund", limit=30, allow_partial=True)
 
 
 @pytest.mark.parametrize("is_bulk", [False, True])

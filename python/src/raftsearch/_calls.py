@@ -452,6 +452,9 @@ class CollectionCalls:
             # A deletion is always linearizable.
             if self._session and self._session.is_incomplete and route != "delete_by_query":
                 overrides["consistency"] = "linearizable"
+                # Any shard may have the copy of a write whose token is gone.
+                if body.get("allow_partial"):
+                    overrides["allow_partial"] = False
             content = encode_json(body | overrides)
             return self._send(
                 "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation

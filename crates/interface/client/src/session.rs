@@ -16,7 +16,7 @@ use crate::{Collection, Result};
 pub(crate) struct SessionTokens {
     /// The newest token of each shard. A reindex and the move of an alias give a name the shards of another id.
     newest: BTreeMap<(CollectionId, ShardId), Token>,
-    /// Whether tokens of an alias's earlier collection may be gone. Only a linearizable read reflects their writes' copies.
+    /// Whether tokens of an alias's earlier collection may be gone. Only a linearizable read of all shards reflects their writes' copies.
     is_incomplete: bool,
 }
 
@@ -43,7 +43,7 @@ impl Collection {
         request.tokens.extend(&tokens);
         let send = move |request: &mut SearchRequest| {
             if self.session_tokens.as_ref().is_some_and(|tokens| tokens.lock().is_incomplete) {
-                request.consistency = Consistency::Linearizable;
+                (request.consistency, request.allow_partial) = (Consistency::Linearizable, false);
             }
             send(request)
         };

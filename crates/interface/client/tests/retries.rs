@@ -214,6 +214,8 @@ async fn session_reads_linearizably_after_it_has_dropped_tokens() {
         session.search(SearchRequest::default()).await.unwrap_err();
         assert!(String::from_utf8_lossy(&node.requests.lock().last().unwrap().1).contains("linearizable"));
     }
+    session.search(SearchRequest { allow_partial: true, ..SearchRequest::default() }).await.unwrap_err();
+    assert!(!json::decode_search_request(&node.requests.lock().last().unwrap().1).unwrap().allow_partial);
 }
 
 #[tokio::test]
