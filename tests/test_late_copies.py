@@ -4,7 +4,7 @@ import contextlib
 import signal
 
 import pytest
-from raftsearch import Client, OutcomeUnknownError, reembed_documents
+from raftsearch import ApiError, Client, OutcomeUnknownError, reembed_documents
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
@@ -72,3 +72,93 @@ def test_copy_continues_after_a_later_copy_began_and_failed():
 
         reembed_documents(source, target, embed_documents, save_cursor=check_target)
         assert target.get("kept").vector == [1, 0]
+
+
+def create_embedder(vector):
+    return lambda documents: [vector] * len(documents)
+
+
+def test_fenced_copy_has_a_document_that_was_edited_during_its_last_page():
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        cluster.create_collection("source")
+        cluster.create_collection("target")
+        source, target = client.open_collection("source"), client.open_collection("target")
+        cursor = reembed_documents(source, target, list)
+        source.put("1", text="first")
+
+        def embed_documents(documents):
+            if documents[0].text == "first":
+                source.put("1", text="second")
+                with pytest.raises(ValueError, match="returned 0 vectors"):
+                    reembed_documents(source, target, lambda _: [])
+            return [[1, 0]] * len(documents)
+
+        reembed_documents(source, target, embed_documents, cursor=cursor)
+        assert target.count() == 1
+
+
+@pytest.mark.parametrize("target_name", ["next", "first"])
+def test_copy_fails_if_its_target_is_replaced_during_the_call(target_name):
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        cluster.write_bulk(cluster.create_collection("source"), [{"id": "1"}, {"id": "2"}])
+        for name in ("second", "first"):
+            cluster.create_collection(name)
+            client.set_alias("next", name)
+        source, target, cursors = client.open_collection("source"), client.open_collection(target_name), []
+
+        def embed_documents(documents):
+            if target.count() == 1 and target_name == "next":
+                client.set_alias("next", "second")
+            elif target.count() == 1:
+                client.drop_collection("first")
+                cluster.create_collection("first")
+            return [[1, 0]] * len(documents)
+
+        with pytest.raises(ApiError, match=r"cursor_expired|invalid_token"):
+            reembed_documents(source, target, embed_documents, page_size=1, save_cursor=cursors.append)
+        with pytest.raises(ApiError, match=r"cursor_expired|invalid_token"):
+            reembed_documents(source, target, embed_documents, cursor=cursors[-1])
+
+
+def test_reindex_keeps_the_last_copy_of_a_source_version():
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        cluster.write_bulk(cluster.create_collection("source"), [{"id": "1"}])
+        cluster.create_collection("target")
+        source, target = client.open_collection("source"), client.open_collection("target")
+        for vector in ([1, 0], [0, 1]):
+            reembed_documents(source, target, create_embedder(vector))
+        client.reindex("target", shards=3)
+        reembed_documents(source, target, create_embedder([1, 1]))
+        assert target.get("1").vector == [1, 1]
+
+
+@pytest.mark.parametrize("reindex_step", ["before the reset", "after the reset", "after the copy"])
+def test_reindex_revives_no_source_version_from_before_the_target_was_empty(reindex_step):
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        for name in ("first", "second", "target"):
+            cluster.create_collection(name, shards=1)
+        first, second, target = map(client.open_collection, ("first", "second", "target"))
+        for _ in range(10):
+            first.put("1")
+        second.put("1")
+        reembed_documents(first, target, create_embedder([1, 0]))
+        target.delete("1")
+        steps = set()
+
+        def reach_step(step):
+            if step == reindex_step and step not in steps:
+                client.reindex("target", shards=3)
+            steps.add(step)
+
+        def embed_documents(documents):
+            reach_step("after the reset")
+            return [[0, 1]] * len(documents)
+
+        cursor = reembed_documents(
+            second, target, embed_documents, save_cursor=lambda _: reach_step("before the reset")
+        )
+        reach_step("after the copy")
+        assert target.count() == 1
+        second.delete("1")
+        reembed_documents(second, target, embed_documents, cursor=cursor)
+        assert target.count() == 0

@@ -79,8 +79,7 @@ def reembed_documents(
             save_cursor(str(state))
     target_tokens = SessionTokens()
     target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
-    if _has_lost_writes(target, target_tokens.list_tokens()):
-        raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
+    _check_target_writes(target, target_tokens)
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
 
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
@@ -116,12 +115,16 @@ def reembed_documents(
 
     def resolve_conflict(line: BulkLine, conflict: ApiError) -> bool:
         """Return whether to send `line` again, because a later copy has fenced it although it is current."""
+        nonlocal has_more
         if f"version {line['source_version']} was already copied" in conflict.message:
             return False
         current = source.get(line["id"], tenant=line["tenant"])
+        is_fenced = bool(_GENERATION_PATTERN.search(conflict.message))
         if not current or current.version != line["source_version"]:
+            # The target may lack the document until a later page brings its change.
+            has_more |= is_fenced
             return False
-        if _GENERATION_PATTERN.search(conflict.message):
+        if is_fenced:
             return True
         # A copy of a higher version than the source has now is of another collection or history.
         message = f"`target` has a copy of id {line['id']!r} from another source; use an empty `target`"
@@ -145,21 +148,31 @@ def reembed_documents(
                     for change in page.changes
                 ]
             )
-    for page in read_pages(state.changes or None):
+    has_more = True
+    while has_more:
+        page = source.read_changes(state.changes or None, tenant=tenant, limit=page_size)
+        has_more = page.has_more
         apply_page(page)
         for missed_page in missed_pages:
             apply_page(missed_page)
         state.changes, state.start = page.cursor, ""
-        if not page.has_more:
+        if not has_more:
             copy_deleted_versions()
+            _check_target_writes(target, target_tokens)
         if save_cursor:
             save_cursor(str(state))
     return str(state)
 
 
+def _check_target_writes(target: Collection, tokens: SessionTokens) -> None:
+    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost."""
+    if any(_has_lost_writes(target, group) for group in tokens.group_by_collection()):
+        raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
+
+
 def _has_lost_writes(target: Collection, tokens: list[str]) -> bool:
     try:
-        return bool(tokens) and not target._resolve_tokens(tokens)["tokens"]
+        return not target._resolve_tokens(tokens)["tokens"]
     except ApiError as error:
         if error.code == "invalid_token" and "forced recovery" in error.message:
             return True

@@ -51,3 +51,11 @@ class SessionTokens:
     def list_tokens(self) -> list[str]:
         with _LOCK:
             return [token for _, token in self._newest.values()]
+
+    def group_by_collection(self) -> list[list[str]]:
+        """Return the tokens of each collection id."""
+        groups: dict[int, list[str]] = {}
+        with _LOCK:
+            for (collection, _), (_, token) in self._newest.items():
+                groups.setdefault(collection, []).append(token)
+        return list(groups.values())

@@ -94,6 +94,11 @@ impl DeletedVersion {
         Some(ExportedVersion { key_hash, second_hash, tenant_digest, external_version, log_index })
     }
 
+    /// Returns the version that a copy gave its document, or 0 for another origin.
+    pub(crate) fn get_copy_version(&self) -> LogIndex {
+        if let Some(VersionOrigin::Copy { document_version }) = self.origin { document_version } else { 0 }
+    }
+
     fn get_table_key(&self) -> ScopedKey {
         (u128::from(self.key_hash) << 64 | u128::from(self.second_hash)).to_le_bytes()
     }
@@ -177,9 +182,11 @@ impl DeletedVersions {
         self.0.insert_record(version.get_table_key(), version.external_version, &output);
     }
 
-    /// Records `version`, unless one that is as high is known.
+    /// Records `version`, unless one that is as high is known. Of two copies it keeps the later, whose source version may
+    /// be lower.
     pub(crate) fn raise_version(&mut self, version: DeletedVersion) -> anyhow::Result<()> {
-        if self.0.find_record(&version.get_table_key(), |known| known.fingerprint)? < Some(version.external_version) {
+        let get_rank = |version: DeletedVersion| (version.get_copy_version(), version.external_version);
+        if self.find_previous(&version)?.map(get_rank) < Some(get_rank(version)) {
             self.record_version(version);
         }
         Ok(())

@@ -188,7 +188,7 @@ impl<'a> EntryWriter<'a> {
         let create_origin = |document_version| VersionOrigin::Copy { document_version };
         let record = DeletedVersion::new(&key, given, self.log_index, Some(create_origin(self.log_index)));
         let previous = self.deleted_versions.lock().find_previous(&record)?;
-        if let Some(previous) = previous.filter(|previous| previous.log_index > empty_index) {
+        if let Some(previous) = previous.filter(|previous| previous.get_copy_version() > empty_index) {
             let stored = previous.external_version;
             if stored > given || (stored == given && previous.origin != Some(create_origin(self.get_version(&key)?))) {
                 return Ok(Outcome::SourceVersionConflict { given, stored });
