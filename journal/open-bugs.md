@@ -9,7 +9,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
 | A disk of 128 MiB stays full, with failing checkpoints or an emptied replica, after another program's files are removed. It showed in 2 of 5 runs. Before the fixes for full followers it did in 2 of 3, where deletions did not help | Tested those fixes | It showed only after 100 s of random faults, and its cause is unknown |
 | Clones with their originals' boot id and device | Tested the fix for moved nodes | It takes a virtual machine or an older kernel |
-| A late first attempt applies in an alias's old collection | Tested the fixes of retries | It is a race, which probably explains 1 of 265,000 lines and did not repeat |
 | Very large keyed bulk requests take quadratic time | Tested the fixes of retries | It took 700,000 patches to double the time |
 | At cluster version 2, a slow document stalls a reindex | Ran the limits test | It takes a document whose indexing lasts over 30 s |
 | At cluster versions 1 and 2: block-level clones, drained seeds, and a mass deletion's retry after an alias moves | Fixed them for version 3 | Only version 3 has tests |
