@@ -4,7 +4,7 @@ import contextlib
 import signal
 
 import pytest
-from raftsearch import ApiError, Client, OutcomeUnknownError, reembed_documents
+from raftsearch import ApiError, Client, OutcomeUnknownError, ProxyError, reembed_documents
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
@@ -162,3 +162,62 @@ def test_reindex_revives_no_source_version_from_before_the_target_was_empty(rein
         second.delete("1")
         reembed_documents(second, target, embed_documents, cursor=cursor)
         assert target.count() == 0
+
+
+def test_delayed_deletion_removes_no_document_that_was_written_after_a_call_without_a_cursor():
+    held_requests = []
+
+    def hold_writes(request, forward):
+        if "/bulk" not in request.path:
+            return forward(request)
+        held_requests.append(request)
+        return ProxyResponse(504)
+
+    with (
+        Cluster(1) as cluster,
+        Proxy(cluster.get_port(1), hold_writes) as proxy,
+        Client(cluster.get_url()) as client,
+        Client(proxy.url, retry_timeout=0) as proxied_client,
+    ):
+        cluster.create_collection("source")
+        cluster.create_collection("target")
+        source, target = client.open_collection("source"), client.open_collection("target")
+        cursor = reembed_documents(source, target, list)
+        source.put("1")
+        source.delete("1")
+        with pytest.raises(OutcomeUnknownError):
+            reembed_documents(source, proxied_client.open_collection("target"), list, cursor=cursor)
+        reembed_documents(source, target, list)
+        target.put("1")
+        proxy.forward_request(held_requests[0])
+        assert target.count() == 1
+
+
+def test_fenced_copy_repeats_its_deletion():
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        cluster.write_bulk(cluster.create_collection("source"), [{"id": "1"}])
+        collection = cluster.create_collection("target")
+        source, target = client.open_collection("source"), client.open_collection("target")
+        cursor = reembed_documents(source, target, create_embedder([1, 0]))
+        source.delete("1")
+        cluster.send_checked(1, "POST", f"{collection}/begin_copy", {})
+        reembed_documents(source, target, list, cursor=cursor)
+        assert target.count() == 0
+
+
+REUSED_TARGET_MARK = pytest.mark.xfail(raises=ProxyError, reason="only a cursor in the URL overrides earlier copies")
+
+
+@pytest.mark.parametrize("has_earlier_copy", [False, pytest.param(True, marks=REUSED_TARGET_MARK)])
+def test_url_length_of_a_copy_is_independent_of_the_shard_count(has_earlier_copy):
+    def limit_url(request, forward):
+        return ProxyResponse(414) if len(request.path) > 200 else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), limit_url) as proxy, Client(proxy.url) as client:
+        cluster.write_bulk(cluster.create_collection("source"), [{"id": "1"}])
+        collection = cluster.create_collection("target", shards=32)
+        if has_earlier_copy:
+            cluster.write_bulk(collection, [{"op": "delete", "id": "1", "source_version": 100}])
+        target = client.open_collection("target")
+        reembed_documents(client.open_collection("source"), target, create_embedder([1, 0]))
+        assert target.count() == 1

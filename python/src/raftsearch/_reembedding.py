@@ -81,11 +81,23 @@ def reembed_documents(
     target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
     _check_target_writes(target, target_tokens)
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
+    has_more = True
 
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
         """Return the version conflicts by line index, and raise any other error."""
+        conflicts = send_copies(lines, None)
+        # A cursor of many shards exceeds a proxy's URL limit, so only the lines that need it are sent with it.
+        indexes = [index for index, error in conflicts.items() if "was already copied" in error.message]
+        if indexes and state.target_empty_at:
+            for index in indexes:
+                del conflicts[index]
+            remaining = send_copies([lines[index] for index in indexes], state.target_empty_at)
+            conflicts |= {indexes[index]: error for index, error in remaining.items()}
+        return conflicts
+
+    def send_copies(lines: list[BulkLine], empty_at: str | None) -> dict[int, ApiError]:
         conflicts: dict[int, ApiError] = {}
-        parameters = {"empty_at": state.target_empty_at or None, "copy_generation": state.generation or "0"}
+        parameters = {"empty_at": empty_at, "copy_generation": state.generation or "0"}
         result = target._write_copies(lines, parameters)
         target_tokens.add_tokens(item.token for item in result.items if isinstance(item, WriteResult))
         state.target_tokens = ",".join(target_tokens.list_tokens())
@@ -120,12 +132,12 @@ def reembed_documents(
             return False
         current = source.get(line["id"], tenant=line["tenant"])
         is_fenced = bool(_GENERATION_PATTERN.search(conflict.message))
-        if not current or current.version != line["source_version"]:
+        if (current and current.version) != (line["source_version"] if line["op"] == "put" else None):
             # The target may lack the document until a later page brings its change.
             has_more |= is_fenced
             return False
-        if is_fenced:
-            return True
+        if is_fenced or line["op"] == "delete":
+            return is_fenced
         # A copy of a higher version than the source has now is of another collection or history.
         message = f"`target` has a copy of id {line['id']!r} from another source; use an empty `target`"
         raise VersionConflictError(conflict.code, message)
@@ -148,7 +160,6 @@ def reembed_documents(
                     for change in page.changes
                 ]
             )
-    has_more = True
     while has_more:
         page = source.read_changes(state.changes or None, tenant=tenant, limit=page_size)
         has_more = page.has_more

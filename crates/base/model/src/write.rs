@@ -36,7 +36,8 @@ pub enum Change {
         source_version: LogIndex,
         /// The copies through this log index do not count, because the collection was empty afterward.
         empty_index: LogIndex,
-        /// A put is refused if a copy of a higher generation has begun, which may have missed the document's deletion.
+        /// A copy of a higher generation may have missed the document's deletion. Once one has begun, a put is refused, and
+        /// so is the delete of an existing document.
         generation: Option<u64>,
         /// What a put stores, or `None` for a delete.
         content: Option<Box<Content>>,

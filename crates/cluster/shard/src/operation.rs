@@ -194,7 +194,9 @@ impl<'a> EntryWriter<'a> {
                 return Ok(Outcome::SourceVersionConflict { given, stored });
             }
         }
-        if let Some(given) = generation.filter(|_| content.is_some()) {
+        if let Some(given) = generation
+            && (content.is_some() || self.get_version(&key)? != 0)
+        {
             let stored = self.deleted_versions.lock().find_copy_generation(&key.tenant)?;
             if stored > given {
                 return Ok(Outcome::CopyGenerationConflict { given, stored });

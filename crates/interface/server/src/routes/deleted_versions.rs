@@ -49,7 +49,7 @@ pub(super) async fn import_deleted_versions(
     Ok(JsonBody::Encoded(b"{}".to_vec()))
 }
 
-/// Begins a copy into this collection. Puts with a lower `copy_generation`, such as delayed ones, are then refused for 7 days.
+/// Begins a copy into this collection. Writes with a lower `copy_generation`, such as delayed ones, are then refused for 7 days.
 #[utoipa::path(post, path = "/v1/collections/{collection}/begin_copy", tag = "collections",
     params(CollectionPath), request_body = CopyRequest,
     responses((status = 200, description = "Every shard has committed the generation.", body = CopyResponse)))]

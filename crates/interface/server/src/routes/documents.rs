@@ -71,7 +71,7 @@ pub(super) struct BulkQuery {
     allow_dot_segments: Option<bool>,
     /// A cursor of this collection's change feed, after which it was found empty. Lines with `source_version` ignore earlier copies.
     empty_at: Option<String>,
-    /// A result of `begin_copy` from before the documents were read. Puts with `source_version` conflict with a later one.
+    /// A result of `begin_copy` from before the documents were read. Lines with `source_version` conflict with a later one, unless they delete an absent document.
     copy_generation: Option<u64>,
 }
 

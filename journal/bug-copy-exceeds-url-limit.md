@@ -1,0 +1,16 @@
+# `reembed_documents` exceeded a proxy's URL limit
+
+**Found by** a model that tested the clients, and wrote none of the code.
+
+**How it showed.** Behind nginx, the first write to an empty target of 512 reindexed or 1,024 new shards was a 414.
+
+**Cause.** Each bulk request had a feed cursor of the target in `empty_at`.
+
+**Fix.** That parameter only removes conflicts with earlier copies, so only the lines that get such a conflict are repeated with it. A new target has none.
+
+**Still open.** An emptied target has them, and concurrent calls can cause them. No encoding of an index for each of 4,096 shards fits 8 KiB.
+One generation could replace the cursor if each record of a copy held its generation. That changes the stored records and the parameter, and was not built.
+
+**Test.** `test_url_length_of_a_copy_is_independent_of_the_shard_count`, whose second case is an expected failure.
+
+**Cost.** A second request for a page with such conflicts.
