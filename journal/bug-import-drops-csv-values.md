@@ -13,4 +13,4 @@
 **Cost.** Under any other name, amounts such as `07.50` need `--type`. A real row with the id `id` and the text `text` must be imported from JSON.
 
 **Independent test.** A model that wrote none of the fix reran the three cases, which passed, and compared other files with b27c869. One cell `09.99` made a
-column `price` strings, so the name now decides; `a_padded_or_signed_amount_is_a_number` failed before. The real row `type,Type,text` below `id,text,type` is refused as a header.
+column `price` strings, so the name now decides; `a_padded_or_signed_amount_is_a_number` failed before. A real row was [refused as a header](bug-import-takes-row-for-second-header.md).

@@ -12,3 +12,11 @@
 stray quotes, 9 of 497 were joined before and 0 of 387 after. None of 407 valid files with ids was refused.
 
 **Cost.** A few more valid files need `--trust-quotes`. Without ids, 7 of 180 such files are still read as RFC 4180 says, such as `"5 inch,⏎screen 24",`, which has the form of a greeting.
+
+## Prose between stray quotes
+
+**Fix.** Prose is ambiguous too if its lines are complete rows, and another record has a quote that is neither doubled nor around a cell. No RFC 4180 writer leaves
+one, so no valid file is refused. `an_unescaped_quote_shows_that_quotes_around_prose_may_be_stray` tests it.
+
+**Open.** Without that evidence no fix is possible. Python's `csv.writer` writes the one cell `5 inch⏎screen 24` as the same bytes that the two rows
+have, so any rule that splits or refuses them does that to a valid file. `test_import_reads_two_rows_or_refuses_the_file` is an expected failure.

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 
 use anyhow::{Result, bail, ensure};
 use csv::ByteRecord;
-use memchr::{memchr, memchr_iter, memchr2};
+use memchr::{memchr, memchr_iter, memchr2, memmem};
 
 use super::dialect::Dialect;
 use super::input::TextReader;
@@ -218,11 +218,14 @@ impl Record<'_> {
 
 /// Finds stray quotes between rows whose ids have no pattern. A record is ambiguous if each of its lines, or of one
 /// cell's lines, gives a valid row. It is trusted only if those rows would have ids of a kind that the file lacks, and the
-/// file's writer quotes cells.
+/// file's writer quotes cells. Prose is ambiguous only if the writer has left a quote unescaped.
 #[derive(Default)]
 pub struct QuotingEvidence {
     /// For the id classes of ambiguous records' lines, the line number and the description of the first such record.
     ambiguities: BTreeMap<u8, (u64, String)>,
+    /// The same for the records whose cells of several lines are prose.
+    prose_ambiguities: BTreeMap<u8, (u64, String)>,
+    has_unescaped_quote: bool,
     /// The id classes of all records.
     id_classes: u8,
     has_necessary_quotes: bool,
@@ -233,13 +236,21 @@ impl QuotingEvidence {
         let Dialect { delimiter, terminator, .. } = record.dialect;
         let id_class = id_index.and_then(|index| record.cells.get(index)).map_or(0, classify_id);
         self.id_classes |= id_class;
-        let has_rows = !record.has_only_prose() && record.split_lines().all(|cells| cells.len() == column_count);
+        self.has_unescaped_quote |=
+            memchr(b'"', record.cells.as_slice()).is_some() && memmem::find(record.text, b"\"\"").is_none();
+        let has_complete_lines = memchr(terminator, record.text.trim_ascii()).is_some()
+            && record.split_lines().all(|cells| cells.len() == column_count);
+        let has_rows = has_complete_lines && !record.has_only_prose();
+        let describe_record = || (record.line_number, record.describe_joined_rows());
         let add_class = |classes, cells: Vec<&[u8]>| classes | id_index.map_or(0, |index| classify_id(cells[index]));
+        if has_complete_lines && !has_rows {
+            self.prose_ambiguities.entry(record.split_lines().fold(0, add_class)).or_insert_with(describe_record);
+        }
         let mut indexes = (0..record.cells.len()).filter(|_| record.cells.len() == column_count);
         let classify_cells = || indexes.find_map(|index| Some(record.classify_joined_ids(index, id_index)? | id_class));
         match has_rows.then(|| record.split_lines().fold(0, add_class)).or_else(classify_cells) {
             Some(classes) => {
-                self.ambiguities.entry(classes).or_insert_with(|| (record.line_number, record.describe_joined_rows()));
+                self.ambiguities.entry(classes).or_insert_with(describe_record);
             }
             None => self.has_necessary_quotes |= memchr2(delimiter, terminator, record.cells.as_slice()).is_some(),
         }
@@ -248,7 +259,14 @@ impl QuotingEvidence {
     pub fn check_records(self) -> Result<()> {
         let has_reliable_classes = self.has_necessary_quotes || self.id_classes == NUMERIC_ID_CLASS;
         let may_be_rows = |&(classes, _): &(u8, _)| !has_reliable_classes || classes & !self.id_classes == 0;
-        let first = self.ambiguities.into_iter().filter(may_be_rows).map(|(_, ambiguity)| ambiguity).min();
+        let prose_ambiguities = self.prose_ambiguities.into_iter().filter(|_| self.has_unescaped_quote);
+        let first = self
+            .ambiguities
+            .into_iter()
+            .chain(prose_ambiguities)
+            .filter(may_be_rows)
+            .map(|(_, ambiguity)| ambiguity)
+            .min();
         first.map_or(Ok(()), |(_, message)| bail!(message))
     }
 }

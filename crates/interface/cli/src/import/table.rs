@@ -58,7 +58,7 @@ impl Table {
             let is_rejected = record.has_misplaced_quote()? || table.check_cell_count(record.cells).is_err();
             ensure!(
                 !table.is_header(record.cells, &names),
-                "line {} is a header with other columns; import each file by itself",
+                "line {} is a header with other columns, or a row of column names; import each file by itself, or such a row as JSON",
                 record.line_number
             );
             if !trusts_quotes {
@@ -129,13 +129,17 @@ impl Table {
     }
 
     /// Returns whether `cells` has several of the header's `names`, one of them as its id, or without ids as its text.
+    /// The row `type,Type,text` is none: it repeats its id, and does not name the id column once.
     fn is_header(&self, cells: &ByteRecord, names: &[String]) -> bool {
         let is_name = |cell: &[u8], name: &str| {
             !name.is_empty() && is_same_name(String::from_utf8_lossy(cell).trim_matches(['\u{feff}', '"']), name)
         };
         let find_column = |role| self.columns.iter().find(|column| column.role == role);
         let cell = find_column(Role::Id).or(find_column(Role::Text)).and_then(|column| cells.get(column.indexes[0]));
-        cell.is_some_and(|cell| cell.len() <= MAX_FIELD_NAME_BYTES && names.iter().any(|name| is_name(cell, name)))
+        let cell = cell.filter(|cell| cell.len() <= MAX_FIELD_NAME_BYTES);
+        let Some(name) = cell.and_then(|cell| names.iter().find(|name| is_name(cell, name))) else { return false };
+        let occurs_once = |name| cells.iter().filter(|cell| is_name(cell, name)).count() == 1;
+        find_column(Role::Id).is_none_or(|id_column| occurs_once(name) || occurs_once(&id_column.name))
             && self
                 .columns
                 .iter()

@@ -300,6 +300,23 @@ fn a_second_header_with_other_columns_is_refused() {
 }
 
 #[test]
+fn a_row_that_repeats_a_column_name_as_its_id_is_no_header() {
+    let table = "id,text,type\n1,a,b\ntype,Type,text\nid,ID,text\ntext,text,type\n";
+    assert_eq!(select_values(table, &[], "/id"), json!(["1", "type", "id", "text"]));
+    expect_refusal("id,text,tag\n1,a,b\ntag,tag,id,text\n", "", "line 3 is a header");
+}
+
+#[test]
+fn an_unescaped_quote_shows_that_quotes_around_prose_may_be_stray() {
+    for (header, end) in [("text", ""), ("text,status", ",")] {
+        let rows = format!("{header}\n\"5 inch{end}\nscreen 24\"{end}\n");
+        expect_refusal(&format!("{rows}a 27\" screen{end}\n"), "", "a quote on line 2 joins 2 lines");
+        let texts = select_values(format!("{rows}\"a 27\"\" screen\"{end}\n"), &[], "/text");
+        assert_eq!(texts, json!([format!("5 inch{end}\nscreen 24"), "a 27\" screen"]));
+    }
+}
+
+#[test]
 fn a_padded_or_signed_amount_is_a_number() {
     for (name, cell, expected) in [("price", "09.99", 9.99), ("lat", "+48.858370123", 48.858370123)] {
         let table = format!("id,text,{name}\n1,a,{cell}\n2,b,12.50\n");
