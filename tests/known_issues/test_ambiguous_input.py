@@ -15,17 +15,12 @@ def test_phrase_of_several_scripts_skips_no_character_at_analyzer_version_2():
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the index lacks a term of the query")
-@pytest.mark.parametrize(
-    ("route", "options", "query", "text"),
-    [("count", {}, '"ที่3"', "วันที่3"), ("delete_by_query", {"dry_run": True}, "王小明", "王\u2060小明")],
-)
-def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run(route, options, query, text):
-    with Cluster(1) as cluster:
+@pytest.mark.parametrize(("query", "text"), [('"ที่3"', "วันที่3"), ('"王小明"', "王\u2060小明")])
+def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run_at_analyzer_version_2(query, text):
+    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version=2")) as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1", "text": text}])
-        request = {"text": query, "syntax": "simple", **options}
-        response = cluster.send_checked(1, "POST", f"{collection}/{route}", request)
-        assert response["count" if route == "count" else "matched"] == 1
+        assert list(cluster.scroll_documents(collection, text=query, syntax="simple")) == ["1"]
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the file is also valid with fewer rows")
@@ -34,11 +29,3 @@ def test_import_reads_two_rows_or_refuses_the_file(tmp_path, content):
     (tmp_path / "rows").write_text(content)
     result = run_command("import", "tickets", tmp_path / "rows", "--dry-run")
     assert len(result.stdout.splitlines()) == (2 if result.returncode == 0 else 0)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the candidates need a term for each part of the number")
-def test_deletion_selects_a_long_number_with_a_comma():
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "text": "1234567,89"}])
-        assert cluster.send_checked(1, "POST", f"{collection}/delete_by_query", {"text": "1234567,89"})["deleted"] == 1

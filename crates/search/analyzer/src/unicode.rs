@@ -33,7 +33,7 @@ pub(crate) fn split_words(text: &str, buffers: &mut Buffers, emit: &mut dyn FnMu
     let Buffers { normalized, word } = buffers;
     normalized.normalize(text);
     let text = normalized.as_str();
-    for (kind, run) in split_runs(text).take_while(|_| !should_stop(20)) {
+    for (kind, run) in split_runs(text, is_mark).take_while(|_| !should_stop(20)) {
         let mut emit_range = |range: Range<usize>| {
             let range = run.start + range.start..run.start + range.end;
             word.clear();
@@ -47,14 +47,15 @@ pub(crate) fn split_words(text: &str, buffers: &mut Buffers, emit: &mut dyn FnMu
                 }
             }
         } else {
-            split_bigrams(&text[run.clone()], emit_range);
+            split_bigrams(&text[run.clone()], is_mark, emit_range);
         }
     }
 }
 
-/// Emits each pair of adjacent characters of `run`, or its only character. A character includes its combining marks.
-pub(crate) fn split_bigrams(run: &str, mut emit: impl FnMut(Range<usize>)) {
-    let mut boundaries = run.char_indices().filter(|&(_, character)| !is_mark(character)).map(|(offset, _)| offset);
+/// Emits each pair of adjacent characters of `run`, or its only character. A character includes the
+/// following ones for which `is_extender`.
+pub(crate) fn split_bigrams(run: &str, is_extender: impl Fn(char) -> bool, mut emit: impl FnMut(Range<usize>)) {
+    let mut boundaries = run.char_indices().filter(|&(_, character)| !is_extender(character)).map(|(offset, _)| offset);
     let mut start = boundaries.next().unwrap_or(0);
     if let Some(mut middle) = boundaries.next() {
         for end in boundaries.take_while(|_| !should_stop(20)) {
@@ -65,13 +66,17 @@ pub(crate) fn split_bigrams(run: &str, mut emit: impl FnMut(Range<usize>)) {
     emit(start..run.len());
 }
 
-/// Returns the maximal runs of one kind. A combining mark continues the run of its base.
-pub(crate) fn split_runs(text: &str) -> impl Iterator<Item = (RunKind, Range<usize>)> {
+/// Returns the maximal runs of one kind. A character for which `is_extender` continues any run.
+pub(crate) fn split_runs(
+    text: &str,
+    is_extender: impl Fn(char) -> bool,
+) -> impl Iterator<Item = (RunKind, Range<usize>)> {
     let mut start = 0;
     std::iter::from_fn(move || {
         let mut characters = text[start..].char_indices();
         let kind = classify_character(characters.next()?.1);
-        let next_run = characters.find(|&(_, character)| classify_character(character) != kind && !is_mark(character));
+        let next_run =
+            characters.find(|&(_, character)| classify_character(character) != kind && !is_extender(character));
         let run = start..next_run.map_or(text.len(), |(offset, _)| start + offset);
         start = run.end;
         Some((kind, run))

@@ -100,6 +100,6 @@ fn versions_2_and_3_are_unchanged_where_they_differ() {
     );
     assert_eq!(
         [2, 3].map(|version| hash_mixed_text_and_every_character(version, &text)),
-        [13_539_554_620_631_037_957, 12_621_343_789_687_922_527]
+        [13_539_554_620_631_037_957, 16_150_239_847_224_123_401]
     );
 }

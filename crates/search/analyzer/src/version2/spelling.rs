@@ -29,6 +29,13 @@ impl Spelling {
         let characters = text.chars().map(|character| if is_space(character) { ' ' } else { character });
         let mut spelling = Self::default();
         for character in characters.take_while(|_| !should_stop(30)).nfkc() {
+            // An accent without a letter, such as the NFKC form of `´`, is in no word.
+            if is_mark(character)
+                && CharacterClass::new(character) == CharacterClass::Alphanumeric
+                && !spelling.text.ends_with(|last| CharacterClass::new(last).is_word())
+            {
+                continue;
+            }
             let character = if HYPHENS.contains(&character) { '-' } else { character };
             fold_case(character.encode_utf8(&mut [0; 4]), &mut spelling.text);
             spelling.is_uppercase.resize(spelling.text.len(), character.is_uppercase());

@@ -34,14 +34,15 @@ pub(super) fn write_chunk(
     writer: &mut TokenWriter<'_, impl FnMut(Token<'_>)>,
 ) {
     let Buffers { normalized, words, spans } = buffers;
-    let mut source_offset = chunk.start;
+    let (mut source_offset, version) = (chunk.start, writer.version);
     for piece in text[chunk].split_inclusive(TRADEMARK_SIGNS) {
         normalized.normalize(piece.trim_end_matches(TRADEMARK_SIGNS));
         let mut scanner = Scanner { normalized, text: normalized.as_str(), source_offset, words, spans, writer };
-        for (kind, run) in split_runs(scanner.text).take_while(|_| !should_stop(100)) {
+        for (kind, run) in split_runs(scanner.text, |next| is_extender(next, version)).take_while(|_| !should_stop(100))
+        {
             match kind {
                 RunKind::Spaced => scanner.write_spaced_run(run),
-                _ => scanner.write_bigrams(run, kind == RunKind::Cjk),
+                _ => scanner.write_bigrams(run, kind == RunKind::Cjk || version >= 3),
             }
         }
         source_offset += piece.len();
@@ -114,15 +115,17 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
     /// From version 3 on, each character has a position. In version 2 the last one shares that of its bigram, so a phrase
     /// can skip or repeat a character at the end of a run: `3月` matches `3个月`, and `東京都` matches `東京、京都`.
     fn write_bigrams(&mut self, run: Range<usize>, has_unigrams: bool) {
-        split_bigrams(&self.text[run.clone()], |range| {
+        let version = self.writer.version;
+        let is_extender = |character| is_extender(character, version);
+        split_bigrams(&self.text[run.clone()], is_extender, |range| {
             let (start, end) = (run.start + range.start, run.start + range.end);
             if should_stop(200) {
                 return;
             }
-            let second = self.text[start..end].char_indices().filter(|&(_, character)| !is_mark(character)).nth(1);
+            let second = self.text[start..end].char_indices().filter(|&(_, character)| !is_extender(character)).nth(1);
             let first = second.map(|(offset, _)| start..start + offset);
             let mut last = second.filter(|_| end == run.end).map(|(offset, _)| start + offset..end);
-            let unigrams = first.into_iter().chain(last.take_if(|_| self.writer.version < 3));
+            let unigrams = first.into_iter().chain(last.take_if(|_| version < 3));
             unigrams.filter(|_| has_unigrams).for_each(|unigram| self.write_unigram(unigram));
             self.writer.write_word(&self.text[start..end], self.map_to_source(start..end));
             if let Some(last) = last {
@@ -137,6 +140,11 @@ impl<E: FnMut(Token<'_>)> Scanner<'_, '_, E> {
     fn write_unigram(&mut self, range: Range<usize>) {
         self.writer.write_form(TokenKind::Part, &self.text[range.clone()], self.map_to_source(range));
     }
+}
+
+/// Returns whether `character` belongs to the one before it. In version 2, a format character ends a run of bigrams.
+fn is_extender(character: char, version: u8) -> bool {
+    is_mark(character) || (version >= 3 && character != '\u{200b}' && is_invisible(character))
 }
 
 /// Returns the range of `word` with the symbols that belong to it, as in `c++`, `c#`, `.net`, `@sam`, `$5` and `5%`.

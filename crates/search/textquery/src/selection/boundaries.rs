@@ -81,13 +81,17 @@ impl FieldText {
         Self { numbers: list_numbers(&spelling.text), spelling }
     }
 
+    /// Returns the one of the text's long numbers that has digits on both sides of `offset`.
+    pub fn find_number(&self, offset: usize) -> Option<&Number> {
+        find_enclosing_number(&self.numbers, offset)
+    }
+
     /// Returns whether the identifier in the non-empty `range` is no part of a longer one, or with `is_prefix`, begins one.
     pub fn is_whole(&self, range: Range<usize>, is_prefix: bool) -> bool {
         let text = &self.spelling.text;
         let (before, after) = (Side::new(text[..range.start].chars().rev()), Side::new(text[range.end..].chars()));
         let is_long = count_digits(&text[range.clone()]) >= *PHONE_DIGITS.start();
-        let divides_number =
-            |offset| find_enclosing_number(&self.numbers, offset).is_some_and(|number| is_long || number.has_prefix);
+        let divides_number = |offset| self.find_number(offset).is_some_and(|number| is_long || number.has_prefix);
         let (first_part, last_part) = self.find_outer_parts(range.clone());
         // Underscores on both sides are emphasis.
         let underscores = [&before, &after].map(|side| side.gap.starts_with('_'));
@@ -103,7 +107,8 @@ impl FieldText {
                     && self.continues_after(last_part, &after)));
         let is_boundary = |offset| {
             let (before, after) = text.split_at(offset);
-            !(before.ends_with(char::is_numeric) && after.starts_with(char::is_numeric) || after.starts_with(is_mark))
+            !(before.ends_with(char::is_numeric) && after.starts_with(char::is_numeric)
+                || before.ends_with(is_word_character) && after.starts_with(is_mark))
         };
         is_boundary(range.start) && !starts_inside && (is_prefix || (is_boundary(range.end) && !ends_inside))
     }
@@ -124,9 +129,10 @@ impl FieldText {
     /// It also separates long numbers in a path, and a phone number with an area code in `range` from a local one.
     fn separates_numbers(&self, offset: usize, range: &Range<usize>) -> bool {
         let (before, after) = (&self.spelling.text[..offset], &self.spelling.text[offset + 1..]);
-        let start = find_enclosing_number(&self.numbers, offset.saturating_sub(1))
+        let start = self
+            .find_number(offset.saturating_sub(1))
             .map_or_else(|| before.trim_end_matches(is_digit).len(), |number| number.range.start);
-        let length = find_enclosing_number(&self.numbers, offset + 2).map_or_else(
+        let length = self.find_number(offset + 2).map_or_else(
             || after.len() - after.trim_start_matches(is_digit).len(),
             |number| number.range.end - offset - 1,
         );

@@ -1,21 +1,20 @@
 //! The parts of a deletion's text that a document must have as they are written, which is all but its plain words.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch};
+use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch, TokenKind};
 use raftsearch_runtime::should_stop;
 
 use super::boundaries::{CLOSING_BRACKETS, FieldText, OPENING_BRACKETS, is_word_character};
-use super::numbers::{
-    PHONE_DIGITS, collect_digits, find_enclosing_number, is_digit, is_group_separator, is_grouped_number, list_numbers,
-};
+use super::numbers::{PHONE_DIGITS, collect_digits, is_digit, is_group_separator, is_grouped_number};
 use crate::tokens::{TokenList, is_unspaced};
 
 /// More than a phone number has, with its punctuation.
 const MAX_PHONE_BYTES: usize = 48;
 
 /// A case-folded text that matches only whole.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Literal {
     pub text: String,
     /// The digits of a phone number, which match a whole number with any punctuation.
@@ -86,40 +85,79 @@ fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
     is_grouped_number(&text[start - usize::from(text[..start].ends_with('+'))..end]).then_some(start..end)
 }
 
-/// Returns the ranges of the literals in the case-folded query `text`, in order. With `is_prefix`, anything may
-/// follow the text.
-pub(super) fn find_literals(analyzer: Analyzer, text: &str, is_prefix: bool) -> Vec<Range<usize>> {
-    let (numbers, mut scratch) = (list_numbers(text), Scratch::default());
-    let is_in_number = |offset| find_enclosing_number(&numbers, offset).is_some();
-    let mut ranges = Vec::new();
-    let is_space = |offset, next| CharacterClass::new(next) == CharacterClass::Separator && !is_in_number(offset);
-    let is_in_prefix = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '"';
+/// Returns the ranges of the literals in the spelling of `query`, in order. With `is_prefix`, anything may follow it.
+pub(super) fn find_literals(analyzer: Analyzer, query: &FieldText, is_prefix: bool) -> Vec<Range<usize>> {
+    let (text, mut scratch, mut ranges) = (query.spelling.text.as_str(), Scratch::default(), Vec::new());
+    let is_space =
+        |offset, next| CharacterClass::new(next) == CharacterClass::Separator && query.find_number(offset).is_none();
     for chunk in split_range(text, 0..text.len(), is_space) {
-        let is_url = text[chunk.clone()].contains("://");
-        let is_delimiter = |offset, next| match CharacterClass::new(next) {
-            CharacterClass::Punctuation if next == ',' => !is_url && !is_in_amount(text, offset),
-            CharacterClass::Punctuation if next.is_ascii() && is_url => "<>\"".contains(next),
-            CharacterClass::Punctuation => !"-./:'?!*".contains(next) && !is_in_number(offset),
-            _ => false,
-        };
-        for range in split_range(text, chunk.clone(), is_delimiter).take_while(|_| !should_stop(1000)) {
-            let word = trim_punctuation(text, range.clone());
-            if word.is_empty() {
-                continue;
-            }
-            let has_ending = word.end < text.len();
-            let word = word.start..text[word.end..].strip_prefix("'s").map_or(word.end, |rest| text.len() - rest.len());
-            let tag = add_brackets(text, word.clone());
-            // The punctuation of `ORD-*` and `(SPAM)*` ends no sentence.
-            if is_prefix && has_ending && text[range.end..].chars().all(is_in_prefix) {
-                let is_enclosed = text[chunk.start..range.start] == *"(" && range.end < text.len();
-                ranges.push(if is_enclosed { chunk.start } else { tag.start }..text.len());
-                return ranges;
-            } else if has_identifier(analyzer, &text[word.clone()], &mut scratch) {
-                ranges.push(word);
-            } else if tag != word || text[word].contains(|next| next == '*' || is_unspaced(next)) {
-                ranges.push(tag);
-            }
+        let parts = split_chunk(analyzer, query, chunk.clone(), is_prefix, &mut scratch);
+        if parts.is_empty() || are_parts_whole(analyzer, query, chunk.clone(), &parts, &mut scratch) {
+            ranges.extend(parts);
+        } else {
+            // A document is divided in the same way, so it would have none of the parts of `1234567,89`.
+            let word = trim_punctuation(text, chunk.clone());
+            let word = word.start.min(parts[0].start)..word.end.max(parts[parts.len() - 1].end);
+            ranges.push(if query.is_whole(word.clone(), false) { word } else { chunk });
+        }
+    }
+    ranges
+}
+
+/// Returns whether `query` itself has the literals `parts` of its `chunk` whole, and the words between them.
+fn are_parts_whole(
+    analyzer: Analyzer,
+    query: &FieldText,
+    chunk: Range<usize>,
+    parts: &[Range<usize>],
+    scratch: &mut Scratch,
+) -> bool {
+    let mut collect_words = |range: Range<usize>| {
+        let list = TokenList::new(analyzer.to_standard(), &query.spelling.text[range], scratch);
+        let words = list.tokens.iter().filter(|token| token.kind != TokenKind::Part);
+        BTreeSet::from_iter(words.map(|token| list.get_term(token).to_owned()))
+    };
+    let chunk_words = collect_words(chunk.clone());
+    let gap_starts = std::iter::once(chunk.start).chain(parts.iter().map(|part| part.end));
+    let mut gaps = gap_starts.zip(parts.iter().map(|part| part.start).chain([chunk.end]));
+    parts.iter().all(|part| should_stop(1000) || query.is_whole(part.clone(), false))
+        && gaps.all(|(start, end)| start >= end || collect_words(start..end).is_subset(&chunk_words))
+}
+
+/// Returns the ranges of the literals in the whitespace-delimited `chunk` of `query`.
+fn split_chunk(
+    analyzer: Analyzer,
+    query: &FieldText,
+    chunk: Range<usize>,
+    is_prefix: bool,
+    scratch: &mut Scratch,
+) -> Vec<Range<usize>> {
+    let (text, mut ranges) = (query.spelling.text.as_str(), Vec::new());
+    let is_in_prefix = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '"';
+    let is_url = text[chunk.clone()].contains("://");
+    let is_delimiter = |offset, next| match CharacterClass::new(next) {
+        CharacterClass::Punctuation if next == ',' => !is_url && !is_in_amount(text, offset),
+        CharacterClass::Punctuation if next.is_ascii() && is_url => "<>\"".contains(next),
+        CharacterClass::Punctuation => !"-./:'?!*".contains(next) && query.find_number(offset).is_none(),
+        _ => false,
+    };
+    for range in split_range(text, chunk.clone(), is_delimiter).take_while(|_| !should_stop(1000)) {
+        let word = trim_punctuation(text, range.clone());
+        if word.is_empty() {
+            continue;
+        }
+        let has_ending = word.end < text.len();
+        let word = word.start..text[word.end..].strip_prefix("'s").map_or(word.end, |rest| text.len() - rest.len());
+        let tag = add_brackets(text, word.clone());
+        // The punctuation of `ORD-*` and `(SPAM)*` ends no sentence.
+        if is_prefix && has_ending && text[range.end..].chars().all(is_in_prefix) {
+            let is_enclosed = text[chunk.start..range.start] == *"(" && range.end < text.len();
+            ranges.push(if is_enclosed { chunk.start } else { tag.start }..text.len());
+            break;
+        } else if has_identifier(analyzer, &text[word.clone()], scratch) {
+            ranges.push(word);
+        } else if tag != word || text[word].contains(|next| next == '*' || is_unspaced(next)) {
+            ranges.push(tag);
         }
     }
     ranges

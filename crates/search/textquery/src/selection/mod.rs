@@ -2,6 +2,8 @@
 //!
 //! An analyzer's terms are generous on purpose, and differ between its versions. So the index only supplies candidates,
 //! and the stored text decides: words by the current analyzer, and literals by their spelling and their boundaries.
+//!
+//! Invariant: a text selects the document that consists of it, or is refused.
 
 mod boundaries;
 mod candidates;
@@ -10,21 +12,21 @@ mod numbers;
 
 use std::collections::BTreeSet;
 
-use raftsearch_analyzer::{Analyzer, Scratch, Spelling, is_invisible, is_mark, list_markup};
+use raftsearch_analyzer::{Analyzer, Scratch, Spelling, list_markup};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{Content, Error, FieldWeights, Operator, Result, TextOptions};
+use raftsearch_model::{Content, Error, FieldWeights, Operator, PLAIN_TEXT_FIELD, Result, Text, TextOptions};
 use raftsearch_runtime::should_stop;
 
 use self::boundaries::FieldText;
-use self::candidates::{list_necessary_patterns, may_lack_term};
+use self::candidates::list_necessary_patterns;
 use self::literal::{Literal, find_literals, has_identifier};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
-use crate::tokens::{TokenList, is_unspaced};
+use crate::tokens::TokenList;
 use crate::{Clause, Role, TextQuery, is_same_field};
 
 /// A literal, and what the text demands of it.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Condition {
     literal: Literal,
     field: Option<String>,
@@ -82,14 +84,14 @@ impl TextSelection {
         }
 
         let items = iterate_items(analyzer, text, options.syntax).take(MAX_QUERY_TERMS + 1);
-        let items: Vec<_> = items.map(remove_wildcard).map(|item| (item, Spelling::new(item.text).text)).collect();
+        let items: Vec<_> = items.map(remove_wildcard).map(|item| (item, FieldText::new(item.text))).collect();
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
         let (mut word_items, mut candidate_items, mut conditions) = (Vec::new(), Vec::new(), BTreeSet::new());
         let (mut markup, mut scratch) = (BTreeSet::new(), Scratch::default());
-        for (item, spelling) in &items {
-            let (pieces, literals) = split_literals(analyzer, *item, spelling, options);
+        for (item, item_text) in &items {
+            let (pieces, literals) = split_literals(analyzer, *item, item_text, options);
             // The spelling has decoded character references, which can form further markup.
-            let sources = [item.text, spelling].into_iter().filter(|_| !item.is_excluded);
+            let sources = [item.text, &item_text.spelling.text].into_iter().filter(|_| !item.is_excluded);
             markup.extend(sources.flat_map(list_markup).map(str::to_lowercase));
             let is_identifier = |found: &Condition| has_identifier(analyzer, &found.literal.text, &mut scratch);
             if item.is_excluded && pieces.is_empty() && literals.is_empty() {
@@ -131,23 +133,38 @@ impl TextSelection {
         let mut candidates = parse(index_analyzer, &candidate_items)?;
         // Version 1 has no term for a stop word, nor for the words of `Name:Müller` or `M&uuml;ller`.
         let mut has_all_terms = index_analyzer.get_version() > 1;
-        // A literal omits its format characters, but no bigram of the index spans one.
-        has_all_terms &= !(text.contains(is_unspaced) && text.contains(|next| is_invisible(next) && !is_mark(next)));
         for condition in conditions.iter().filter(|condition| condition.role != Role::Excluded) {
             has_all_terms &= add_terms(&mut candidates, index_analyzer, condition) || operator != Operator::Or;
         }
         candidates.match_every_language(index_analyzer);
         // In version 2, the term of `O'Brien` is only a prefix of that of `O'Brien's`.
-        let names = items.iter().flat_map(|(_, spelling)| spelling.split(' ')).filter(|word| word.contains('\''));
+        let names = items.iter().flat_map(|(_, text)| text.spelling.text.split(' ')).filter(|word| word.contains('\''));
         let name_terms = BTreeSet::from_iter(names.flat_map(|name| index_analyzer.analyze_query(name)));
         for pattern in candidates.patterns.iter_mut().filter(|pattern| name_terms.contains(&pattern.term)) {
             if pattern.prefix.as_ref().is_none_or(|prefix| prefix.starts_with(&pattern.term)) {
                 pattern.prefix = Some(pattern.term.clone());
             }
         }
+        let own_text = create_own_text(text, items.iter().map(|(item, _)| item));
+        has_all_terms = has_all_terms && has_all_clauses(index_analyzer, &candidates, &own_text);
         let candidate_query = (has_all_terms && !candidates.clauses.is_empty()).then_some(candidates);
         let words = TextQuery { field_weights: hidden_weights, ..parse(analyzer, &word_items)? };
-        Ok(Self { analyzer, words, weights, conditions, markup, candidate_query })
+        let selection = Self { analyzer, words, weights, conditions, markup, candidate_query };
+        if !selection.remove_restrictions().matches(&Content { text: Some(own_text), ..Content::default() }) {
+            return refuse(
+                "would not match an identical document, because its words join into a longer number or into markup, or have invisible characters; quote such a part, send it by itself with the `syntax` \"plain\", or delete by id",
+            );
+        }
+        Ok(selection)
+    }
+
+    /// Returns the selection without its exclusions and field weights.
+    fn remove_restrictions(&self) -> Self {
+        let mut words = TextQuery { field_weights: FieldWeights::new(), ..self.words.clone() };
+        words.clauses.retain(|clause| clause.role != Role::Excluded);
+        let conditions = self.conditions.iter().filter(|condition| condition.role != Role::Excluded).cloned().collect();
+        let (weights, markup) = (FieldWeights::new(), self.markup.clone());
+        Self { analyzer: self.analyzer, words, weights, conditions, markup, candidate_query: None }
     }
 
     /// Returns whether the document with `content` is selected. It reads the text and the language.
@@ -197,6 +214,27 @@ impl TextSelection {
     }
 }
 
+/// Returns the text of the document that consists of the query `text`. If its `items` name fields or exclude words, each
+/// required one is a field.
+fn create_own_text<'a>(text: &str, items: impl Iterator<Item = &'a Item<'a>> + Clone) -> Text {
+    if items.clone().all(|item| item.field.is_none() && !item.is_excluded) {
+        return Text::Plain(text.into());
+    }
+    let create_field = |item: &Item<'_>| (item.field.unwrap_or(PLAIN_TEXT_FIELD).into(), item.text.into());
+    Text::Fields(items.filter(|item| !item.is_excluded).map(create_field).collect())
+}
+
+/// Returns whether the terms of `text` match each clause of `query`, whatever the weights of its fields.
+fn has_all_clauses(analyzer: Analyzer, query: &TextQuery, text: &Text) -> bool {
+    let query = TextQuery { field_weights: FieldWeights::new(), ..query.clone() };
+    let (mut matcher, mut missing_clauses) = (FieldMatcher::new(analyzer, &query), Vec::from_iter(&query.clauses));
+    for (name, text) in list_fields(text).into_iter().take_while(|_| !should_stop(20 * query.patterns.len())) {
+        let matches = matcher.match_field(name, text);
+        missing_clauses.retain(|clause| !matches.has_match(&query, clause));
+    }
+    missing_clauses.is_empty()
+}
+
 /// Returns `item` without the wildcard in its text. The asterisks of `*spam*` are emphasis, and no wildcard.
 fn remove_wildcard(item: Item<'_>) -> Item<'_> {
     let has_wildcard = item.has_wildcard && (item.is_quoted || !item.text.starts_with('*'));
@@ -204,23 +242,18 @@ fn remove_wildcard(item: Item<'_>) -> Item<'_> {
     Item { text, has_wildcard, ..item }
 }
 
-/// Splits `item`, whose case-folded text is `spelling`, into its literals and the pieces with words between them.
+/// Splits `item`, whose text is `item_text`, into its literals and the pieces with words between them.
 fn split_literals<'a>(
     analyzer: Analyzer,
     item: Item<'a>,
-    spelling: &'a str,
+    item_text: &'a FieldText,
     options: &TextOptions,
 ) -> (Vec<Item<'a>>, Vec<Condition>) {
     let has_words = |text| !analyzer.analyze_query(text).is_empty();
     let has_prefix = item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded);
     let (mut pieces, mut conditions, mut start) = (Vec::new(), Vec::new(), 0);
-    let ranges = match spelling.trim() {
-        phrase if item.is_quoted && may_lack_term(analyzer, phrase) => {
-            Vec::from_iter(spelling.find(phrase).map(|start| start..start + phrase.len()))
-        }
-        _ => find_literals(analyzer, spelling, has_prefix),
-    };
-    let mut ranges = ranges.into_iter().peekable();
+    let spelling = item_text.spelling.text.as_str();
+    let mut ranges = find_literals(analyzer, item_text, has_prefix).into_iter().peekable();
     while let Some(range) = ranges.next() {
         let text = &spelling[start..range.start];
         pieces.push(Item { text, text_with_field: None, has_wildcard: false, is_unfinished: false, ..item });

@@ -350,7 +350,7 @@ fn a_script_without_spaces_matches_as_written() {
         ("价格100", &["价格100元"], &["价格100,50元", "价格100,000元"]),
         ("\"山田 太郎\"", &["山田\n 太郎様"], &["山田の太郎", "太郎 山田"]),
         ("๑๒", &["ห้อง๑๒"], &["๑๒๓"]),
-        ("\"ที่3 ok\"", &["วันที่3 OK"], &["ok วันที่3"]),
+        ("\"ที่3 ok\"", &["วันที่3 OK", "วันที่3, ok"], &["ok วันที่3"]),
         ("\"late refu\"*", &["late refund"], &["refund late"]),
     ];
     for operator in ["and", "or"] {
@@ -391,7 +391,36 @@ fn the_last_punctuation_of_a_prefix_may_have_an_asterisk() {
 fn a_word_without_spaces_matches_with_its_format_characters() {
     let cases: &[Case] = &[
         ("မြန်\u{200c}မာ", &["မြန်\u{200c}မာ", "မြန်မာ"], &["မာ မြန်"]),
+        ("မြန်မာ", &["မြန်\u{200c}မာ", "မြန\u{200c}်မာ"], &["မြန် မာ"]),
+        ("王小明", &["王\u{2060}小明", "请王小\u{ad}明来"], &["王\u{200b}小明", "小明\u{2060}王"]),
         ("王\u{2060}小明", &["请联系王\u{2060}小明", "王小明"], &["王 李小明"]),
+    ];
+    check_cases(&["standard"], &json!({}), cases);
+}
+
+#[test]
+fn a_word_whose_parts_are_not_whole_in_it_matches_as_written() {
+    let cases: &[Case] = &[
+        (
+            "1234567,89",
+            &["1234567,89", "paid 1234567,89.", "1234567,\u{200e}89"],
+            &["1234567 89", "1234567,891", "1234567"],
+        ),
+        ("paid (48213,100).", &["48213,100 paid"], &["paid 48213 100"]),
+        ("3,14159265", &["is 3,14159265"], &["3 of 14159265", "13,14159265"]),
+        ("48213,48214", &["48213,48214", "48214 and 48213"], &["48213"]),
+    ];
+    for syntax in ["plain", "simple"] {
+        check_cases(&["standard", "english"], &json!({"syntax": syntax}), cases);
+    }
+}
+
+#[test]
+fn an_accent_without_a_letter_is_no_part_of_a_word() {
+    let cases: &[Case] = &[
+        ("´PROJ-12´", &["´PROJ-12´", "PROJ-12"], &["PROJ-123"]),
+        ("PROJ-12", &["´PROJ-12´", "\u{301}PROJ-12"], &["PROJ-12\u{301}"]),
+        ("\u{e48}วัน", &["\u{e48}วัน"], &["ที่วัน"]),
     ];
     check_cases(&["standard"], &json!({}), cases);
 }

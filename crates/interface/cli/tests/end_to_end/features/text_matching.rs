@@ -154,6 +154,14 @@ fn a_phrase_skips_no_character_at_the_end_of_a_run() {
 }
 
 #[test]
+fn a_word_without_spaces_is_found_in_a_longer_or_interrupted_run() {
+    let texts = ["วันที่3", "วันที่30", "ທີ່ນີ້", "王\u{2060}小明", "မြန်\u{200c}မာ", "王\u{200b}李小明"];
+    let cases = [("\"ที่3\"", "1"), ("ที่", "1 2"), ("ນີ້", "3"), ("\"王小明\"", "4"), ("\"မြန်မာ\"", "5"), ("\"王李\"", "")];
+    let cluster = TestCluster::get_shared();
+    check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+}
+
+#[test]
 fn a_labelled_value_is_a_phrase_in_its_field_or_after_its_label() {
     for version in [2, 3] {
         let arguments = vec![format!("--hold-cluster-version={version}")];

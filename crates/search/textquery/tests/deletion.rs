@@ -1,0 +1,73 @@
+//! A deletion selects the documents that have its text, under every analyzer version.
+
+use proptest::prelude::*;
+use proptest::sample::select;
+use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_model::{Content, FieldWeights, Operator, Result, Syntax, Text, TextOptions};
+use raftsearch_textquery::{TermMatcher, TextSelection};
+
+/// The parts of generated texts, separated by `|`.
+const FRAGMENTS: &str = "*|(|)|[|]|'|’|´|-|+|/|:|.|,|,|@|#|$|%|_| | | | |'s|://|John|the|running|Müller|PROJ-12|jo@example.com|\
+    202-555-0143|(202) 555 0143|48213|1234567|89|1,000|１２３|王小明|订|ジョン|ｶﾞ|・|ก|น้ำ|\u{e48}|ကျွန်|한글|\u{200d}|\u{ad}|\u{fe0f}|\u{301}|\
+    \u{200b}|İ|ﬁ|½|™|😀|&amp;|&#39;";
+
+fn parse_selection(analyzer: Analyzer, text: &str, syntax: Syntax) -> Result<TextSelection> {
+    let options = TextOptions { syntax, operator: Operator::And, ..TextOptions::default() };
+    TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &[], false)
+}
+
+/// Returns whether an index of `analyzer` supplies the document with `text`, and `selection` matches it.
+fn is_selected(analyzer: Analyzer, selection: &TextSelection, text: &str) -> bool {
+    let (candidates, mut terms) = (selection.candidate_query.clone().unwrap_or_default(), Vec::new());
+    analyzer.analyze(text, &mut Scratch::default(), |term, position, _| terms.push((term.to_owned(), position)));
+    let list_positions = |pattern| {
+        let mut matcher = TermMatcher::new(pattern);
+        terms.iter().filter(|(term, _)| matcher.matches(term)).map(|&(_, position)| position.into()).collect()
+    };
+    let positions: Vec<Vec<u64>> = candidates.patterns.iter().map(list_positions).collect();
+    candidates.clauses.iter().all(|clause| !clause.list_match_starts(&positions).is_empty())
+        && selection.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() })
+}
+
+fn generate_analyzer() -> impl Strategy<Value = Analyzer> {
+    (select(vec!["standard", "english", "german"]), 1..=3u32)
+        .prop_map(|(name, version)| Analyzer::new(name, version).unwrap())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(5000) })]
+
+    #[test]
+    fn a_text_selects_the_documents_that_have_it_or_is_refused(
+        fragments in prop::collection::vec(select(Vec::from_iter(FRAGMENTS.split('|'))), 1..7),
+        analyzer in generate_analyzer(),
+    ) {
+        let text = fragments.concat();
+        if let Ok(selection) = parse_selection(analyzer, &text, Syntax::Plain) {
+            for document in [text.clone(), format!("Dear team, {text} is wrong")] {
+                prop_assert!(is_selected(analyzer, &selection, &document), "{document:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn format_characters_hide_no_word_of_a_script_without_spaces(
+        characters in prop::collection::vec((select(Vec::from_iter("王小ジกที่မြန်".chars())), "[\u{200c}\u{2060}]?"), 1..8),
+        (prefix, suffix) in ("[ก王 ]?", "[ก王 ]?"),
+        analyzer in generate_analyzer(),
+    ) {
+        let text = String::from_iter(['ม'].iter().chain(characters.iter().map(|(character, _)| character)));
+        let interrupted = String::from_iter(characters.iter().map(|(character, format)| format!("{format}{character}")));
+        let document = format!("{prefix}ม{interrupted}{suffix}");
+        // NFKC reorders marks only if they are adjacent.
+        prop_assume!(raftsearch_analyzer::Spelling::new(&document).text.contains(&raftsearch_analyzer::Spelling::new(&text).text));
+        prop_assert!(is_selected(analyzer, &parse_selection(analyzer, &text, Syntax::Plain).unwrap(), &document), "{document:?}");
+    }
+}
+
+#[test]
+fn a_text_whose_words_would_not_match_it_is_refused() {
+    let analyzer = Analyzer::new("standard", 3).unwrap();
+    let error = parse_selection(analyzer, "offer <img src='a.png'>", Syntax::Simple).err().unwrap();
+    assert!(error.to_string().contains("would not match an identical document"), "{error}");
+}
