@@ -10,8 +10,23 @@
 
 **Cost.** None in terms or lengths. A space inside such a phrase is optional in the document: `"山田 太郎"` also finds `山田太郎`.
 
-**Open.** The output of version 2 cannot change. There, only a pair that ends in `月` tells the two texts apart, and the peer messages have no
-pattern for the end of a term. A reindex fixes it. `test_phrase_of_several_scripts_skips_no_character_at_analyzer_version_2` is an expected failure.
-
 **Independent test.** A model that wrote none of the fix compared 2,800 random phrases of mixed scripts with an oracle. None found an extra document,
-against 534 before. As before, a single Thai character beside another script is missed in a longer run.
+against 534 before. It found [a missed Thai character](bug-run-without-spaces-lacks-terms.md).
+
+## Under analyzer version 2
+
+Its output cannot change, only a pair that ends in `月` tells the two texts apart, and the peer messages have no pattern for the end of a term.
+
+**Fix.** The shard checks each match of such a phrase against the stored text, so no message changes. The combined index has no texts, and these searches bypass it.
+
+| Count of 10,378 matches among 40,000 paragraphs, in a dev build on a busy machine | Time |
+|---|---|
+| Without a check | 0.05 to 0.08 s |
+| Analyze each match again. Rejected, since 40,000 matches would reach the default timeout | 1.3 to 1.4 s |
+| Analyze only a text that has the character at the end of a longer run | 0.12 to 0.13 s |
+
+**Test.** The first test now runs at both versions. `a_phrase_skips_no_character_in_segments_of_analyzer_version_2` is beside it, and
+`a_phrase_that_needs_the_stored_text_searches_the_shards` is in the index's tests. Of 800 random phrases, 235 found more documents than under version 3 before, and 3 after,
+all like the manual's `東京、京都`. None lost a match.
+
+**Cost.** The table's. The shortcut sees the character only as it is written, so a text that also has it as a character reference or a compatibility form can keep its match.

@@ -21,7 +21,10 @@ shard also accepts the fingerprint of the rounded operations. Where that does no
 
 **Tests.** The two in `tests/test_upgrade.py` whose names have `first_release_rounded`. **Cost.** One more search for a deletion with such an integer.
 
-**Limit.** A search for the integer does not find the float. Its digits are lost, and thousands of integers round to it.
+**Limit.** A search for the integer does not find the float. No fix is possible. Release 0.1.0 stored 89014103211118510720, that number plus 1, and their float as the same
+value, which stands for 16,384 integers, and its filter matched all three. So a rule that matches the first matches the others. Adding the float to the operand was tried through
+`$in`. It also matched a float and another exact integer that were written after the upgrade. In a key's filter that would expose documents, and in a deletion destroy them.
+A user who accepts that can send this `$in`.
 
 **Independent test.** A model that did not write the fix stored 156 wide integers with 0.1.0, also in lists and objects. Every keyed retry returned its first result, and
 [a range passed the guard](bug-range-deletes-rounded-integer.md), which is fixed. It did not try cursors.

@@ -6,14 +6,6 @@ from support.cluster import Cluster
 from support.system import run_command
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the last character of a run shares the position of its pair")
-def test_phrase_of_several_scripts_skips_no_character_at_analyzer_version_2():
-    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version=2")) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "text": "3个月"}, {"id": "2", "text": "3月份"}])
-        assert list(cluster.scroll_documents(collection, text='"3月"', syntax="simple")) == ["2"]
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="the index lacks a term of the query")
 @pytest.mark.parametrize(("query", "text"), [('"ที่3"', "วันที่3"), ('"王小明"', "王\u2060小明")])
 def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run_at_analyzer_version_2(query, text):

@@ -72,19 +72,25 @@ impl TextLayout {
         fields.iter().try_fold(text, |rest, field| rest.get(field.byte_length as usize..)).is_some()
     }
 
+    /// Returns the part of each field in a `text` that fits.
+    pub fn split_fields<'a>(&self, mut text: &'a str) -> Vec<&'a str> {
+        let Self::Fields(fields) = self else { return vec![text] };
+        let take_field = |field: &Field| {
+            let part;
+            (part, text) = text.split_at(field.byte_length as usize);
+            part
+        };
+        fields.iter().map(take_field).collect()
+    }
+
     /// Reverses [`TextLayout::split_text`] for a `text` that fits.
     pub fn join_text(&self, text: String) -> Option<Text> {
         match self {
             Self::Absent => None,
             Self::Plain => Some(Text::Plain(text)),
             Self::Fields(fields) => {
-                let mut rest = text.as_str();
-                let take_field = |field: &Field| {
-                    let (text, later) = rest.split_at(field.byte_length as usize);
-                    rest = later;
-                    (field.name.clone(), text.to_owned())
-                };
-                Some(Text::Fields(fields.iter().map(take_field).collect()))
+                let parts = fields.iter().zip(self.split_fields(&text));
+                Some(Text::Fields(parts.map(|(field, part)| (field.name.clone(), part.to_owned())).collect()))
             }
         }
     }

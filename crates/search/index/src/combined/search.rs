@@ -10,7 +10,7 @@ use raftsearch_runtime::{run_uninterrupted, should_stop};
 use super::shared_tenant::search_tenants;
 use super::{CombinedIndex, CombinedView};
 use crate::hashing::{HashedKey, HashedTenant};
-use crate::search::StatisticsJoin;
+use crate::search::{StatisticsJoin, needs_stored_text};
 use crate::{Candidates, Query, Result, RowAddress, SearchPlan, View};
 
 /// A search follows no further shard after this many changes, and no shard that has more than four times as many.
@@ -50,7 +50,12 @@ impl CombinedIndex {
     ) -> Result<Option<Candidates>> {
         let mut has_failed = false;
         let lists_tenants = query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
-        if views.len() > 1 && self.settings.shards >= self.options.min_combined_shards && !lists_tenants {
+        let text = query.extension.as_ref().and_then(|extension| extension.text.as_ref());
+        if views.len() > 1
+            && self.settings.shards >= self.options.min_combined_shards
+            && !lists_tenants
+            && !text.is_some_and(|text| needs_stored_text(views[0].analyzer, text))
+        {
             self.search_count.fetch_add(1, Ordering::Relaxed);
             if let Some((combined, direct_indexes)) = self.catch_up(shards, views) {
                 self.search_counters[usize::from(!direct_indexes.is_empty())].increment(1);

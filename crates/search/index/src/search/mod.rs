@@ -27,6 +27,7 @@ use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
 
 pub use bm25::Bm25;
+pub(crate) use extended::needs_stored_text;
 pub use extended::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
 pub use options::{HitDetails, HitIdentity, RankingOptions};
 pub use query::{

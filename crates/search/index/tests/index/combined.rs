@@ -9,7 +9,7 @@ use raftsearch_index::{
     Candidates, CombinedIndex, Extension, Index, IndexOptions, Query, RowAddress, SearchPlan, SortQuery, View,
 };
 use raftsearch_model::{
-    Change, CollectionSettings, Content, Direction, DocumentKey, LogIndex, Metadata, ShardId, SortField, Syntax,
+    Change, CollectionSettings, Content, Direction, DocumentKey, LogIndex, Metadata, ShardId, SortField, Syntax, Text,
     TextOptions,
 };
 use raftsearch_runtime::MemoryBudget;
@@ -41,8 +41,12 @@ impl Node {
     }
 
     fn with_memory_limit(seed: u64, limit_bytes: u64) -> Self {
+        Self::with_settings(seed, limit_bytes, create_settings())
+    }
+
+    fn with_settings(seed: u64, limit_bytes: u64, settings: CollectionSettings) -> Self {
         let options = IndexOptions { max_memtable_rows: 16, min_combined_shards: 8, ..IndexOptions::default() };
-        let settings = CollectionSettings { shards: SHARD_COUNT, ..create_settings() };
+        let settings = CollectionSettings { shards: SHARD_COUNT, ..settings };
         let mut node = Self {
             host: Replica::new(seed, &options),
             combined: Arc::new(CombinedIndex::new(settings.clone(), options, DIRECTORY.into())),
@@ -187,6 +191,31 @@ fn shards_arrive_and_depart_without_a_rebuild() {
         node.check_searches(&current);
         views = current.0;
     }
+}
+
+#[test]
+fn a_phrase_that_needs_the_stored_text_searches_the_shards() {
+    let mut node = Node::with_settings(3, 32 << 30, CollectionSettings { analyzer_version: 2, ..create_settings() });
+    for text in ["3个月", "3月份"] {
+        let key = DocumentKey::new("tenant", text.to_owned());
+        let index = &mut node.shards[key.compute_shard(SHARD_COUNT) as usize].0;
+        node.log_index += 1;
+        let content = Content { text: Some(Text::Plain(text.into())), ..Content::default() };
+        apply_entry(index, node.log_index, &Entry::Write(vec![(key, Change::Put(content))]));
+        index.publish(node.log_index);
+    }
+    node.combined = Arc::new(CombinedIndex::new(node.settings.clone(), node.host.options.clone(), DIRECTORY.into()));
+    node.run_maintenance(5);
+    assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize);
+
+    let options = TextOptions { syntax: Syntax::Simple, ..TextOptions::default() };
+    let text = TextQuery::parse(Analyzer::new("standard", 2).unwrap(), "\"3月\"", &options, &Default::default()).ok();
+    let extension = Some(Box::new(Extension { text, ..Extension::default() }));
+    let query = Query { tenant: "tenant".into(), extension, ..Query::default() };
+    let (views, _) = node.pin_shards(1.0);
+    let (shards, views): (Vec<_>, Vec<&View>) = views.iter().map(|(shard, view)| (*shard, view.as_ref())).unzip();
+    let candidates = node.combined.search_views(&shards, &views, &query, |_| true).unwrap().unwrap();
+    assert_eq!(candidates.summary.unwrap().match_count, 1);
 }
 
 #[test]

@@ -149,8 +149,23 @@ fn a_phrase_skips_no_character_at_the_end_of_a_run() {
         ("\"3号楼\"*", "7"),
         ("\"เลขที่3 ห้อง\"", "8"),
     ];
-    let cluster = TestCluster::get_shared();
-    check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+    for version in [2, 3] {
+        let arguments = vec![format!("--hold-cluster-version={version}")];
+        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+        check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+    }
+}
+
+#[test]
+fn a_phrase_skips_no_character_in_segments_of_analyzer_version_2() {
+    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=2".into()]);
+    let collection = cluster.create_collection(json!({"dimensions": 1, "shards": 1})).remove(0);
+    let texts =
+        [json!({"a": "3个月", "b": "份"}), json!({"a": "一个月", "b": "3月5日"}), json!("3月月5"), json!("deleted")];
+    collection.load((1..).zip(texts).map(|(id, text): (u32, _)| json!({"id": id.to_string(), "text": text})));
+    collection.post("/delete_by_query", json!({"text": "deleted"})).expect_success();
+    collection.post("/purge", json!({})).expect_success();
+    check_ids(&collection, json!({"syntax": "simple"}), &[("\"3月\"", "2 3"), ("\"3月5\"", "2"), ("月 -3月", "1")]);
 }
 
 #[test]

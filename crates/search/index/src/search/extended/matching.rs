@@ -6,6 +6,7 @@ use raftsearch_textquery::{Clause, Role};
 
 use super::occurrences::{sum_by_row, unpack_position};
 use super::patterns::PatternReader;
+use super::run_ends::remove_skipping_starts;
 use super::weighting::RowLayouts;
 use crate::bitmap::{clear_trailing_bits, set_bits};
 use crate::search::lists::{TermList, TermLists};
@@ -40,7 +41,7 @@ impl ClauseMatcher<'_, '_> {
             let (target, inversion) = match clause.role {
                 Role::Optional => {
                     if needs_optional_clause {
-                        self.mark_clause(clause, &positions, &mut mask);
+                        self.mark_clause(clause, &positions, &mut mask)?;
                     }
                     continue;
                 }
@@ -49,7 +50,7 @@ impl ClauseMatcher<'_, '_> {
                 Role::Excluded => (&mut *eligible_mask, u64::MAX),
             };
             let mut clause_mask = vec![0; target.len()];
-            self.mark_clause(clause, &positions, &mut clause_mask);
+            self.mark_clause(clause, &positions, &mut clause_mask)?;
             combine_masks(target, &clause_mask, |all, rows| all & (rows ^ inversion));
         }
         combine_masks(&mut mask, eligible_mask, |all, rows| all & rows);
@@ -114,8 +115,11 @@ impl ClauseMatcher<'_, '_> {
         let positions = self.patterns.load_occurrences(self.scope)?.read_positions(&is_needed, &rows)?;
         let layouts = (!text.field_weights.is_empty()).then(|| RowLayouts::read(self.scope, &rows)).transpose()?;
         for group in text.synonyms.iter().take_while(|_| !should_stop(100)) {
-            let phrases = group.phrases.iter().filter(needs_positions);
-            let mut starts: Vec<_> = phrases.flat_map(|phrase| phrase.list_match_starts(&positions)).collect();
+            let mut starts = Vec::new();
+            for phrase in group.phrases.iter().filter(needs_positions) {
+                let phrase_starts = phrase.list_match_starts(&positions);
+                starts.extend(remove_skipping_starts(self.patterns, self.scope, phrase, phrase_starts)?);
+            }
             starts.sort_unstable();
             let mut frequencies = match &layouts {
                 Some(layouts) if !should_stop(0) => layouts.weigh_positions(text, group.pattern, &mut starts),
@@ -144,13 +148,18 @@ impl ClauseMatcher<'_, '_> {
     }
 
     /// Sets the bits of the eligible rows that satisfy `clause`, and possibly those of rows that are not eligible.
-    fn mark_clause(&self, clause: &Clause, positions: &[Vec<u64>], mask: &mut [u64]) {
+    fn mark_clause(&self, clause: &Clause, positions: &[Vec<u64>], mask: &mut [u64]) -> Result<(), Corruption> {
         clause.alternatives.iter().for_each(|&pattern| self.mark_pattern(pattern, mask));
         match clause.words[..] {
             [(pattern, _)] => self.mark_pattern(pattern, mask),
             _ if should_stop(mask.len()) => {}
-            _ => set_bits(mask, clause.find_starts(positions).map(|start| unpack_position(start).0)),
+            _ => {
+                let starts = clause.find_starts(positions).collect();
+                let starts = remove_skipping_starts(self.patterns, self.scope, clause, starts)?;
+                set_bits(mask, starts.into_iter().map(|start| unpack_position(start).0));
+            }
         }
+        Ok(())
     }
 
     /// Sets the bits of the live rows that have `pattern`, and possibly those of deleted rows.

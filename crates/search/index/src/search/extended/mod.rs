@@ -9,6 +9,7 @@ mod metadata;
 mod occurrences;
 mod patterns;
 mod query;
+mod run_ends;
 mod selection;
 mod tenants;
 mod visible_lengths;
@@ -23,6 +24,7 @@ use smallvec::smallvec;
 pub(super) use metadata::{compute_filter_mask, find_parsed_rows};
 pub(super) use patterns::PatternReader;
 pub use query::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
+pub(crate) use run_ends::needs_stored_text;
 pub(super) use tenants::list_tenants;
 
 use super::lists::TermLists;

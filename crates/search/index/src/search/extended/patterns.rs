@@ -31,7 +31,7 @@ pub(in crate::search) struct PatternReader<'a> {
     /// restrict fields are weighted.
     pub(super) derived: Vec<BTreeMap<usize, Frequencies>>,
     scopes: &'a Scopes<'a>,
-    analyzer: Analyzer,
+    pub(super) analyzer: Analyzer,
     visible_lengths: Option<VisibleLengths>,
     expander: RefCell<Option<Expander<'a>>>,
     /// By scope.
