@@ -20,6 +20,8 @@ use crate::{Recovery, RecoveryConfig, RecoveryError};
 const FIRST_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long it then waits for the other peers.
 const OTHER_PEERS_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long it waits in all for those whose handshakes have not ended or have timed out, as a slow link or disk causes.
+const SLOW_PEERS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a wait without timeout is logged.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -127,8 +129,11 @@ impl Startup {
             }
         } else if is_restart {
             let is_checked_by_any = |state: &State| state.peers.is_empty() || state.is_checked_by_peer();
+            let slow_peers_deadline = self.boot.runtime.now() + SLOW_PEERS_TIMEOUT;
             self.wait_with_timeout(FIRST_PEER_TIMEOUT, is_checked_by_any).await;
             self.wait_with_timeout(OTHER_PEERS_TIMEOUT, is_checked_by_all).await;
+            let timeout = slow_peers_deadline - self.boot.runtime.now();
+            self.wait_with_timeout(timeout, |state| !state.has_slow_unchecked_peer()).await;
             let is_admitted =
                 |state: &State| is_checked_by_any(state) || !state.peers.values().any(PeerState::is_refusing);
             while !self.wait_with_timeout(REPORT_INTERVAL, is_admitted).await {

@@ -207,6 +207,12 @@ impl State {
         unchecked.map(|(&node, _)| node).collect()
     }
 
+    /// Returns whether an unchecked peer may be running, because no handshake with it has ended except by a timeout.
+    pub fn has_slow_unchecked_peer(&self) -> bool {
+        let is_slow = |node| self.peers[node].last_error.is_none_or(|kind| kind == io::ErrorKind::TimedOut);
+        self.list_unchecked_peers().iter().any(is_slow)
+    }
+
     /// Returns a greeting for `recipient`, with the cluster's description if `is_description_needed`.
     pub fn create_greeting(&self, recipient: Option<NodeId>, is_description_needed: bool) -> Greeting {
         let peer = recipient.and_then(|node| self.peers.get(&node));

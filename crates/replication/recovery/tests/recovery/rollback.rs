@@ -1,7 +1,8 @@
 //! Old copies of a data directory.
 
 use raftsearch_recovery::DiskId;
-use raftsearch_simulation::DiskImage;
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::{DiskImage, LinkConditions};
 
 use crate::cluster::{Cluster, SECOND};
 
@@ -85,6 +86,45 @@ fn evidence_survives_power_loss_of_the_peers() {
             (0..2).for_each(|id| cluster.start_node(id));
             restart_from_image(&cluster, &image);
             check_replaced(&cluster, disk_id).await;
+        });
+    }
+}
+
+#[test]
+fn rollback_is_detected_at_the_start_by_a_slow_peer() {
+    for (latency, sync_latency) in [(SECOND / 4, SECOND / 1000), (SECOND / 1000, SECOND * 2 / 5)] {
+        let cluster = Cluster::new(1, 3, 0);
+        cluster.simulation.block_on(async {
+            let (image, disk_id) = start_and_copy(&cluster).await;
+            cluster.hosts[1].kill();
+            cluster.append_record(2, b"after").await;
+            let network = cluster.simulation.get_network();
+            for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+                let conditions = LinkConditions { latency: latency..=latency, ..LinkConditions::default() };
+                network.set_link_conditions(&cluster.hosts[from], &cluster.hosts[to], conditions);
+            }
+            cluster.hosts[0].set_pool_latency(Pool::Log, sync_latency..=sync_latency);
+            cluster.start_node(1);
+            restart_from_image(&cluster, &image);
+            cluster.wait_until_linked(&[1, 2]).await;
+            assert_ne!(cluster.get_disk_id(2), disk_id);
+        });
+    }
+}
+
+#[test]
+fn restart_waits_briefly_for_a_stopped_peer_and_at_most_3_s_for_a_silent_one() {
+    for (is_paused, max_duration) in [(false, SECOND / 2), (true, SECOND * 7 / 2)] {
+        let cluster = Cluster::new(1, 3, 0);
+        cluster.simulation.block_on(async {
+            cluster.start_all().await;
+            if is_paused {
+                cluster.hosts[0].pause()
+            } else {
+                cluster.hosts[0].kill()
+            }
+            cluster.start_node(2);
+            assert!(cluster.simulation.wait_until(max_duration, || cluster.get_node(2).is_some()).await);
         });
     }
 }
