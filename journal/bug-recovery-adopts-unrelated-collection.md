@@ -12,3 +12,7 @@ alias served the other collection.
 **Test.** `test_recovery_takes_no_new_collection_for_the_reindex_of_a_dropped_one`.
 
 **Cost.** As before, a missed reindex is recognized only while one of its retired shards still exists.
+
+**The same with a restore.** A model that read the code suspected it, and the simulator showed it. If a survivor had applied a shard's drop but not yet destroyed it,
+a restored collection of that name replaced the kept one. Only a retired replica now counts as evidence of a reindex, and nodes report that apart from a drop.
+`restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one` failed before.

@@ -47,6 +47,8 @@ pub struct ReplicaProgress {
     pub is_confirmed_current: bool,
     /// Whether it has applied its shard's retirement or drop.
     pub is_dropped: bool,
+    /// Whether it has applied its shard's retirement, which only a reindex causes.
+    pub is_retired: bool,
     /// The documents that it has applied.
     pub document_count: u64,
     /// The group's descriptor.

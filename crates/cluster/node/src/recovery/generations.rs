@@ -24,12 +24,15 @@ pub(super) fn has_lost_replacement(
 }
 
 /// Returns the generation with the name of `source` that `state` lacks, and whose running replicas have most documents.
+/// Only a retired replica of `source` shows a reindex. After a drop, such a generation is an unrelated collection.
 pub(super) fn find_successor(
     state: &ClusterState,
     source: &Collection,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
 ) -> Option<Collection> {
+    let list_replicas = |(group, _)| progresses.values().filter_map(move |progress| progress.replicas.get(&group));
+    source.iter_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
     let (mut candidates, mut dropped_ids) = (BTreeMap::new(), BTreeSet::new());
     for (group, replica) in progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..)) {
         let Some((descriptor, (name, first_epoch))) = decode_descriptor(&replica.descriptor) else { continue };

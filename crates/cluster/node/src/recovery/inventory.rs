@@ -7,6 +7,7 @@ use std::time::Duration;
 use raftsearch_metadata::{ClusterState, MetadataReader};
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{Inventory, Progress, ReplicaInventory, ReplicaProgress};
+use raftsearch_shard::Fence;
 
 use crate::catalog::get_shard_reader;
 use crate::member::Member;
@@ -65,6 +66,7 @@ pub(super) async fn create_progress(member: &Member) -> Progress {
         commit_index: handle.get_commit_index(),
         is_confirmed_current: handle.is_confirmed_current(member.multiraft.get_recovery()),
         is_dropped: get_shard_reader(handle).is_some_and(|reader| reader.is_dropped()),
+        is_retired: get_shard_reader(handle).is_some_and(|reader| reader.get_fence() == Fence::Retired),
         document_count: get_shard_reader(handle).map_or(0, |reader| reader.get_view().get_document_count()),
         descriptor: handle.get_descriptor().clone(),
     });

@@ -1,8 +1,9 @@
 //! What a forced recovery plans and reports.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, join3};
+use futures::future::{join, join_all, join3};
 use raftsearch_model::{
     CollectionRequest, ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, ReindexRequest, Result,
     WriteOptions, get_epoch,
@@ -298,6 +299,55 @@ fn plan_and_report_name_a_collection_that_the_kept_metadata_lacks() {
         };
         members[2].host.kill();
         cluster.keep_stopped(&members[2], harness.kill_during([&members[3], &members[4]], recover)).await;
+    });
+}
+
+#[test]
+fn restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one() {
+    let create_cluster = |simulation| Cluster::new(simulation, 7, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (1, 7), async |harness| {
+        let cluster = harness.cluster;
+        let voters = get_metadata_replica(&cluster.get_member(1)).get_configuration().voters.clone();
+        let is_voter = |member: &Rc<Member>| voters.iter().any(|voter| voter.node == member.id);
+        let (voters, learners): (Vec<_>, Vec<_>) = cluster.list_members().into_iter().partition(is_voter);
+        let (source, interrupted, current) = (&voters[1], &learners[0], &learners[1]);
+        let create = |first_epoch| {
+            let request =
+                CollectionRequest { shards: Some(1), replicas: Some(7), first_epoch, ..CollectionRequest::new(2) };
+            current.call(TIMEOUT, |node: Node| async move { node.create_collection("later", request).await })
+        };
+        create(0).await.unwrap().unwrap();
+        harness.sleep_millis(3_000).await;
+        cluster.isolate_member(source);
+        source.start();
+        harness.sleep_millis(2_000).await;
+        let replica = interrupted.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId(2)).unwrap();
+        let applied_index = replica.get_applied_index();
+        let isolate_after_drop_entry = async {
+            while replica.get_commit_index() == applied_index {
+                cluster.simulation.sleep(Duration::from_micros(50)).await;
+            }
+            cluster.isolate_member(interrupted);
+            harness.sleep_millis(2_000).await;
+            interrupted.start();
+        };
+        let request = current.call(TIMEOUT, |node: Node| async move { node.drop_collection("later").await });
+        join(request, isolate_after_drop_entry).await.0.unwrap().unwrap();
+        create(1).await.unwrap().unwrap();
+        harness.sleep_millis(2_000).await;
+
+        let mut lost = cluster.list_members();
+        lost.retain(|member| ![source.id, interrupted.id, current.id].contains(&member.id));
+        let lost_nodes = Vec::from_iter(lost.iter().map(|member| member.id));
+        let plan = async {
+            harness.reconnect_without_leader().await;
+            let request = RecoveryRequest { lost_nodes, source_node: Some(source.id), ..Default::default() };
+            let report = send_recovery_request(current, request).await.unwrap();
+            let group = report.groups.iter().find(|group| group.collection.as_deref() == Some("later"));
+            assert_eq!(group.map(|group| group.node), Some(source.id), "{report:?}");
+            assert_eq!(report.deleted_collections.len(), 1, "{report:?}");
+        };
+        harness.kill_during([&lost[0], &lost[1]], harness.kill_during([&lost[2], &lost[3]], plan)).await;
     });
 }
 
