@@ -18,3 +18,9 @@ for the metadata group was not built, since shards must serve without it.
 **Independent test.** A model that wrote none of the fix cut the power of one or all nodes right after a change or a read of the settings: 0 of 516
 searches were wrong, against 136 of 496 before. Full and slow disks failed no such request. A node whose disk hung stayed ready and failed them after
 30 s, where it had answered them before.
+
+**Second fix.** Requests for synonyms wait only until their tenant's last change and the last drop are stored, no longer for every later entry.
+`node_with_a_hung_disk_returns_and_confirms_unchanged_synonyms` failed before.
+
+**Still open.** A hung disk cannot store a change, so the node cannot promise to search with it after a crash. It answers a change with 504, although the change applies,
+and a read of synonyms that changed since the disk hung with 429. Answering anyway would bring the wrong searches back. `node_with_a_hung_disk_changes_synonyms` is an expected failure.

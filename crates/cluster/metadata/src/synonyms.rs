@@ -49,6 +49,12 @@ impl SynonymStore {
 }
 
 impl ClusterState {
+    /// Returns an index after which the synonyms of `tenant` have changed in no live collection. A drop removes them too.
+    pub fn get_synonyms_index(&self, tenant: &str) -> LogIndex {
+        let change_index = self.extension_3.synonym_indexes.get_index(tenant, self.extension.synonyms.last_index);
+        change_index.max(self.last_drop_index)
+    }
+
     pub(crate) fn set_synonyms(&mut self, change: SynonymChange, index: LogIndex) -> Result<Outcome> {
         let SynonymChange { collection: id, tenant, set, base_index } = change;
         let store = &mut self.extension.synonyms;

@@ -325,10 +325,10 @@ impl ReplicaHandle {
         async move { receiver.await.unwrap_or(Err(ReadError::NotLeader { hint: None })) }
     }
 
-    /// Returns once a restart would apply every entry that this replica has applied, without hearing from a leader.
-    pub async fn persist_commit_index(&self) -> Result<(), ClosedError> {
+    /// Returns once a restart would apply the entries through the applied `index`, without hearing from a leader.
+    pub async fn persist_commit_index(&self, index: LogIndex) -> Result<(), ClosedError> {
         let (sender, receiver) = oneshot::channel();
-        self.shared.send(Command::PersistCommitIndex(self.group, sender));
+        self.shared.send(Command::PersistCommitIndex(self.group, index, sender));
         receiver.await.map_err(|_| ClosedError)
     }
 

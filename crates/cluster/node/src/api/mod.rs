@@ -23,7 +23,7 @@ use std::time::Duration;
 use raftsearch_admission::{Access, Permit};
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, Result};
+use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
@@ -106,14 +106,14 @@ impl<'a> Context<'a> {
         is_synced.then_some(()).ok_or_else(|| self.create_metadata_error())
     }
 
-    /// Waits until a restart of this node would keep the current catalog, whose synonyms and field weights searches use
-    /// without asking the metadata group.
-    async fn persist_catalog(&self) -> Result<()> {
+    /// Waits until a restart of this node would keep the catalog through `index`, because searches use its synonyms and
+    /// field weights without asking the metadata group.
+    async fn persist_catalog(&self, index: LogIndex) -> Result<()> {
         let Self { member, deadline, .. } = *self;
         let persist = async {
             loop {
                 match member.multiraft.get_replica(GroupId::METADATA) {
-                    Some(replica) if replica.persist_commit_index().await.is_ok() => return,
+                    Some(replica) if replica.persist_commit_index(index).await.is_ok() => return,
                     // A snapshot is replacing the replica.
                     _ => member.runtime.sleep(FENCE_BACKOFF).await,
                 }

@@ -104,7 +104,7 @@ impl Node {
         };
         let description = context.change_collection(name, "a change of the settings", plan).await?;
         if update.field_weights.is_some() {
-            context.persist_catalog().await?;
+            context.persist_catalog(context.member.catalog.get_state().index).await?;
         }
         Ok(description)
     }

@@ -17,7 +17,7 @@ impl Node {
         context.sync_catalog().await?;
         let entry = context.find_tenant_collection(collection, tenant)?;
         let state = context.member.catalog.get_state();
-        context.persist_catalog().await?;
+        context.persist_catalog(state.get_synonyms_index(tenant)).await?;
         Ok(state.extension.synonyms.find_set(&entry.routes.name, tenant).cloned().unwrap_or_default())
     }
 
@@ -55,7 +55,7 @@ impl Node {
         };
         let id = check_request.await;
         context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await?;
-        context.persist_catalog().await
+        context.persist_catalog(member.catalog.get_state().get_synonyms_index(tenant)).await
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) struct WalRead {
 
 pub(crate) enum Command {
     ReadIndex(GroupId, ReadSender),
-    PersistCommitIndex(GroupId, oneshot::Sender<()>),
+    PersistCommitIndex(GroupId, u64, oneshot::Sender<()>),
     ReceiveFrame {
         node: NodeId,
         frame: Bytes,

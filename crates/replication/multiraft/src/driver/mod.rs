@@ -213,8 +213,8 @@ impl Driver {
                 group.enqueue_read(sender);
                 true
             }),
-            Command::PersistCommitIndex(id, sender) => self.update_group(id, |group, context| {
-                group.persist_commit_index(context, sender);
+            Command::PersistCommitIndex(id, index, sender) => self.update_group(id, |group, context| {
+                group.persist_commit_index(context, index, sender);
                 true
             }),
             Command::ReceiveFrame { node, frame, .. } => {

@@ -30,6 +30,8 @@ pub(super) struct Durability {
     idle_commit_index: u64,
     /// The last batch with a hard state.
     hard_state_batch: BatchNumber,
+    /// A restart would find at least this commit index.
+    durable_commit_index: u64,
     /// The callers of [`Group::persist_commit_index`], each with the batch that it waits for.
     commit_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
 }
@@ -47,6 +49,7 @@ impl Durability {
             is_vote_published: false,
             idle_commit_index: 0,
             hard_state_batch: 0,
+            durable_commit_index: 0,
             commit_waiters: Vec::new(),
         }
     }
@@ -150,8 +153,12 @@ impl Group {
         }
     }
 
-    /// Completes `sender` once the current commit index is durable.
-    pub fn persist_commit_index(&mut self, context: &mut Context, sender: oneshot::Sender<()>) {
+    /// Completes `sender` once a restart would find the entry at `index`, which is committed, to be so.
+    pub fn persist_commit_index(&mut self, context: &mut Context, index: u64, sender: oneshot::Sender<()>) {
+        if index <= self.durability.durable_commit_index {
+            _ = sender.send(());
+            return;
+        }
         self.write_changes(context);
         if self.raft.raft_log.committed > self.durability.written.commit_index {
             self.write_hard_state(context);
@@ -162,6 +169,9 @@ impl Group {
     }
 
     pub(super) fn notify_commit_waiters(&mut self, context: &Context) {
+        if context.writer.is_durable(self.durability.hard_state_batch.max(self.durability.entry_batch)) {
+            self.durability.durable_commit_index = self.durability.written.commit_index;
+        }
         let waiters = self.durability.commit_waiters.extract_if(.., |(batch, _)| context.writer.is_durable(*batch));
         waiters.for_each(|(_, sender)| _ = sender.send(()));
     }

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use raftsearch_model::{
-    Change, ChangesRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation, SearchRequest, Text,
-    WriteOptions,
+    Change, ChangesRequest, CollectionRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation,
+    SearchRequest, SynonymSet, Text, WriteOptions,
 };
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
+use raftsearch_simulator::Member;
+use serde_json::json;
 
 use crate::harness::*;
 
@@ -130,5 +132,46 @@ fn write_waits_less_than_two_seconds_for_a_paused_only_replica() {
             leader.host.resume();
         };
         assert_eq!(join(write, resume).await.0.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+    });
+}
+
+fn create_synonyms(term: &str) -> SynonymSet {
+    serde_json::from_value(json!({"rules": [{"terms": ["refund", term]}]})).unwrap()
+}
+
+/// Stores synonyms, and then runs `test` on a node whose disk hangs and that has applied a later change of the metadata.
+fn run_with_hung_disk(test: impl AsyncFn(&Member)) {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [leader, hung, _] = harness.list_metadata_roles();
+        let set = |node: Node| async move { node.set_synonyms("main", "", create_synonyms("repayment")).await };
+        leader.call(TIMEOUT, set).await.unwrap().unwrap();
+        harness.sleep_millis(2_000).await;
+        hung.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
+        let create = |node: Node| async move { node.create_collection("later", CollectionRequest::new(2)).await };
+        leader.call(TIMEOUT, create).await.unwrap().unwrap();
+        test(&hung).await;
+        hung.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+        harness.sleep_millis(TIMEOUT.as_millis() as u64).await;
+    });
+}
+
+#[test]
+fn node_with_a_hung_disk_returns_and_confirms_unchanged_synonyms() {
+    run_with_hung_disk(async |hung| {
+        let requests = |node: Node| async move {
+            node.set_synonyms("main", "", create_synonyms("repayment")).await?;
+            node.get_synonyms("main", "").await
+        };
+        let set = hung.call(Duration::from_secs(2), requests).await.unwrap().unwrap();
+        assert_eq!(*set, create_synonyms("repayment"));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the node's disk has not stored the committed metadata")]
+fn node_with_a_hung_disk_changes_synonyms() {
+    run_with_hung_disk(async |hung| {
+        let set = |node: Node| async move { node.set_synonyms("main", "", create_synonyms("rebate")).await };
+        hung.call(TIMEOUT, set).await.unwrap().unwrap();
     });
 }
