@@ -6,6 +6,8 @@ use std::time::Duration;
 use raftsearch_model::{Consistency, ErrorCode, Operation, ReindexRequest, SearchRequest, WriteOptions};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
@@ -61,6 +63,49 @@ fn no_request_fails_and_writes_pause_for_less_than_a_second_during_a_reindex() {
         };
         futures::join!(futures::future::join_all(members.iter().map(|member| run_client(member))), reindex);
     });
+}
+
+/// Reindexes under continuous writes, with syncs of `sync_ms` and a one-way latency of `latency_ms`.
+fn reindex_on_slow_cluster(sync_ms: u64, latency_ms: u64) {
+    run_scenario(0..2, (2, 3), async |harness| {
+        let (cluster, is_running) = (harness.cluster, Cell::new(true));
+        let [sync_latency, latency] = [sync_ms, latency_ms].map(Duration::from_millis);
+        for host in cluster.list_hosts() {
+            host.set_pool_latency(Pool::Log, sync_latency..=sync_latency);
+            for peer in cluster.list_hosts() {
+                let conditions = LinkConditions { latency: latency..=latency, ..Default::default() };
+                cluster.simulation.get_network().set_link_conditions(&host, &peer, conditions);
+            }
+        }
+        let collect_write_errors = async {
+            let (member, mut errors) = (cluster.get_member(1), Vec::new());
+            while is_running.get() {
+                errors.extend(
+                    harness.write(&member, create_put(0, "open"), WriteOptions::default()).await.unwrap().err(),
+                );
+                harness.sleep_millis(20).await;
+            }
+            errors
+        };
+        let reindex = async {
+            harness.reindex(&request_shards(3)).await;
+            is_running.set(false);
+        };
+        assert_eq!(futures::join!(collect_write_errors, reindex).0, []);
+    });
+}
+
+#[test]
+fn reindex_ends_under_writes_on_slow_disks_and_links() {
+    for (sync_ms, latency_ms) in [(200, 0), (0, 75), (0, 125)] {
+        reindex_on_slow_cluster(sync_ms, latency_ms);
+    }
+}
+
+#[test]
+#[should_panic(expected = "phase: Following")]
+fn reindex_ends_under_writes_with_syncs_of_500_ms() {
+    reindex_on_slow_cluster(500, 0);
 }
 
 #[test]

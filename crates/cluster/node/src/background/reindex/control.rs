@@ -15,6 +15,10 @@ use crate::member::Member;
 
 /// An attempt to switch is aborted after this time, so that writes pause for less than a second.
 const FREEZE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A switch takes several commits in a row, so a repeated attempt may last this many times as long as the commit that began
+/// it. A fault that stalls the switch of a fast cluster does not lengthen the pause.
+const FREEZE_TIMEOUT_COMMITS: u32 = 8;
+const MAX_FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait before the next attempt is this for each aborted one.
 const SWITCH_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_SWITCH_BACKOFF: Duration = Duration::from_secs(30);
@@ -24,6 +28,8 @@ pub(super) async fn control_reindexes(member: &Member) -> Infallible {
     let mut first_seen = BTreeMap::<CollectionId, (Option<Phase>, Instant)>::new();
     // The targets, each with an epoch of the metadata, whose sources are known not to be retired.
     let mut unswitched = BTreeSet::new();
+    // How long this node's last proposal of a `Freeze` took.
+    let mut commit_duration = Duration::ZERO;
     loop {
         let (state, now) = (member.catalog.get_state(), member.runtime.now());
         let previous = std::mem::take(&mut first_seen);
@@ -43,7 +49,7 @@ pub(super) async fn control_reindexes(member: &Member) -> Infallible {
                         result => commands.extend(result.flatten().filter(|_| state.version >= FormatVersion::V3)),
                     }
                 } else {
-                    commands.extend(plan_step(member, &state, reindex, phase_age));
+                    commands.extend(plan_step(member, &state, reindex, phase_age, commit_duration));
                 }
             }
             let retired = state.extension.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
@@ -57,7 +63,10 @@ pub(super) async fn control_reindexes(member: &Member) -> Infallible {
         }
         for command in commands {
             // A failed proposal is planned again from the state that follows it.
-            member.propose_command(Command::Reindex(command), member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
+            let (is_freeze, start) = (matches!(command, ReindexCommand::Freeze(_)), member.runtime.now());
+            if member.propose_command(Command::Reindex(command), start + PROPOSAL_TIMEOUT).await.is_ok() && is_freeze {
+                commit_duration = member.runtime.now() - start;
+            }
         }
         wait_for_next_check(member, state).await;
     }
@@ -95,9 +104,19 @@ fn has_majorities(member: &Member, target: &Collection) -> bool {
         .all(|members| 2 * members.iter().filter(is_up).count() > members.len())
 }
 
-fn plan_step(member: &Member, state: &ClusterState, reindex: &Reindex, phase_age: Duration) -> Option<ReindexCommand> {
+fn plan_step(
+    member: &Member,
+    state: &ClusterState,
+    reindex: &Reindex,
+    phase_age: Duration,
+    commit_duration: Duration,
+) -> Option<ReindexCommand> {
+    let timeout = match reindex.aborted_count {
+        0 => FREEZE_TIMEOUT,
+        _ => (commit_duration * FREEZE_TIMEOUT_COMMITS).clamp(FREEZE_TIMEOUT, MAX_FREEZE_TIMEOUT),
+    };
     match reindex.phase {
-        Phase::Freezing { attempt } if phase_age >= FREEZE_TIMEOUT || reindex.needs_restart => {
+        Phase::Freezing { attempt } if phase_age >= timeout || reindex.needs_restart => {
             Some(ReindexCommand::AbortSwitch(reindex.target, attempt))
         }
         Phase::Copying { .. } if reindex.needs_restart => {
