@@ -265,6 +265,17 @@ fn a_data_frame_is_not_taken_for_one_row() {
 }
 
 #[test]
+fn an_export_of_one_document_is_one_row() {
+    for (key, value) in [
+        ("text", json!({"1": "a", "subject": "b"})),
+        ("metadata", json!({"comments": [{"id": 1, "text": "a"}, {"id": 2, "text": "b"}]})),
+    ] {
+        let file = format_lines([json!({"op": "put", "id": "7", key: value})]);
+        assert_eq!(select_values(file, &[], &format!("/{key}")), json!([value]));
+    }
+}
+
+#[test]
 fn every_array_of_a_file_may_hold_the_rows() {
     let row = json!({"id": 1, "text": "a"});
     let pages = [json!({"tickets": [], "comments": [row]}), json!({"tickets": [row], "comments": []})];
