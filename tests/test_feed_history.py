@@ -1,11 +1,13 @@
-"""Feed cursors after all data directories have returned to a copy."""
-
-import signal
+"""Feed cursors, import checkpoints and re-embeddings after all data directories have returned to a copy."""
 
 import pytest
+from raftsearch import Client, CursorExpiredError, reembed_documents
 
 from support.cluster import Cluster
-from support.disks import copy_directory
+from support.disks import copy_stopped_directory
+from support.proxy import Proxy, ProxyResponse
+from support.requests import encode_lines
+from support.system import run_command
 
 
 @pytest.mark.parametrize("new_write_count", [10, 30], ids=["equal log length", "longer log"])
@@ -16,10 +18,7 @@ def test_only_later_feed_cursors_expire_after_all_directories_return_to_a_copy(t
             return cluster.send(1, "POST", f"{collection}/changes", request)
 
         def restart_and_write(source, destination, write_count):
-            cluster.stop_node(1, signal.SIGTERM)
-            copy_directory(source, destination)
-            cluster.start_node(1)
-            cluster.wait_until_ready()
+            copy_stopped_directory(cluster, source, destination)
             for index in range(write_count):
                 cluster.write_bulk(collection, [{"id": str(index)}])
 
@@ -33,3 +32,38 @@ def test_only_later_feed_cursors_expire_after_all_directories_return_to_a_copy(t
         restart_and_write(tmp_path / "copy", directory, new_write_count)
         assert [read_page(cursor=cursor).code for cursor in later_cursors] == ["cursor_expired"] * 3
         assert len(read_page(cursor=earlier_cursor).body["changes"]) == new_write_count
+
+
+def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_path):
+    def refuse_last_batch(request, forward):
+        return ProxyResponse(403) if b'"id":"99"' in request.body else forward(request)
+
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines([{"id": str(index)} for index in range(100)]))
+    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=10"]
+    with Cluster(1) as cluster:
+        cluster.create_collection()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        with Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
+            run_command(*command, "--concurrency=1", "--url", proxy.url)
+        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
+        assert "rollback; delete it to start over" in run_command(*command, "--url", cluster.get_url(1)).stderr
+
+
+def test_reembedding_does_not_resume_past_writes_that_a_return_to_a_copy_has_lost(tmp_path):
+    def embed_documents(documents):
+        return [None] * len(documents)
+
+    with (
+        Cluster(1) as source_cluster,
+        Cluster(1) as cluster,
+        Client(source_cluster.list_urls()) as source_client,
+        Client(cluster.list_urls()) as client,
+    ):
+        source_cluster.write_bulk(source_cluster.create_collection(), [{"id": str(index)} for index in range(1000)])
+        cluster.create_collection()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        source, target = source_client.open_collection("tickets"), client.open_collection("tickets")
+        cursor = reembed_documents(source, target, embed_documents)
+        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
+        with pytest.raises(CursorExpiredError):
+            reembed_documents(source, target, embed_documents, cursor=cursor)

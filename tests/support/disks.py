@@ -108,6 +108,14 @@ def copy_directory(source, destination):
     temporary.rename(destination)
 
 
+def copy_stopped_directory(cluster, source, destination):
+    """Copy `source` to `destination` while node 1 is stopped."""
+    cluster.stop_node(1, signal.SIGTERM)
+    copy_directory(source, destination)
+    cluster.start_node(1)
+    cluster.wait_until_ready()
+
+
 def flip_byte(path, offset):
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)

@@ -50,7 +50,7 @@ pub fn is_fenced<T>(result: &Result<T>) -> bool {
 fn create_recovery_error(token: &Token) -> Error {
     Error::new(
         ErrorCode::InvalidToken,
-        format!("`tokens` contains \"{token}\", which is from before a forced recovery"),
+        format!("`tokens` contains \"{token}\", which is from before a forced recovery or a rollback of its shard"),
     )
 }
 
@@ -128,8 +128,8 @@ impl CollectionRoutes {
 }
 
 impl Coordinator {
-    /// Fails if a shard's leader, or else its placement, has a later epoch than its token, or if it has no leader by
-    /// `deadline`. `tokens` has at most one for each shard of `routes`.
+    /// Fails if a shard's leader, or else its placement, has a later epoch than its token, if the leader's log ends before
+    /// the token, or if it has no leader by `deadline`. `tokens` has at most one for each shard of `routes`.
     pub async fn check_epochs(&self, routes: &CollectionRoutes, tokens: &[Token], deadline: Instant) -> Result<()> {
         if let Some(token) = tokens.iter().find(|token| token.shard >= routes.settings.shards) {
             return Err(routes.create_foreign_token_error(token));
@@ -138,8 +138,9 @@ impl Coordinator {
         loop {
             let indexes = self.get_read_indexes(routes, &shards, deadline).await.unwrap_or_default();
             for (token, index) in tokens.iter().zip(&indexes) {
-                if index.map_or(routes.get_group(token.shard).get_placement().epoch, get_epoch) > get_epoch(token.index)
-                {
+                let epoch = index.map_or(routes.get_group(token.shard).get_placement().epoch, get_epoch);
+                let is_rolled_back = epoch == get_epoch(token.index) && index.is_some_and(|index| index < token.index);
+                if epoch > get_epoch(token.index) || is_rolled_back {
                     return Err(create_recovery_error(token));
                 }
             }

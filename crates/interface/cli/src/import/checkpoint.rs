@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Collection;
-use raftsearch_model::{ErrorCode, ShardId, Token};
+use raftsearch_model::{ErrorCode, ShardId, Token, get_epoch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -34,7 +34,7 @@ pub struct Checkpoint {
     pub counts: Counts,
     /// A token that identifies the collection.
     pub token: Option<Token>,
-    /// The first token of each shard, which a forced recovery of that shard invalidates.
+    /// The last token of each shard's first epoch, which a forced recovery or a rollback of that shard invalidates.
     #[serde(default)]
     pub shard_tokens: BTreeMap<ShardId, Token>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
@@ -98,7 +98,7 @@ impl Checkpoint {
             if tokens.is_empty() {
                 ensure!(
                     !has_progress,
-                    "its rows went to another collection of that name, or precede a forced recovery; delete it to start over"
+                    "its rows went to another collection of that name, or precede a forced recovery or a rollback; delete it to start over"
                 );
                 return Ok(empty);
             }
@@ -114,6 +114,15 @@ impl Checkpoint {
         file.sync_all()?;
         fs::rename(temporary_path, path)?;
         File::open(path.with_file_name("."))?.sync_all()
+    }
+
+    /// Records the token of an imported row.
+    pub fn record_token(&mut self, token: Token) {
+        self.token.get_or_insert(token);
+        let stored = self.shard_tokens.entry(token.shard).or_insert(token);
+        if (stored.collection, get_epoch(stored.index)) == (token.collection, get_epoch(token.index)) {
+            stored.index = stored.index.max(token.index);
+        }
     }
 
     /// Returns how many rows from the start of the file have an outcome.

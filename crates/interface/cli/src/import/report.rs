@@ -97,8 +97,7 @@ impl Report {
                 Some(defect) => defect.clone(),
                 None => match outcomes.next().context("the bulk response has too few items")? {
                     Ok(result) => {
-                        self.checkpoint.token.get_or_insert(result.token);
-                        self.checkpoint.shard_tokens.entry(result.token.shard).or_insert(result.token);
+                        self.checkpoint.record_token(result.token);
                         counts.imported += 1;
                         continue;
                     }
