@@ -3,6 +3,7 @@
 //! Besides its own assertions, each one ends with convergence, equal digests and a check of its whole history.
 
 mod access;
+mod availability;
 mod bulk;
 mod checkpoint_damage;
 mod damage;
