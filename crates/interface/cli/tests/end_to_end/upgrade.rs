@@ -78,6 +78,8 @@ fn cluster_of_the_previous_release_rises_by_itself_and_then_refuses_that_release
     let mut cluster = TestCluster::start_with(3, |config| config.binary = previous_binary);
     let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 3}));
     let tokens = collections[0].load(generate_tickets(50));
+    // The first release lacks this route.
+    let previous_version = if cluster.connect(1).get(UPGRADE_PATH).status == 200 { 2 } else { 1 };
     for node in cluster.list_nodes() {
         if node == 3 {
             cluster.connect(1).post(UPGRADE_PATH, json!({})).expect_invalid("node 3 runs an earlier release");
@@ -90,7 +92,8 @@ fn cluster_of_the_previous_release_rises_by_itself_and_then_refuses_that_release
     assert_eq!(collections[2].search_ids(json!({"text": "ticket", "limit": 100, "tokens": tokens})).len(), 50);
 
     let joiner = cluster.add_node().unwrap();
-    let reason = "the cluster is at version 3, but the release of node 4 supports versions up to 1";
+    let reason =
+        &format!("the cluster is at version 3, but the release of node 4 supports versions up to {previous_version}");
     wait_for("the refusal in the log of the old node", || cluster.read_log_tail(joiner).contains(reason).then_some(()));
     assert_eq!(cluster.connect(1).get("/v1/cluster").expect_success()["nodes"].as_array().unwrap().len(), 3);
 }
