@@ -106,6 +106,22 @@ it looked for each one's successor, without comparing all assertions. Three chec
 | After overlapping losses, a replica that reported damage, a node with a new disk id, and one that was down at every poll counted as lost without any fault | Only on a node whose disk a fault has damaged, wiped, destroyed or rolled back. `new_disk_ids_are_a_lost_majority_only_after_a_fault` |
 | `edits.rs` allowed at most 30 of 30 appends in one entry, which is always true | One entry must have all 30 |
 
+It also compared every assertion of the tests that left `tests/known_issues` from `1e59556` to `0eb0f02` with their successors. Five had lost something:
+
+| Lost | Restored in |
+|---|---|
+| Every request through the other nodes succeeds while one flaps. The successor checked only the leaderships | The simulator's `availability.rs`. With an approximate revert of the fix, 1 of 12 seeds fails |
+| No keyed write through an alias fails while its old collection is dropped. The successor accepts `no_quorum` | The same file. It passes with the fix reverted too, so only the successor guards that fix |
+| The first attempt of a deletion succeeds behind a write that full followers refuse. The successor retries for 30 s | The same file. It fails without the leader's resignation |
+| A delayed copy into a collection without tenants, and without a restart | `test_late_copies.py` |
+| A deletion by a labelled Chinese name. The successor only searched | `text_matching.rs` |
+
+Five kept their assertions with longer wall-clock timeouts, of 30 to 60 s instead of 5 to 20 s: the purge beside an emptied replica, the lagging follower, the unread escapes,
+the moved founders and the recovery after a missed drop. No promise names those times, and they depend on the machine's load, so they stay.
+The original versions of the first three, and of the first three rows above, passed once on a release build of `091bd75`.
+
+CI had run the fault test's upgrade from the first release only. It now runs it from both.
+
 These remain:
 
 - The simulator damages one node at a time, also with five replicas.

@@ -10,5 +10,6 @@
 A leader that must leave may still hand over to it, and a restart begins a new history.
 
 **Test.** `a_flapping_node_receives_no_leadership_until_it_is_stable`, on simulated time. It replaces a process test that depended on the machine's load.
+`requests_through_other_nodes_succeed_while_one_flaps` has that test's requests and assertion.
 
 **Cost.** Leaderships stay unbalanced for those 5 s. The first two outages still cause a failover each.

@@ -11,6 +11,8 @@ The terms count toward the memtables. Resuming within a row by a count of tokens
 because an interrupted analyzer ends early by itself.
 
 **Tests.** That of prefix searches in `tests/test_resource_bounds.py`, and `the_vocabulary_of_a_prefix_search_counts_toward_the_memtables`.
+The former failed once at a load average of 110: the analysis takes about 3 CPU seconds, which the node did not get within the test's 10 s of wall time.
+It now allows 8 CPU seconds, just below what its 30 attempts of 280 ms could use. `b27c869` still fails it.
 
 **Cost.** One search per row can outlast its deadline by the analysis of that row, on its tenant's thread. The tenant's own first searches can still time out: 30 of 964 at 300 ms.
 

@@ -12,15 +12,16 @@ from support.system import run_checked_command
 
 
 @pytest.mark.parametrize(
-    ("first_tenant", "second_tenant", "has_reindex"),
+    ("tenant", "first_tenant", "second_tenant", "events"),
     [
-        (None, None, False),
-        ("acme", None, False),
-        (None, "acme", False),
-        (None, None, True),
+        (None, None, None, []),
+        ("acme", None, None, ["restart"]),
+        ("acme", "acme", None, ["restart"]),
+        ("acme", None, "acme", ["restart"]),
+        ("acme", None, None, ["restart", "reindex"]),
     ],
 )
-def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(first_tenant, second_tenant, has_reindex):
+def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(tenant, first_tenant, second_tenant, events):
     held_requests = []
 
     def hold_puts(request, forward):
@@ -39,20 +40,21 @@ def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(first_t
         Client(proxy.url, retry_timeout=0) as proxied_client,
     ):
         cluster.write_bulk(
-            cluster.create_collection("source", multi_tenant=True),
-            [{"id": id, "tenant": "acme"} for id in ("kept", "deleted")],
+            cluster.create_collection("source", multi_tenant=bool(tenant)),
+            [{"id": id, "tenant": tenant} for id in ("kept", "deleted")],
         )
-        cluster.create_collection("target", shards=8, multi_tenant=True)
+        cluster.create_collection("target", shards=8, multi_tenant=bool(tenant))
         source, target = client.open_collection("source"), client.open_collection("target")
         with contextlib.suppress(OutcomeUnknownError):
             reembed_documents(source, proxied_client.open_collection("target"), embed_documents, tenant=first_tenant)
-        source.delete("deleted", tenant="acme")
+        source.delete("deleted", tenant=tenant)
         reembed_documents(source, target, embed_documents, tenant=second_tenant)
-        cluster.restart_node(1, signal.SIGTERM)
-        if has_reindex:
+        if "restart" in events:
+            cluster.restart_node(1, signal.SIGTERM)
+        if "reindex" in events:
             run_checked_command("reindex", "target", "--shards=7", "--url", cluster.get_url())
         proxy.forward_request(held_requests[0])
-        assert target.get("deleted", tenant="acme") is None
+        assert target.get("deleted", tenant=tenant) is None
 
 
 def test_copy_continues_after_a_later_copy_began_and_failed():

@@ -192,5 +192,7 @@ fn a_labelled_value_is_a_phrase_in_its_field_or_after_its_label() {
         check_ids(&collection, json!({"syntax": "simple", "field_weights": {"note": 0}}), &[("Name:王小明", "2")]);
         let response = search_text(&collection, "Name:王小明 -是", json!({"syntax": "simple", "highlight": true}));
         assert_eq!(response["hits"][0]["highlights"], json!({"note": ["<em>Name:王小明</em>"]}));
+        let deletion = json!({"text": "Name:王小明", "syntax": "simple", "dry_run": true});
+        assert_eq!(collection.post("/delete_by_query", deletion).expect_success()["sample_ids"], json!(["2", "3"]));
     }
 }
