@@ -208,6 +208,20 @@ def test_repeated_search_sends_only_resolved_tokens() -> None:
     assert session.count() == 1
 
 
+def test_session_resolves_again_if_its_alias_moves_back_during_a_search() -> None:
+    def respond(request: httpx.Request) -> httpx.Response:
+        tokens = json.loads(request.content)["tokens"]
+        if request.url.path.endswith("resolve_tokens"):
+            return httpx.Response(200, json={"tokens": tokens[1:]})
+        if tokens:
+            return httpx.Response(400, json={"error": {"code": "invalid_token", "message": "scripted"}})
+        return httpx.Response(200, json={"count": 1})
+
+    session = open_collection([], 0)[0].start_session([encode_token(0, 5), encode_token(1, 5)])
+    session._pool = Pool(1, transport=httpx.MockTransport(respond))
+    assert session.count() == 1
+
+
 def test_session_reads_linearizably_after_it_has_dropped_tokens() -> None:
     def respond(request: httpx.Request) -> httpx.Response:
         if request.url.path.endswith("resolve_tokens"):

@@ -460,21 +460,25 @@ class CollectionCalls:
                 "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation
             )
 
-        try:
-            return (yield from send_query(tokens))
-        except ApiError as error:
-            if not (self._session and tokens and (error.code == "invalid_token" or len(tokens) > _MAX_TOKENS)):
-                raise
-            resolved: list[str] = []
+        # The alias may move again after a resolution, so another follows as long as the last one changed the tokens.
+        previous_tokens = None
+        while True:
             try:
-                for start in range(0, len(tokens), _MAX_TOKENS):
-                    batch = resolved + tokens[start : start + _MAX_TOKENS]
-                    resolved = (yield from self._send_token_resolution(batch))["tokens"]
-            except ApiError as resolution_error:
-                raise (resolution_error if resolution_error.is_transient else error) from None
-            self._session.replace_tokens(tokens, resolved)
-        # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
-        return (yield from send_query(resolved))
+                return (yield from send_query(tokens))
+            except ApiError as error:
+                is_refused = error.code == "invalid_token" or len(tokens) > _MAX_TOKENS
+                if not (self._session and tokens and is_refused) or tokens == previous_tokens:
+                    raise
+                resolved: list[str] = []
+                try:
+                    for start in range(0, len(tokens), _MAX_TOKENS):
+                        batch = resolved + tokens[start : start + _MAX_TOKENS]
+                        resolved = (yield from self._send_token_resolution(batch))["tokens"]
+                except ApiError as resolution_error:
+                    raise (resolution_error if resolution_error.is_transient else error) from None
+                self._session.replace_tokens(tokens, resolved)
+            # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
+            previous_tokens, tokens = tokens, resolved
 
     def _send_bulk(
         self,

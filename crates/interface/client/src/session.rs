@@ -39,7 +39,7 @@ impl Collection {
         mut request: SearchRequest,
         send: impl Fn(&SearchRequest) -> F,
     ) -> Result<T> {
-        let (own_count, tokens) = (request.tokens.len(), self.get_tokens());
+        let (own_count, mut tokens) = (request.tokens.len(), self.get_tokens());
         request.tokens.extend(&tokens);
         let send = move |request: &mut SearchRequest| {
             if self.session_tokens.as_ref().is_some_and(|tokens| tokens.lock().is_incomplete) {
@@ -47,19 +47,24 @@ impl Collection {
             }
             send(request)
         };
-        let result = send(&mut request).await;
-        let is_refused =
-            |error: &crate::ClientError| error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS;
-        if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) {
-            return result;
+        // The alias may move again after a resolution, so another follows as long as the last one changed the tokens.
+        let mut previous_tokens = Vec::new();
+        loop {
+            let result = send(&mut request).await;
+            let is_refused = |error: &crate::ClientError| {
+                error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS
+            };
+            if tokens.is_empty() || tokens == previous_tokens || !result.as_ref().is_err_and(is_refused) {
+                return result;
+            }
+            let resolved = match self.resolve_tokens(&tokens).await {
+                Err(error) if !error.is_transient() => return result,
+                resolved => resolved?,
+            };
+            // A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
+            request.tokens.splice(own_count.., resolved.iter().copied());
+            previous_tokens = std::mem::replace(&mut tokens, resolved);
         }
-        let resolved = match self.resolve_tokens(&tokens).await {
-            Err(error) if !error.is_transient() => return result,
-            resolved => resolved?,
-        };
-        // A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
-        request.tokens.splice(own_count.., resolved);
-        send(&mut request).await
     }
 
     /// Replaces `tokens` of the session by those of the current shards, and returns those. A token of another

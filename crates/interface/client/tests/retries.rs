@@ -219,6 +219,18 @@ async fn session_reads_linearizably_after_it_has_dropped_tokens() {
 }
 
 #[tokio::test]
+async fn session_resolves_again_while_that_changes_its_tokens() {
+    let tokens = [create_result(0, 5).token, create_result(1, 5).token];
+    let resolution = (StatusCode::OK, json::encode(&json::TokenListJson::new(&tokens[1..])));
+    let refusal = create_failure(ErrorCode::InvalidToken);
+    let node = start_mock_node(vec![refusal.clone(), resolution.clone(), refusal.clone(), resolution, refusal]).await;
+    let session = open_collection(&[&node], Duration::ZERO).start_session();
+    session.add_tokens(tokens);
+    assert_eq!(session.search(SearchRequest::default()).await.unwrap_err().get_code(), Some(ErrorCode::InvalidToken));
+    assert_eq!(node.requests.lock().len(), 5);
+}
+
+#[tokio::test]
 async fn tokens_beyond_the_limit_of_one_request_are_resolved_in_batches() {
     let resolved = vec![create_result(0, 5).token];
     let node = start_mock_node(vec![(StatusCode::OK, json::encode(&json::TokenListJson::new(&resolved)))]).await;
