@@ -6,12 +6,16 @@
 
 **Cause.** `plan_step` limited a build only by choosing fewer inputs, and admitted a single one of any size. The log repeated the build.
 
-**Fix.** A build skips a file whose estimate exceeds the whole limit, and settles. The file keeps serving, and each start plans it again.
-The log and a purge name the limit that it needs. Leaving the build pending was rejected, because a node seals no memtable of such a shard early.
+**First fix, replaced.** A build skipped a file whose estimate exceeded the whole limit, and a purge failed with the limit that it needed. A model that tested
+this found three consequences. The file's patches filled the memtables' share, which stopped the node's writes for good. A full disk chose the file's shard for
+reclamation again and again, and so freed nothing. And a segment of mostly metadata still aborted the node, because [that part did not count](bug-sampled-estimate-postpones-rewrite.md).
 
-**Cost, and what stays open.** The file keeps its deleted rows, patches, format and lack of parity until the limit is raised. The estimate is high, so this also
-postpones some rewrites that would have fit. A rewrite within the limit needs a streaming merge of the vocabulary and dictionaries, which was not built.
+**Fix.** A file whose whole estimate exceeds half of the limit is split. Its live documents pass in their order through memtables of the size of a step, and each
+becomes one file. The files replace the input at once, and are merged as far as the budget allows, as those of any large build are. The layout does not change, and a
+later merge writes the same bytes as one build would have. No rewrite of a shard is postponed any more.
 
-**Tests.** `a_rewrite_beyond_the_memory_limit_waits_for_a_higher_one`, and the expected failure `a_purge_rewrites_a_segment_from_a_higher_memory_limit`.
+**Cost.** A split analyzes the text again: a purge with 300,000 documents and 15 million terms took 20 s in a debug build, and the upgrade peaked at 653 MiB under a limit of 1 GiB.
+Its files repeat the terms that they share. One large row in the sample of the metadata can cause a split that was not needed.
 
-**Independent test.** A model that wrote none of the fix purged patched documents and uneven metadata under a constant limit. It found that one document with large metadata in the sample postponed a rewrite that fitted. It tried no upgrade.
+**Tests.** `a_purge_rewrites_a_segment_from_a_higher_memory_limit`, which was an expected failure, `a_segment_whose_metadata_exceeds_the_memory_limit_is_split` and
+`a_split_keeps_the_changes_that_arrive_meanwhile_and_merges_to_the_same_file`.

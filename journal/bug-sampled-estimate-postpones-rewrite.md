@@ -11,4 +11,4 @@ The node used 120 MiB.
 
 **Test.** `test_one_large_document_does_not_postpone_the_rewrite_of_its_segment`, which failed before. No independent tester has tried the fix.
 
-**Cost.** A segment from a higher limit whose metadata alone needs more than the new one is rewritten as in the last release, and can exceed it.
+**Cost.** A segment from a higher limit whose metadata alone needed more than the new one could exceed it. Such segments are [now split](bug-rewrite-exceeds-memory-limit.md), by the whole estimate.

@@ -45,7 +45,6 @@ pub struct View {
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
     pub(crate) is_adding_parity: bool,
-    pub(crate) required_memory_bytes: Option<u64>,
     /// The rows of the inputs of unfinished builds.
     pub(crate) merging_row_count: u64,
     pub(crate) directory: Arc<Directory>,
@@ -77,11 +76,6 @@ impl View {
     /// Returns whether a pending build replaces a file that lacks the parity which an only replica needs.
     pub fn is_adding_parity(&self) -> bool {
         self.is_adding_parity
-    }
-
-    /// Returns the memory limit that postponed rewrites need, if there are any. Their inputs keep their deleted rows.
-    pub fn get_required_memory_bytes(&self) -> Option<u64> {
-        self.required_memory_bytes
     }
 
     /// Returns the live documents of all tenants.
@@ -195,7 +189,6 @@ impl IndexReader {
             analyzer,
             has_pending_builds: false,
             is_adding_parity: false,
-            required_memory_bytes: None,
             merging_row_count: 0,
             directory,
             history: None,

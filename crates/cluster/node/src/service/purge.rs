@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use raftsearch_coordinator::GroupRoute;
 use raftsearch_coordinator::protocol::{LeaderAction, Response};
 use raftsearch_index::View;
@@ -63,7 +63,7 @@ impl Service {
                     let is_rewritten = is_final
                         && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
                     *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
-                    while !is_rewritten && !check_rewrites(&replica.reader.get_view(), shard)? {
+                    while !is_rewritten && replica.reader.get_view().has_lingering_files() {
                         self.evict_older_views((first_group, shard), &replica.reader.get_view());
                         self.runtime.sleep(BUILD_POLL_INTERVAL).await;
                         // A removed or replaced replica never finishes its rewrites.
@@ -257,12 +257,4 @@ impl Service {
         self.exports.evict(is_evicted);
         self.pins.evict(self.runtime.now(), is_evicted);
     }
-}
-
-/// Returns whether the rewrites of `shard` have finished and its old files are removed. Fails if a rewrite is postponed.
-fn check_rewrites(view: &View, shard: ShardId) -> anyhow::Result<bool> {
-    if let Some(byte_count) = view.get_required_memory_bytes() {
-        bail!("rewriting a segment of shard {shard} needs a `--memory-limit` of at least {byte_count} bytes");
-    }
-    Ok(!view.has_lingering_files())
 }

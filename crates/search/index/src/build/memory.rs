@@ -4,6 +4,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_model::Metadata;
 
 use super::Builder;
+use crate::memtable::Memtable;
 use crate::segment::format::section;
 use crate::source::{Snapshot, Source};
 
@@ -18,6 +19,8 @@ const TOKEN_BYTES: u64 = 56;
 /// The same for a word and its parts, which the length of a row does not count.
 const COMPOUND_BYTES: u64 = 720;
 const BUFFER_BYTES: u64 = 256 << 10;
+/// A memtable of nothing but metadata takes about this multiple of its heap bytes during its build.
+const SPLIT_HEAP_FACTOR: u64 = 8;
 const SAMPLE_ROW_COUNT: u32 = 16;
 
 /// The memory that one input adds to a build.
@@ -34,6 +37,11 @@ pub(crate) struct MemoryEstimate {
 pub(crate) fn estimate_column_bytes(metadata: &Metadata) -> u64 {
     let json = metadata.as_json();
     2 * json.len() as u64 + VALUE_BYTES * (1 + json.bytes().filter(|&byte| byte == b',').count() as u64)
+}
+
+/// Returns about the memory of `memtable` and of its build, in constant time.
+pub(super) fn estimate_split_bytes(memtable: &Memtable) -> u64 {
+    u64::from(memtable.postings.get_posting_count()) * TERM_BYTES + SPLIT_HEAP_FACTOR * memtable.get_heap_bytes()
 }
 
 impl Builder {

@@ -9,6 +9,7 @@ mod memory;
 mod order;
 mod postings;
 mod rows;
+mod split;
 mod terms;
 
 use std::io::{self, ErrorKind};
@@ -57,6 +58,20 @@ pub(crate) struct BuiltSegment {
     pub segment: Segment,
     /// For each input and each of its rows, the new row or [`NO_ROW`].
     pub row_maps: Vec<Vec<u32>>,
+}
+
+/// The segments that replace the inputs of a build.
+#[derive(Default)]
+pub(crate) struct BuiltSegments {
+    pub segments: Vec<Segment>,
+    /// As in [`BuiltSegment`]. The new rows are numbered through all segments.
+    pub row_maps: Vec<Vec<u32>>,
+}
+
+impl From<BuiltSegment> for BuiltSegments {
+    fn from(built: BuiltSegment) -> Self {
+        Self { segments: vec![built.segment], row_maps: built.row_maps }
+    }
 }
 
 impl Builder {

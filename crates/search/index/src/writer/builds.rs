@@ -13,9 +13,9 @@ use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::{Plan, Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
+use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
 use crate::IndexError;
-use crate::build::{Builder, BuiltSegment, NO_ROW};
+use crate::build::{Builder, BuiltSegments, NO_ROW};
 use crate::source::{Counts, Snapshot};
 
 /// The delay after the first failure. It doubles with each further one, up to `MAX_RETRY_DELAY`.
@@ -50,8 +50,7 @@ impl State {
         for index in 0..self.layout.segments.len() {
             let (segment, inputs) =
                 (&self.layout.segments[index], &self.snapshots[self.get_snapshot_range(index..index + 1)]);
-            let is_finished =
-                segment.build.as_ref().is_none_or(|build| build.is_settled && build.required_memory_bytes.is_none());
+            let is_finished = segment.build.as_ref().is_none_or(|build| build.is_settled);
             if !is_finished || segment.format_version < FormatVersion::V2 || !inputs.iter().any(lacks_parity) {
                 continue;
             }
@@ -63,7 +62,6 @@ impl State {
                 compresses_text: self.policy.compresses_text(&segment.size),
                 is_cancelled: Arc::default(),
                 is_settled: false,
-                required_memory_bytes: None,
                 is_bulk: false,
             };
             self.start_build(&build);
@@ -97,32 +95,27 @@ impl State {
         &mut self,
         job: &BuildJob,
         step: Range<usize>,
-        built: Option<BuiltSegment>,
+        built: BuiltSegments,
     ) -> Result<bool, Corruption> {
         let Some((index, build)) = self.find_build(job) else { return Ok(false) };
         // A step that began before the replica became the only one is repeated, so that no file without parity appears.
         if self.builder.needs_parity()
             && self.layout.segments[index].format_version >= FormatVersion::V2
-            && built.as_ref().is_some_and(|built| !built.segment.blocks.has_parity())
+            && built.segments.iter().any(|segment| !segment.blocks.has_parity())
         {
             return Ok(true);
         }
         let first_input = self.get_snapshot_range(index..index + 1).start;
         let inputs = first_input + step.start..first_input + step.end;
         let mut build = build.clone();
-        let output = built
-            .map(|built| {
-                Self::repeat_changes(&self.snapshots[inputs.clone()], &build.input_counts[step.clone()], built)
-            })
-            .transpose()?;
-        let is_last_step = step.len() == build.input_counts.len();
-        build
-            .input_counts
-            .splice(step, output.as_ref().map(|output| Counts { rows: output.counts.rows, ..Counts::default() }));
+        let outputs = Self::repeat_changes(&self.snapshots[inputs.clone()], &build.input_counts[step.clone()], built)?;
+        let is_last_step = step.len() == build.input_counts.len() && outputs.len() <= 1;
+        let output_counts = outputs.iter().map(|output| Counts { rows: output.counts.rows, ..Counts::default() });
+        build.input_counts.splice(step, output_counts);
         if self.builder.needs_parity() && self.snapshots[inputs.clone()].iter().any(lacks_parity) {
             self.checkpoint_request.store(true, Ordering::Relaxed);
         }
-        self.replace_snapshots(inputs, output);
+        self.replace_snapshots(inputs, outputs);
         self.layout.segments[index].build = (!is_last_step).then_some(build);
         self.is_disk_full = false;
         self.add_missing_parity();
@@ -130,14 +123,11 @@ impl State {
         Ok(!is_last_step)
     }
 
-    /// Ends the build of `job`, whose inputs are all files that are finished or need `required_memory_bytes`.
-    fn settle_build(&mut self, job: &BuildJob, required_memory_bytes: Option<u64>) {
+    /// Ends the build of `job`, for whose inputs no step remains.
+    fn settle_build(&mut self, job: &BuildJob) {
         let Some((index, build)) = self.find_build(job) else { return };
-        if let Some(required_memory_bytes) = required_memory_bytes {
-            tracing::warn!(required_memory_bytes, "a segment's rewrite is postponed until `--memory-limit` is raised");
-        }
-        self.layout.segments[index].build = (build.input_counts.len() > 1 || required_memory_bytes.is_some())
-            .then(|| PendingBuild { is_settled: true, required_memory_bytes, ..build.clone() });
+        self.layout.segments[index].build =
+            (build.input_counts.len() > 1).then(|| PendingBuild { is_settled: true, ..build.clone() });
         self.add_missing_parity();
         self.publish_between_entries();
     }
@@ -151,23 +141,30 @@ impl State {
     fn repeat_changes(
         inputs: &[Snapshot],
         input_counts: &[Counts],
-        built: BuiltSegment,
-    ) -> Result<Snapshot, Corruption> {
-        let mut output = Snapshot::from_segment(built.segment);
+        built: BuiltSegments,
+    ) -> Result<Vec<Snapshot>, Corruption> {
+        let mut outputs = Vec::from_iter(built.segments.into_iter().map(Snapshot::from_segment));
+        let mut first_rows = vec![0];
+        outputs.iter().for_each(|output| first_rows.push(first_rows[first_rows.len() - 1] + output.counts.rows));
         for ((input, &counts), row_map) in inputs.iter().zip(input_counts).zip(&built.row_maps) {
             let map_row = |row: u32| {
                 let new_row = Some(row_map[row as usize]).filter(|&new_row| new_row != NO_ROW);
-                new_row.ok_or_else(|| Corruption::new(format!("live row {row} belongs to no partition")))
+                let new_row =
+                    new_row.ok_or_else(|| Corruption::new(format!("live row {row} belongs to no partition")))?;
+                let index = first_rows.partition_point(|&first_row| first_row <= new_row) - 1;
+                Ok::<_, Corruption>((index, new_row - first_rows[index]))
             };
             let (deletions, patches) = input.get_changes_since(counts);
             for patch in input.get_changes().iterate_patches(patches) {
-                output.patch_row(map_row(patch.row)?, patch.metadata.clone(), patch.version);
+                let (index, row) = map_row(patch.row)?;
+                outputs[index].patch_row(row, patch.metadata.clone(), patch.version);
             }
             for row in input.get_changes().iterate_deletions(deletions) {
-                output.delete_row(map_row(row)?)?;
+                let (index, row) = map_row(row)?;
+                outputs[index].delete_row(row)?;
             }
         }
-        Ok(output)
+        Ok(outputs)
     }
 }
 
@@ -222,15 +219,13 @@ impl BuildJob {
         let runtime = &builder.directory.runtime;
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
-        let planned_step = self.waiting_step.take().map(|step| Ok(Plan::Step(step))).unwrap_or_else(|| {
+        let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {
             let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
             plan_step(&inputs, candidates, &builder, &options, share_bytes / 3 * 2, estimate_memory)
         });
         let step = match planned_step {
-            Ok(Plan::Step(step)) => step,
-            Ok(Plan::Settle { required_memory_bytes }) => {
-                return state.lock().settle_build(&self, required_memory_bytes);
-            }
+            Ok(Some(step)) => step,
+            Ok(None) => return state.lock().settle_build(&self),
             Err(corruption) => return report_corruption(&state, corruption),
         };
         // Small builds, one for each thread, take a quarter of the share without waiting for large ones.
@@ -268,19 +263,21 @@ impl BuildJob {
         let start_time = runtime.now();
         let build_step = || {
             if inputs.iter().all(|input| input.count_live_rows() == 0) {
-                return Ok(state.lock().install_segment(&self, step.inputs, None)?);
+                return Ok(state.lock().install_segment(&self, step.inputs, BuiltSegments::default())?);
             }
-            let built = builder.build_segment(
-                inputs,
-                compresses_text,
-                step.memory.column_bytes + COLUMN_SLACK_BYTES,
-                &is_cancelled,
-            )?;
+            let built = if step.is_split {
+                builder.split_segment(&inputs[0], compresses_text, step.memory.total_bytes, &is_cancelled)?
+            } else {
+                let max_column_bytes = step.memory.column_bytes + COLUMN_SLACK_BYTES;
+                builder.build_segment(inputs, compresses_text, max_column_bytes, &is_cancelled)?.map(Into::into)
+            };
             let Some(built) = built else { return Ok(false) };
-            metrics::counter!("raftsearch_index_built_rows_total").increment(built.segment.get_row_count().into());
-            metrics::counter!("raftsearch_index_built_bytes_total").increment(built.segment.blocks.get_length());
+            for segment in &built.segments {
+                metrics::counter!("raftsearch_index_built_rows_total").increment(segment.get_row_count().into());
+                metrics::counter!("raftsearch_index_built_bytes_total").increment(segment.blocks.get_length());
+            }
             metrics::histogram!("raftsearch_index_build_seconds").record(runtime.now() - start_time);
-            Ok(state.lock().install_segment(&self, step.inputs, Some(built))?)
+            Ok(state.lock().install_segment(&self, step.inputs, built)?)
         };
         let result = build_step();
         drop(memory);

@@ -36,9 +36,6 @@ pub(super) struct PendingBuild {
     /// Whether the inputs are finished files that the memory budget does not allow to merge further.
     #[serde(skip)]
     pub is_settled: bool,
-    /// The memory for the largest input that a settled build has skipped, because that exceeds the limit.
-    #[serde(skip)]
-    pub required_memory_bytes: Option<u64>,
     /// Whether bulk writes called for the build, so that they wait if it falls behind.
     #[serde(skip)]
     pub is_bulk: bool,
@@ -295,12 +292,6 @@ impl State {
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
             is_adding_parity: self.builder.needs_parity() && self.iterate_pending_inputs().any(lacks_parity),
-            required_memory_bytes: self
-                .layout
-                .segments
-                .iter()
-                .filter_map(|segment| segment.build.as_ref()?.required_memory_bytes)
-                .max(),
             merging_row_count: self.iterate_pending_inputs().map(|input| u64::from(input.counts.rows)).sum(),
             directory: self.builder.directory.clone(),
             history: self.history.clone(),
@@ -337,7 +328,7 @@ impl State {
     }
 
     /// Replaces the snapshots at `indexes`, and asks for a checkpoint once that would free much disk space.
-    pub fn replace_snapshots(&mut self, indexes: Range<usize>, replacement: Option<Snapshot>) {
+    pub fn replace_snapshots(&mut self, indexes: Range<usize>, replacement: impl IntoIterator<Item = Snapshot>) {
         let saved_snapshots = self.snapshots[indexes.clone()].iter().filter(|snapshot| snapshot.is_checkpointed());
         self.saved_memtable_bytes = self.saved_memtable_bytes.saturating_sub(sum_memtable_bytes(saved_snapshots));
         let budget = &self.builder.directory.runtime.memory;
@@ -421,7 +412,6 @@ impl State {
             compresses_text: self.policy.compresses_text(&size),
             is_cancelled: Arc::default(),
             is_settled: false,
-            required_memory_bytes: None,
             is_bulk: matches!(mode, MergeMode::Bulk),
         };
         self.start_build(&build);

@@ -13,9 +13,12 @@ use crate::build::{Builder, MemoryEstimate};
 use crate::source::Snapshot;
 
 /// Consecutive inputs that become one file.
+#[derive(Default)]
 pub(super) struct Step {
     pub inputs: Range<usize>,
     pub memory: MemoryEstimate,
+    /// Whether the only input needs over half of the memory limit, and so becomes several files within `memory`.
+    pub is_split: bool,
 }
 
 /// Returns whether `input` is a file without parity blocks.
@@ -47,15 +50,6 @@ pub(super) fn find_urgent_memtables(inputs: &[Snapshot], large_build_bytes: u64)
     is_urgent.then(|| start..start + run.count().max(1))
 }
 
-/// What remains of a build.
-pub(super) enum Plan {
-    Step(Step),
-    /// No step remains, except the rewrites of files that need up to `required_memory_bytes`, which exceeds the memory limit.
-    Settle {
-        required_memory_bytes: Option<u64>,
-    },
-}
-
 /// Returns the first run of the `inputs` at `candidates` that fits the limits of `options` and `max_bytes` of memory,
 /// and is not one finished file yet. A run has at least one input. `estimate_memory` returns the memory that an input
 /// adds to a build.
@@ -66,7 +60,7 @@ pub(super) fn plan_step(
     options: &IndexOptions,
     max_bytes: u64,
     estimate_memory: impl Fn(&Snapshot) -> Result<MemoryEstimate, Corruption>,
-) -> Result<Plan, Corruption> {
+) -> Result<Option<Step>, Corruption> {
     let is_finished = |step: &Step| match &inputs[step.inputs.clone()] {
         [] => true,
         [input] => {
@@ -76,9 +70,9 @@ pub(super) fn plan_step(
         }
         _ => false,
     };
-    let mut step = Step { inputs: candidates.start..candidates.start, memory: MemoryEstimate::default() };
+    let mut step = Step { inputs: candidates.start..candidates.start, ..Step::default() };
     let (mut file_bytes, max_file_bytes) = (0, options.disk_budget.get_max_file_bytes());
-    let (mut required_memory_bytes, limit_bytes) = (None, builder.directory.runtime.memory.get_limit_bytes());
+    let limit_bytes = builder.directory.runtime.memory.get_limit_bytes();
     for (index, input) in candidates.clone().zip(&inputs[candidates]) {
         let memory = estimate_memory(input)?;
         file_bytes += estimate_output_bytes(input);
@@ -91,21 +85,22 @@ pub(super) fn plan_step(
             step.memory.column_bytes += memory.column_bytes;
             step.memory.posting_bytes += memory.posting_bytes;
         } else if is_finished(&step) {
-            step = Step { inputs: index..index + 1, memory };
+            step = Step { inputs: index..index + 1, memory, is_split: false };
             file_bytes = estimate_output_bytes(input);
-            // The rewrite would abort the process at every start. The file keeps serving instead.
-            // `column_bytes` does not count, because one large row in its sample inflates it.
-            if memory.total_bytes - memory.column_bytes > limit_bytes
-                && input.as_segment().is_some()
-                && input.count_live_rows() > 0
-                && !is_finished(&step)
-            {
-                required_memory_bytes = required_memory_bytes.max(Some(memory.total_bytes));
-                (step, file_bytes) = (Step { inputs: index + 1..index + 1, memory: MemoryEstimate::default() }, 0);
+            // One build of a segment from 0.1.0 or from a higher limit could abort the process at every start.
+            let is_rewrite = input.as_segment().is_some() && input.count_live_rows() > 0 && !is_finished(&step);
+            if is_rewrite && builder.combined_shard_count.is_none() && memory.total_bytes > limit_bytes / 2 {
+                let memory = MemoryEstimate { total_bytes: max_bytes, ..MemoryEstimate::default() };
+                return Ok(Some(Step { memory, is_split: true, ..step }));
+            }
+            // A combined index has no text to index again, so its file keeps serving. `column_bytes` does not count,
+            // because one large row in its sample inflates it.
+            if is_rewrite && memory.total_bytes - memory.column_bytes > limit_bytes {
+                (step, file_bytes) = (Step { inputs: index + 1..index + 1, ..Step::default() }, 0);
             }
         } else {
             break;
         }
     }
-    Ok(if is_finished(&step) { Plan::Settle { required_memory_bytes } } else { Plan::Step(step) })
+    Ok(Some(step).filter(|step| !is_finished(step)))
 }

@@ -32,8 +32,9 @@ fn create_metadata_write(id: &str, create_change: fn(Content) -> Change, json: S
 #[test]
 fn merges_that_exceed_the_budget_leave_more_files_with_the_same_documents() {
     let mut extra_file_count = 0;
-    for seed in 0..24 {
-        let limit_bytes = (1 + seed % 8) << 20;
+    for seed in 0..28 {
+        // Under the lowest limits, every rewrite is a split.
+        let limit_bytes = if seed < 24 { (1 + seed % 8) << 20 } else { (seed - 23) << 17 };
         let (mut limited, mut unlimited) = (Subject::new(seed, 5), Subject::new(seed, 5));
         for step in 0..200 {
             if step % 30 == 0 {
@@ -148,30 +149,6 @@ fn a_merge_leaves_several_files_beyond_the_limit_of_posting_bytes() {
 }
 
 #[test]
-fn a_rewrite_beyond_the_memory_limit_waits_for_a_higher_one() {
-    let mut subject = load_distinct_terms(1 << 30);
-    reopen_with_limit(&mut subject.replica, 2 << 20);
-    subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], "1"), Change::Delete)]));
-    subject.apply_entry(&Entry::Purge);
-    subject.replica.index.set_only_replica(true);
-    for id in 128..512 {
-        subject.apply_entry(&create_metadata_write(&id.to_string(), Change::Put, r#"{"k":1}"#.to_owned()));
-        subject.replica.finish_builds();
-    }
-    subject.check_view();
-    let required_bytes = subject.replica.get_view().get_required_memory_bytes().unwrap();
-    for (limit_bytes, expected_bytes) in [(2 << 20, Some(required_bytes)), (required_bytes, None)] {
-        reopen_with_limit(&mut subject.replica, limit_bytes);
-        subject.replica.finish_builds();
-        subject.check_view();
-        let view = subject.replica.get_view();
-        assert_eq!(view.get_required_memory_bytes(), expected_bytes);
-        assert_eq!(view.estimate_garbage().0 > 0, expected_bytes.is_some());
-    }
-}
-
-#[test]
-#[should_panic(expected = "the deleted row remains")]
 fn a_purge_rewrites_a_segment_from_a_higher_memory_limit() {
     let mut subject = load_distinct_terms(1 << 30);
     reopen_with_limit(&mut subject.replica, 2 << 20);
@@ -179,4 +156,47 @@ fn a_purge_rewrites_a_segment_from_a_higher_memory_limit() {
     subject.apply_entry(&Entry::Purge);
     subject.replica.finish_builds();
     assert_eq!(subject.replica.get_view().estimate_garbage().0, 0, "the deleted row remains");
+    assert!(reopen_with_limit(&mut subject.replica, 2 << 20) > 1);
+    subject.check_view();
+}
+
+#[test]
+fn a_split_keeps_the_changes_that_arrive_meanwhile_and_merges_to_the_same_file() {
+    let [split_files, expected_files] = [4 << 20, 4 << 30].map(|limit_bytes| {
+        let mut subject = load_distinct_terms(1 << 30);
+        reopen_with_limit(&mut subject.replica, limit_bytes);
+        let create_deletion = |id| Entry::Write(vec![(DocumentKey::new(TENANTS[0], id), Change::Delete)]);
+        for ids in [["1", "2"], ["0", "70"], ["127", "71"]] {
+            subject.apply_entry(&create_deletion(ids[0]));
+            subject.apply_entry(&create_metadata_write(ids[1], Change::Patch, r#"{"k":1}"#.to_owned()));
+            if ids[0] == "1" {
+                subject.apply_entry(&Entry::Purge);
+            }
+        }
+        subject.replica.finish_builds();
+        subject.check_view();
+        assert_eq!(reopen_with_limit(&mut subject.replica, 4 << 30) > 1, limit_bytes == 4 << 20);
+        subject.replica.finish_builds();
+        subject.check_view();
+        subject.replica.write_checkpoint().files
+    });
+    assert_eq!(split_files, expected_files);
+}
+
+#[test]
+fn a_segment_whose_metadata_exceeds_the_memory_limit_is_split() {
+    let mut subject = Subject::new(1, 64);
+    for id in 0..256 {
+        let json = format!(r#"{{"k":[{}0]}}"#, "0,".repeat(1000));
+        subject.apply_entry(&create_metadata_write(&id.to_string(), Change::Put, json));
+        subject.replica.finish_builds();
+    }
+    subject.apply_entry(&Entry::Compact);
+    subject.replica.finish_builds();
+    assert_eq!(reopen_with_limit(&mut subject.replica, 8 << 20), 1);
+    subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], "1"), Change::Delete)]));
+    subject.apply_entry(&Entry::Purge);
+    subject.replica.finish_builds();
+    assert!(reopen_with_limit(&mut subject.replica, 8 << 20) > 1);
+    subject.check_view();
 }
