@@ -6,7 +6,14 @@
 
 **Cause.** A start loads the memtables of all checkpoints, up to 1 GiB for each collection. Only a committed `Compact` entry seals them, which needs the replicas open.
 
-**Why it is open.** No fix was built, for lack of time. Replicas must seal at the same log index, so a node cannot write a memtable to a segment by itself.
-It would have to keep the rows of an unsealed memtable in a file, or open the replicas in turns, each of which needs its majority.
+**Fix.** A replica with a state file or a log to apply waits before it opens while the memtables, and the replicas that are opening, exceed twice the memtables' share.
+It votes and stores entries meanwhile, so the open ones can be sealed as usual, which admits the next. Writing a memtable to a segment without an entry was rejected,
+because replicas must seal at the same log index.
 
-**Test.** The expected failure `test_start_stays_within_a_lowered_memory_limit`. A purge before the restart does not avoid it.
+**Test.** `test_start_stays_within_a_lowered_memory_limit`, which was an expected failure. Three nodes with 600 MB of unsealed writes, killed together, peaked at 444 MiB
+under a limit of 512 MiB.
+
+**Cost.** That start took 52 s in a debug build on busy cores. A start whose memtables fit their share waits only for other replicas to load.
+
+**Still open.** Seals need a majority and disk space. If no replica is admitted for 30 s, all open as before, because a forced recovery and deletions need them open:
+the expected failure `test_start_without_a_majority_stays_within_a_lowered_memory_limit`.

@@ -73,3 +73,17 @@ def test_one_large_document_does_not_postpone_the_rewrite_of_its_segment():
         for id in (50, 0, 2):
             cluster.send_checked(1, "DELETE", f"{collection}/documents/{id:06}")
             cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
+
+
+def test_start_stays_within_a_lowered_memory_limit():
+    with Cluster(1, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
+        collection = cluster.create_collection(shards=64)
+        body = b'{"text": "refund' + b" " * (1 << 20) + b'"}'
+        for id in range(540):
+            wait_until(lambda id=id: cluster.send(1, "PUT", f"{collection}/documents/{id}", body).status == 200)
+        cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "512MiB"}
+        cluster.restart_node(1, signal.SIGTERM)
+        assert cluster.read_memory_mib(1, "VmHWM") < 512
+        for id in range(0, 540, 9):
+            assert wait_until(lambda id=id: cluster.read_json(f"{collection}/documents/{id}"))["id"] == str(id)
+        assert cluster.read_memory_mib(1, "VmHWM") < 512

@@ -6,7 +6,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.requests import encode_lines
-from support.system import wait_until
+from support.system import poll_until, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="edits coalesce only within an entry of 8 MiB")
@@ -34,13 +34,15 @@ def test_keyed_entry_of_version_1_patches_at_most_64_documents():
         assert len({item["version"] for item in response.require_success()["items"]}) >= 64
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a start loads the memtables of all checkpoints")
-def test_start_stays_within_a_lowered_memory_limit():
-    with Cluster(1, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
+@pytest.mark.xfail(raises=AssertionError, reason="without a majority nothing is sealed, and all replicas open")
+def test_start_without_a_majority_stays_within_a_lowered_memory_limit():
+    with Cluster(2, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
         collection = cluster.create_collection(shards=64)
         body = b'{"text": "refund' + b" " * (1 << 20) + b'"}'
-        for id in range(540):
+        for id in range(300):
             wait_until(lambda id=id: cluster.send(1, "PUT", f"{collection}/documents/{id}", body).status == 200)
-        cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "512MiB"}
-        cluster.restart_node(1, signal.SIGTERM)
-        assert cluster.read_memory_mib(1, "VmHWM") < 512
+        for node in cluster.nodes:
+            cluster.stop_node(node, signal.SIGTERM)
+        cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
+        cluster.start_node(1)
+        assert not poll_until(lambda: cluster.read_memory_mib(1, "VmHWM") >= 256, 60)

@@ -13,6 +13,7 @@ use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation, Space
 
 use crate::driver::Command;
 use crate::log::LogEntry;
+use crate::opening::wait_for_admission;
 use crate::record::{StoredCheckpoint, read_entry};
 use crate::shared::{GROUPS_DIRECTORY, Shared};
 use crate::snapshot::move_received_files;
@@ -97,6 +98,8 @@ impl Applier {
     }
 
     async fn run(&mut self, checkpoint: Arc<StoredCheckpoint>) -> anyhow::Result<()> {
+        let (_, opened_last_index) = self.handle.get_last_term_and_index();
+        let mut opening_permit = wait_for_admission(&self.handle, &checkpoint).await;
         let Some(mut machine) = self.open(checkpoint).await? else { return Ok(()) };
         while !self.must_stop() {
             if self.checkpoint_job.is_none() {
@@ -129,6 +132,9 @@ impl Applier {
             self.handle.is_under_pressure.store(pressure != Pressure::Normal, Relaxed);
             if has_backlog {
                 self.handle.work.notify_one();
+            }
+            if !has_backlog || self.applied.index >= opened_last_index {
+                drop(opening_permit.take());
             }
             self.wait_for_work(pressure).await?;
         }

@@ -30,6 +30,7 @@ mod log;
 mod log_writer;
 mod membership;
 mod multi_raft;
+mod opening;
 mod peers;
 mod purge;
 mod record;

@@ -84,6 +84,7 @@ impl Startup {
             own_backlog_time_ns: AtomicU64::new(0),
             any_backlog_time_ns: AtomicU64::new(0),
             subscribers: Subscribers::default(),
+            openings: Default::default(),
             blocked_snapshots: Default::default(),
         });
         let registry = Arc::<Registry>::default();

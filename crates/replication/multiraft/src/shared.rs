@@ -13,6 +13,7 @@ use raftsearch_runtime::{DiskBudget, HashMap, HashSet, Instant, Runtime};
 use tokio::sync::mpsc;
 
 use crate::driver::{Command, NodeProblems, Proposal};
+use crate::opening::Openings;
 use crate::snapshot::BlockedSnapshots;
 use crate::subscription::Subscribers;
 use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub own_backlog_time_ns: AtomicU64,
     pub any_backlog_time_ns: AtomicU64,
     pub subscribers: Subscribers,
+    pub openings: Openings,
     pub blocked_snapshots: BlockedSnapshots,
 }
 

@@ -137,6 +137,11 @@ pub trait StateMachineFactory: Send + Sync {
         false
     }
 
+    /// Returns whether [`Self::open`] keeps the content of the checkpoint file `name` in memtables.
+    fn is_loaded_file(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Returns the bytes of memory that a replica may take for each byte that an entry has or reads, if that is unusually many.
     fn get_expansion_factor(&self, _group: GroupId, _descriptor: &Bytes) -> Option<u64> {
         None

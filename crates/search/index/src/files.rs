@@ -18,7 +18,8 @@ use crate::Result;
 
 const TEMPORARY_SUFFIX: &str = ".building";
 const SEGMENT_SUFFIX: &str = ".segment";
-const STATE_SUFFIX: &str = ".state";
+/// The suffix of the file with a checkpoint's memtables, deletions and patches.
+pub const STATE_SUFFIX: &str = ".state";
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Verifies every byte of one of a checkpoint's files.

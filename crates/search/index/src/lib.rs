@@ -45,7 +45,7 @@ mod writer;
 pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
 pub use fetch::{HitLocation, prefetch_hits};
-pub use files::verify_file;
+pub use files::{STATE_SUFFIX, verify_file};
 pub use raftsearch_blockfile::BlockCache;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
