@@ -8,7 +8,7 @@ With `--source-node`, the plan showed a collection as kept, and the recovery del
 **Cause.** The plan used the newest metadata instead of the kept one, and looked only at the groups that it named.
 
 **Fix.** Shards are planned from the kept metadata, and `deleted_collections` names what that lacks. A descriptor of version 3 has its
-collection's name. If a live collection has a retired replica, the unknown generation of that name with most documents replaces it.
+collection's name. If a live collection has a retired replica, the unknown generation of that name with most documents replaces it ([corrected later](bug-recovery-adopts-partial-copy.md)).
 Without one, the retired shards start empty. Reviving them was rejected: they discard their documents a second after the switch.
 
 **Tests.** `a_reindex_that_the_recovered_metadata_never_knew_keeps_its_shards`, `retired_shards_without_a_surviving_successor_start_empty`,

@@ -262,3 +262,42 @@ def test_recovery_takes_no_new_collection_for_the_reindex_of_a_dropped_one():
         request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True}
         wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
         assert poll_until(lambda: cluster.read_json(f"{collection}/documents/old"), 20)
+
+
+def test_recovery_keeps_the_live_shards_instead_of_their_unfinished_copy():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection(replicas=5)
+        cluster.write_bulk(collection, [{"id": str(number)} for number in range(5000)])
+        cluster.write_bulk(collection, [{"id": f"kept-{number}"} for number in range(90)])
+        cluster.wait_until_green()
+        cluster.stop_node(1, signal.SIGTERM)
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url(2))
+        cluster.send_checked(2, "POST", f"{collection}/reindex", {"shards": 3, "max_documents_per_second": 100})
+        wait_until(lambda: cluster.read_json(collection, 2)["reindex"]["copied_documents"] >= 100)
+        cluster.send_checked(2, "POST", f"{collection}/reindex", {"shards": 3, "max_documents_per_second": 1})
+        # The copy then has more documents than the live shards, and needs 90 s to reach the deletions.
+        cluster.write_bulk(collection, [{"id": str(number), "op": "delete"} for number in range(5000)], 2)
+        wait_until(lambda: len(cluster.scroll_documents(collection, 2)) == 90)
+        for node in (3, 4, 5):
+            cluster.stop_node(node)
+        cluster.start_node(1)
+        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True}
+        wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
+        assert wait_until(lambda: cluster.read_json(collection, 2))["shards"] == 2
+
+
+def test_second_recovery_of_a_shard_begins_a_new_epoch():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection()
+        cluster.wait_until_green()
+        survivor, *lost_nodes = [replica["node"] for replica in cluster.list_shards(collection)[0]["replicas"]]
+        observer = next(node for node in cluster.nodes if node not in (survivor, *lost_nodes))
+        for node in lost_nodes:
+            cluster.stop_node(node)
+        wait_until(lambda: cluster.send(observer, "PUT", "/v1/aliases/live", {"collection": "tickets"}).status == 200)
+        cluster.force_recovery(survivor, lost_nodes)
+        cluster.stop_node(survivor)
+        cluster.force_recovery(observer, [survivor, *lost_nodes])
+        path = f"{collection}/documents/1"
+        wait_until(lambda: cluster.send(observer, "PUT", path, {}).status == 200)
+        assert cluster.read_json(path, observer)["version"] >> 40 == 2

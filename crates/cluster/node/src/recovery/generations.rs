@@ -1,5 +1,6 @@
 //! Finds the collections and reindexes that are missing from the metadata which a forced recovery keeps.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_metadata::{ClusterState, Collection, plan_reindex};
@@ -23,7 +24,8 @@ pub(super) fn has_lost_replacement(
         && progresses.values().any(has_dropped_replica)
 }
 
-/// Returns the generation with the name of `source` that `state` lacks, and whose running replicas have most documents.
+/// Returns the earliest unretired generation with the name of `source` that `state` lacks, because a later one may be its
+/// unfinished copy. One that a node has destroyed or replaced comes last. Among equals, most documents win.
 /// Only a retired replica of `source` shows a reindex. After a drop, such a generation is an unrelated collection.
 pub(super) fn find_successor(
     state: &ClusterState,
@@ -47,7 +49,15 @@ pub(super) fn find_successor(
     }
     candidates.retain(|_, (descriptor, ..)| !dropped_ids.contains(&descriptor.collection));
     let (first_group, (mut descriptor, first_epoch, _)) =
-        candidates.into_iter().max_by_key(|(_, (.., counts))| counts.values().sum::<u64>())?;
+        candidates.into_iter().max_by_key(|(first_group, (descriptor, first_epoch, counts))| {
+            let groups = GroupId(*first_group)..GroupId(first_group + u64::from(descriptor.settings.shards));
+            let has_ended = progresses.values().any(|progress| {
+                let mut ancestors = progress.lineages.values().flat_map(|lineage| &lineage.ancestors);
+                ancestors.any(|ancestor| ancestor.id == descriptor.collection)
+                    || progress.destroyed_groups.range(groups.clone()).next().is_some()
+            });
+            (!has_ended, Reverse(*first_epoch), counts.values().sum::<u64>())
+        })?;
     // The nodes of a higher count may be unknown too.
     descriptor.settings.replicas = source.settings.replicas;
     let is_alive = |node| inventories.contains_key(&node);

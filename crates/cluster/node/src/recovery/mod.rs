@@ -29,6 +29,8 @@ use crate::catalog::decode_descriptor;
 use crate::member::Member;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A shard that elects no leader reports no epoch, which must not fail the recovery of the others.
+const EPOCH_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
@@ -185,8 +187,25 @@ async fn execute_plan(
     if !groups.is_empty() || plan.is_unfinished {
         propose_with_retries(member, Command::FinishRecovery, deadline).await?;
     }
+    wait_for_epoch_reports(member, groups, deadline.min(member.runtime.now() + EPOCH_REPORT_TIMEOUT)).await;
     let Plan { skipped, deleted_collections, .. } = plan;
     Ok(RecoveryReport { executed: true, groups: groups.clone(), skipped, deleted_collections })
+}
+
+/// Waits until the metadata has the new epochs of `groups`. Until then, a recovery after the loss of their only replicas
+/// would choose the same epochs again.
+async fn wait_for_epoch_reports(member: &Member, groups: &[GroupRecovery], deadline: Instant) {
+    while member.runtime.now() < deadline {
+        let state = member.catalog.get_state();
+        let find_epoch = |group: &GroupRecovery| {
+            let collection = state.collections.get(group.collection.as_ref()?)?;
+            Some(collection.shards.get(group.shard? as usize)?.get_epoch())
+        };
+        if groups.iter().all(|group| find_epoch(group).is_none_or(|epoch| epoch >= group.epoch)) {
+            return;
+        }
+        member.wait_for_metadata_change(state.index, deadline).await;
+    }
 }
 
 /// Proposes the idempotent `command` until `deadline`, because this node may not know the recovered leader yet.
