@@ -9,6 +9,6 @@
 **Fix.** The earliest generation wins that no survivor knows to be retired, replaced or destroyed. The other nodes' current metadata cannot decide,
 because the recovered metadata may have replaced it by then.
 
-**Test.** `test_recovery_keeps_the_live_shards_instead_of_their_unfinished_copy`.
+**Test.** `test_recovery_keeps_the_live_shards_instead_of_their_unfinished_copy`, which failed before. The finder's script now finds exactly the 300 documents.
 
 **Cost and limit.** If the second reindex had switched and no survivor shows that, the earlier generation is kept. The report says that all versions may be lost.

@@ -8,7 +8,7 @@
 
 **Fix.** `recover` returns once the metadata has the epochs of the recovered shards. It waits at most 3 s, so that a shard without a leader cannot fail it.
 
-**Test.** `test_second_recovery_of_a_shard_begins_a_new_epoch`.
+**Test.** `test_second_recovery_of_a_shard_begins_a_new_epoch`, which failed before. The finder's script passes 5 of 5 trials.
 
 **Cost.** A recovery takes up to one report interval longer, 0.1 s.
 
