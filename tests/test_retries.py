@@ -4,7 +4,7 @@ import base64
 import zlib
 
 import pytest
-from raftsearch import ApiError, BulkError, Client
+from raftsearch import ApiError, BulkError, Client, OutcomeUnknownError
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
@@ -340,3 +340,51 @@ def test_retry_of_a_refused_deletion_follows_its_alias():
         move_alias(cluster, "new")
         assert cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)["deleted"] == 1
         assert [list(cluster.scroll_documents(path)) for path in (old_collection, ALIAS)] == [["1"], ["open"]]
+
+
+@pytest.mark.parametrize("change", ["alias", "reindex"])
+def test_import_fails_only_if_its_rows_went_to_several_collections(tmp_path, change):
+    def change_collection(request, forward):
+        if b'"id":"1"' in request.body and change == "alias":
+            move_alias(cluster, "new")
+        elif b'"id":"1"' in request.body:
+            run_checked_command("reindex", "old", "--shards=3", "--url", cluster.get_url())
+        return forward(request)
+
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines([{"id": "0"}, {"id": "1"}]))
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), change_collection) as proxy:
+        for name in ("new", "old"):
+            cluster.create_collection(name)
+        move_alias(cluster, "old")
+        options = ["--batch-size=1", "--concurrency=1", "--url", proxy.url]
+        result = run_command("import", "current", tmp_path / "rows.jsonl", *options)
+        assert (result.returncode, "another collection" in result.stderr) == (change == "alias", change == "alias")
+
+
+@pytest.mark.parametrize("caller", ["client", "command"])
+def test_wait_for_a_reindex_stays_with_its_collection_when_the_alias_moves(caller):
+    def move_after_start(request, forward):
+        response = forward(request)
+        if request.path.endswith("/reindex"):
+            move_alias(cluster, "new")
+        return response
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_after_start) as proxy, Client(proxy.url) as client:
+        cluster.create_collection("new", shards=2)
+        cluster.write_bulk(cluster.create_collection("old", shards=1), [{"id": "1"}])
+        move_alias(cluster, "old")
+        if caller == "client":
+            assert client.reindex("current", shards=3).name == "current"
+        else:
+            run_checked_command("reindex", "current", "--shards=3", "--url", proxy.url)
+        assert client.get_collection("old").shards == 3
+
+
+def test_outage_during_the_wait_for_a_reindex_leaves_its_outcome_unknown():
+    def refuse_polls(request, forward):
+        return ProxyResponse(503) if request.path.endswith("/tickets") else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_polls) as proxy:
+        cluster.write_bulk(cluster.create_collection(), [{"id": str(index)} for index in range(1000)])
+        with Client(proxy.url, retry_timeout=0) as client, pytest.raises(OutcomeUnknownError, match="has begun"):
+            client.reindex("tickets", shards=3, max_documents_per_second=1)

@@ -91,9 +91,7 @@ def test_feed_cursor_expires_after_all_directories_return_to_a_copy_at_version_2
         assert cluster.send(1, "POST", f"{collection}/changes", {"cursor": cursor}).code == "cursor_expired"
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a token has no term, and the log has grown past its index"
-)
+@pytest.mark.xfail(raises=AssertionError, reason="a token has no term, and the log has grown past its index")
 def test_import_notices_a_return_to_a_copy_after_later_writes(tmp_path):
     (tmp_path / "rows.jsonl").write_bytes(encode_lines([{"id": "first"}, {"id": "last"}]))
     command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=1"]

@@ -1,8 +1,10 @@
 """Open bugs of retried and concurrent writes."""
 
 import pytest
+from raftsearch import Client, RaftsearchError
 
 from support.cluster import Cluster
+from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
@@ -46,3 +48,18 @@ def test_deletion_with_two_negated_keys_continues_after_a_partly_applied_last_wr
         # This leaves the state of an attempt whose last write applied in only one of two shards.
         cluster.send_checked(1, "DELETE", f"{collection}/documents/hold")
         assert cluster.send(1, "POST", path, request).status == 200
+
+
+@pytest.mark.xfail(raises=RaftsearchError, reason="no response names the collection behind an alias")
+def test_wait_for_a_reindex_with_a_limited_key_stays_with_its_collection():
+    def move_after_start(request, forward):
+        response = ProxyResponse(403) if request.path == "/v1/aliases" else forward(request)
+        if request.path.endswith("/reindex"):
+            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+        return response
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_after_start) as proxy, Client(proxy.url) as client:
+        cluster.create_collection("new", shards=2)
+        cluster.write_bulk(cluster.create_collection("old"), [{"id": str(index)} for index in range(200)])
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
+        assert client.reindex("current", shards=3, max_documents_per_second=100).shards == 3

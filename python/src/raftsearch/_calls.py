@@ -1,6 +1,7 @@
 """The calls of the HTTP API, written once for the synchronous and the asynchronous client."""
 
 import copy
+import dataclasses
 import hashlib
 import uuid
 from collections.abc import Iterable, Mapping
@@ -8,7 +9,7 @@ from typing import Any, Literal, Self, Unpack
 
 from ._bulk import write_lines
 from ._encoding import check_list, encode_json, format_identifier
-from ._errors import ApiError, RaftsearchError, check_coverage, parse_error
+from ._errors import ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError, check_coverage, parse_error
 from ._paths import escape_segment, is_path_safe
 from ._retries import Call, Cluster, Outcome, Request
 from ._session import SessionTokens
@@ -126,22 +127,40 @@ class ClusterCalls:
         With `wait`, returns once the collection has the new settings. Otherwise `get_collection` shows the progress.
 
         Raises:
+            OutcomeUnknownError: If the cluster did not answer during the wait. The reindex continues.
             RaftsearchError: If the reindex was cancelled meanwhile.
         """
         body = encode_json(
             {"shards": shards, "analyzer": analyzer, "max_documents_per_second": max_documents_per_second}
         )
-        info = _parse_collection((yield from self._send("POST", f"{_format_collection_path(name)}/reindex", body)))
+        # An alias may move during the wait.
+        own_name = (yield from self._resolve_alias(name)) if wait else name
+        info = _parse_collection((yield from self._send("POST", f"{_format_collection_path(own_name)}/reindex", body)))
         while wait and (status := info.reindex):
             yield _REINDEX_POLL_INTERVAL
-            info, expected = (yield from self._get_collection(name)), (status.shards, status.analyzer)
+            try:
+                info, expected = (yield from self._get_collection(own_name)), (status.shards, status.analyzer)
+            except (ApiError, UnavailableError) as error:
+                if not error.is_transient:
+                    raise
+                message = f"the reindex of collection {name!r} has begun, but its status is unknown: {error}"
+                raise OutcomeUnknownError("outcome_unknown", message) from error
             if info.reindex and (info.reindex.shards, info.reindex.analyzer) == expected:
                 continue
             if (info.shards, info.analyzer) != expected or status.analyzer_version not in (None, info.analyzer_version):
                 cause = f": {info.reindex_error}" if info.reindex_error else ""
                 raise RaftsearchError(f"the reindex of collection {name!r} was cancelled{cause}")
             break
-        return info
+        return dataclasses.replace(info, name=name)
+
+    def _resolve_alias(self, name: str) -> Call[str]:
+        """Return the collection of the alias `name`, or `name` if it is none or the API key may not list aliases."""
+        try:
+            return (yield from self._list_aliases()).get(name, name)
+        except ApiError as error:
+            if error.code != "forbidden":
+                raise
+            return name
 
     def _cancel_reindex(self, name: str) -> Call[None]:
         """Cancel a reindex that has not switched yet, and discard its copy."""

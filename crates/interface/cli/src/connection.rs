@@ -56,3 +56,11 @@ impl ConnectionArguments {
         Ok(Client::with_options(&self.urls, options)?)
     }
 }
+
+/// Returns the collection of the alias `name`, or `name` if it is none or the API key may not list aliases.
+pub async fn resolve_alias(client: &Client, name: &str) -> raftsearch_client::Result<String> {
+    match client.list_aliases().await {
+        Err(error) if error.is_transient() => Err(error),
+        aliases => Ok(aliases.unwrap_or_default().remove(name).unwrap_or_else(|| name.to_owned())),
+    }
+}

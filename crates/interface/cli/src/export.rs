@@ -16,7 +16,7 @@ use raftsearch_client::{Client, Collection};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{Change, ChangesRequest, ErrorCode, FeedStart, Operation, SearchRequest, Token, json};
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, resolve_alias};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -138,10 +138,7 @@ async fn pin_collection(
             Err(_) => {}
         }
     }
-    let name = match client.list_aliases().await {
-        Err(error) if error.is_transient() => return Err(error),
-        aliases => aliases.unwrap_or_default().remove(name).unwrap_or_else(|| name.to_owned()),
-    };
+    let name = resolve_alias(client, name).await?;
     match client.open_collection(&name).fetch_initial_tokens().await {
         Err(error) if error.is_transient() => Err(error),
         // A node of an earlier release refuses the request.

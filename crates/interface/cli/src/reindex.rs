@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::Client;
 use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus};
 
-use crate::connection::ConnectionArguments;
+use crate::connection::{ConnectionArguments, resolve_alias};
 use crate::output::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -46,14 +46,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         client.cancel_reindex(&name).await?;
         return Ok(print_line(format_args!("The reindex of {name} is cancelled."))?);
     }
+    // An alias may move during the wait.
+    let own_name = resolve_alias(&client, &name).await?;
     let status = match shards.is_some() || analyzer.is_some() {
-        true => client.begin_reindex(&name, &ReindexRequest { shards, analyzer, max_documents_per_second }).await?,
-        false => client.get_collection(&name).await?.reindex,
+        true => client.begin_reindex(&own_name, &ReindexRequest { shards, analyzer, max_documents_per_second }).await?,
+        false => client.get_collection(&own_name).await?.reindex,
     };
     let CollectionSettings { shards, analyzer, .. } = match status {
         Some(_) if no_wait => return Ok(print_line(format_args!("The reindex of {name} has begun."))?),
-        Some(status) => show_progress(&client, &name, status).await?,
-        None => client.get_collection(&name).await?.settings,
+        Some(status) => show_progress(&client, &own_name, status).await?,
+        None => client.get_collection(&own_name).await?.settings,
     };
     Ok(print_line(format_args!("{name} has {shards} shards and the analyzer {analyzer}."))?)
 }
@@ -71,7 +73,8 @@ async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -
             ReindexPhase::Switching => "switching",
         });
         tokio::time::sleep(POLL_INTERVAL).await;
-        let collection = client.get_collection(name).await?;
+        let collection =
+            client.get_collection(name).await.context("the reindex has begun, but its status is unknown")?;
         let is_same = |next: &ReindexStatus| (next.shards, &next.analyzer) == (status.shards, &status.analyzer);
         let Some(next_status) = collection.reindex.filter(is_same) else {
             progress_bar.finish_and_clear();

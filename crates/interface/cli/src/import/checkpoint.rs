@@ -53,6 +53,17 @@ pub enum PartState {
     Split,
 }
 
+/// Returns false if no write of `tokens` went to `collection`, or one may be lost.
+pub async fn has_writes(collection: &Collection, tokens: &[Token]) -> Result<bool> {
+    match collection.resolve_tokens(tokens).await {
+        Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Ok(false),
+        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+            bail!("a node of format version 1 cannot check its collection; pass only upgraded nodes in --url")
+        }
+        result => Ok(!result?.is_empty()),
+    }
+}
+
 impl Checkpoint {
     pub fn new() -> Self {
         Self { import_id: rand::random(), ..Self::default() }
@@ -88,14 +99,7 @@ impl Checkpoint {
         // `shard_tokens` may be of several collections of an alias, so `token` must resolve by itself.
         let token_lists = [Vec::from_iter(stored.token), Vec::from_iter(stored.shard_tokens.values().copied())];
         for tokens in token_lists.iter().filter(|tokens| !tokens.is_empty()) {
-            let tokens = match collection.resolve_tokens(tokens).await {
-                Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Vec::new(),
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
-                    bail!("a node of format version 1 cannot check its collection; pass only upgraded nodes in --url")
-                }
-                result => result?,
-            };
-            if tokens.is_empty() {
+            if !has_writes(collection, tokens).await? {
                 ensure!(
                     !has_progress,
                     "its rows went to another collection of that name, or precede a forced recovery or a rollback; delete it to start over"

@@ -94,8 +94,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let batches = batch::read_batches(source, mapping, &report.checkpoint, arguments.batch_size as usize)?;
     let collection = if arguments.allow_dot_segments { collection.allow_dot_segments() } else { collection };
     let report = Arc::new(Mutex::new(report));
-    let result = upload::upload_batches(collection, batches, arguments.concurrency.into(), &report).await;
-    report.lock().finish(result)
+    let result = upload::upload_batches(collection.clone(), batches, arguments.concurrency.into(), &report).await;
+    report.lock().finish(result)?;
+    let tokens = Vec::from_iter(report.lock().generation_tokens.values().copied());
+    for token in tokens.iter().filter(|_| tokens.len() > 1) {
+        ensure!(
+            checkpoint::has_writes(&collection, &[*token]).await?,
+            "some rows went to another collection of that name, because it was replaced during the import; import the file again"
+        );
+    }
+    Ok(())
 }
 
 fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {
