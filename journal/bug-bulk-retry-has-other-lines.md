@@ -20,5 +20,9 @@ Placeholders for the forbidden lines were rejected: a wider key could never appl
 for a written line. After a drop of the old collection, a retry applies the lines that only that collection had, as it does for any other request.
 
 **Independent test.** A model that wrote none of the fix retried 150,000 keyed appends with six API keys through a moving alias, under kills, partitions, emptied
-nodes, reindexes and an upgrade from the second release. No result changed and no line was lost; one applied twice, probably as [a late first attempt](bug-retry-after-alias-move-denies-write.md).
-Each entry reads the records of all earlier ones, which is quadratic: in a debug build, 700,000 keyed patches of one shard took 19 and 29 CPU seconds, against 8 and 9 without a key, and 175,000 took 4.0 against 3.6.
+nodes, reindexes and an upgrade from the second release. No result changed and no line was lost; one applied twice, probably as [a late first attempt](bug-late-attempt-applies-in-old-collection.md).
+Each entry decoded the records of all earlier ones, which was quadratic: in a debug build, 700,000 keyed patches of one shard took 19 and 29 CPU seconds, against 8 and 9 without a key, and 175,000 took 4.0 against 3.6.
+
+**Second fix.** Such a record's fingerprint is the range of its line numbers, and an entry decodes only the first record and those that overlap its own lines. No result changes.
+In one run of a debug build, 700,000 keyed patches took 14.2 instead of 25.8 CPU seconds, against 10.5 without a key. An entry still looks up one key for each earlier entry, of which a
+million small patches have about 500. The test is `an_entry_decodes_only_the_first_record_and_those_that_overlap_its_lines`.

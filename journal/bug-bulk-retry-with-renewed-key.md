@@ -16,6 +16,8 @@ under a hash of the header, the first tenant and the lines, which any caller wit
 for the unprefixed key, and ignores a record of other lines there.
 
 **What remains.** A first attempt at version 1 or 2 is recorded only under its own prefix, and the result of applying such an entry cannot change.
+Two ways for the retry to find that record were rejected unbuilt. It could try the id of every earlier API key, but the metadata forgets a revoked one, and each id costs a lookup.
+It could accept any record with its fingerprint, but a new request with an equal body would then be lost.
 
 **Tests.** `bulk_retry_applies_once_across_an_upgrade_and_a_renewed_key`, `test_bulk_retry_with_any_other_api_key_applies_once`.
 

@@ -71,6 +71,18 @@ impl WriteOrigin {
         Self { alias_resolution: Some(resolution), ..self.clone() }
     }
 
+    /// Returns the first and the last line number as one number, which is the fingerprint of a record of line results.
+    fn encode_line_range(&self) -> u64 {
+        let [first, last] = [self.line_numbers.first(), self.line_numbers.last()].map(|it| *it.unwrap_or(&0) as u64);
+        first << 32 | last
+    }
+
+    /// Returns whether the lines overlap `range`, which is a result of [`WriteOrigin::encode_line_range`].
+    fn overlaps_line_range(&self, range: u64) -> bool {
+        let own_range = self.encode_line_range();
+        own_range >> 32 <= u64::from(range as u32) && range >> 32 <= u64::from(own_range as u32)
+    }
+
     /// Returns the record that fences earlier attempts through the same alias. Its fingerprint is the metadata index.
     fn create_alias_fence(&self) -> Option<PendingRecord> {
         let AliasResolution { header_hash, metadata_index } = self.alias_resolution?;
@@ -260,10 +272,14 @@ impl DecodedWrite {
             earlier.is_key_taken |= key == own_key;
         }
         while let Some(key) = self.compute_line_key(earlier.entry_count)
-            && let Some(record) = DecodedRecord::read(table, key)?
+            && let Some(line_range) = table.find_record(&key, |record| record.fingerprint)?
         {
             earlier.entry_count += 1;
-            if self.accepts_record(&record) {
+            // Decoding every record for every entry would take time quadratic in the lines of the request.
+            if (earlier.lines.is_empty() || self.origin.overlaps_line_range(line_range))
+                && let Some(record) = DecodedRecord::read(table, key)?
+                && self.accepts_record(&record)
+            {
                 earlier.lines.resize(self.origin.line_numbers.len(), None);
                 let line_numbers = record.extension.into_iter().flat_map(|extension| extension.line_numbers);
                 for (number, result) in line_numbers.zip(record.output.into_line_results()) {
@@ -291,11 +307,15 @@ impl DecodedWrite {
         let Some((own_key, fingerprint)) = self.compute_identity() else { return Vec::new() };
         let [shared_key, public_key] = self.compute_shared_keys();
         let keys = [
-            ((!earlier.is_key_taken).then_some(own_key), Vec::new()),
-            (public_key.and(shared_key), Vec::new()),
-            (self.compute_line_key(earlier.entry_count), self.origin.line_numbers.clone()),
+            ((!earlier.is_key_taken).then_some(own_key), fingerprint, Vec::new()),
+            (public_key.and(shared_key), fingerprint, Vec::new()),
+            (
+                self.compute_line_key(earlier.entry_count),
+                self.origin.encode_line_range(),
+                self.origin.line_numbers.clone(),
+            ),
         ];
-        let create_record = |(key, line_numbers): (Option<ScopedKey>, _)| {
+        let create_record = |(key, fingerprint, line_numbers): (Option<ScopedKey>, _, _)| {
             let extension = RecordExtension { name_hashes: Vec::from_iter(self.origin.name_hash), line_numbers };
             Some(PendingRecord {
                 key: key?,
@@ -304,5 +324,48 @@ impl DecodedWrite {
             })
         };
         keys.into_iter().filter_map(create_record).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use raftsearch_model::{DocumentKey, Token, WriteEffect};
+    use raftsearch_simulation::Simulation;
+
+    use super::*;
+    use crate::idempotency::{Retention, TableManifest};
+    use crate::output::Outcome;
+    use crate::{AttemptId, create_placeholder};
+
+    fn create_write(line_numbers: &[usize]) -> DecodedWrite {
+        let scope = IdempotencyScope::LaterPart { fingerprint: 1, offset: line_numbers[0] as u64 };
+        DecodedWrite {
+            origin: WriteOrigin::from_bulk_request("name", "key", &[]).with_line_numbers(line_numbers),
+            version: FormatVersion::V3,
+            attempt: AttemptId { node: 1, session: 1, sequence: 1, floor: 1 },
+            idempotency: Some((Idempotency { key: "key".to_owned(), scope }, 1)),
+            accepts_any_fingerprint: true,
+            operations: vec![create_placeholder(&DocumentKey::new("", "1")); line_numbers.len()],
+        }
+    }
+
+    #[test]
+    fn an_entry_decodes_only_the_first_record_and_those_that_overlap_its_lines() {
+        let host = Simulation::new(0).add_host("host");
+        let mut table =
+            KeyTable::load(&host.start(), Path::new("/"), Retention::default(), TableManifest::default()).unwrap();
+        let result = (Token { collection: 1, shard: 0, index: 1 }, Outcome::Written(WriteEffect::Updated));
+        for first_line in [0, 10, 20, 30, 40] {
+            let write = create_write(&[first_line, first_line + 5]);
+            let record = write.prepare_records(&write.find_earlier_results(&table).unwrap()).pop().unwrap();
+            match first_line {
+                10 | 40 => table.insert_record(record.key, record.fingerprint, &[u8::MAX]),
+                _ => record.insert(&mut table, &Output::Lines(vec![Some(result); 2])),
+            }
+        }
+        let earlier = create_write(&[25, 27, 30]).find_earlier_results(&table).unwrap();
+        assert_eq!((earlier.entry_count, earlier.lines), (5, vec![Some(result), None, Some(result)]));
     }
 }
