@@ -72,7 +72,7 @@ These were looser than their promises:
 | No collection with two replicas in `verify` | `--replicas 2`, with every kind of fault | `a_history_of_two_replicas_under_faults_has_no_violation` |
 
 **Fourth review.** A model that wrote none of them read the last eight commits to `crates/testing` up to `a05b6bc`, and the changes since `b27c869` to both `access.rs` and
-to the shard's `state_machine/main.rs`. All were as strict as before. It changed the following, which nobody else has checked:
+to the shard's `state_machine/main.rs`. All were as strict as before. It changed the following:
 
 | Accepted or avoided | Now | Test |
 |---|---|---|
@@ -99,7 +99,7 @@ it looked for each one's successor, without comparing all assertions. Three chec
 | The format archives removed the histories from every feed cursor, also when recording | Only for the comparison with an older cursor, and both must continue the feed alike |
 | `edits.rs` no longer checked appends to one document at version 3 | It does again |
 
-**Sixth review.** Another model checked those three corrections, and tightened two:
+**Sixth review.** Another model read the changes of the fourth review, and found none weaker than before. It checked the fifth's three corrections, and tightened two:
 
 | Still accepted | Now |
 |---|---|

@@ -39,3 +39,25 @@ of an earlier list of members.
 
 A node loses its identity only if both files are torn, which is too rare for random faults. So that model added a sequence that fails a sync of those
 files, cuts the power before each sync of the next start, and requires that one file stays unchanged. With it, the third revert fails 11 seeds.
+
+## Repetition on later code
+
+Another model reverted all of them again at `1c529da`, by hand and at the same lines, on the same 200 seeds. With no revert, they pass with and without `--reindex`.
+Every revert still fails, with the check named above, so no check had to be strengthened.
+
+| Bug | Revert | Failed seeds | First seeds |
+|---|---|---:|---|
+| WRITE-1 | Trimmed external versions, with the retention of version 2 | 8 | 4, 5, 55 |
+| META-1 | A metadata request applies twice | 15 | 17, 28, 30 |
+| DISK-1 | Outdated survivor | 5 | 21, 27, 82 |
+| DISK-2 | An old copy outvotes | 14 | 34, 57, 62 |
+| | A copy from before growth | 3 | 59, 116, 117 |
+| REINDEX-1 | Switch to a lost shard | 8 | 8, 16, 52 |
+| RAFT-1 | No commit counts as stalled | 18 | 8, 13, 24 |
+| | Only the resignation | 10 | 13, 24, 42 |
+| | Only the stalled apply | 8 | 10, 25, 31 |
+| STORAGE-1 | The last WAL batch | 9 | 23, 29, 40 |
+| | A partly received file | 5 | 15, 19, 79 |
+| | The identity files | 14 | 23, 27, 29 |
+| PURGE-1 | A purge copies a checkpoint | 10 | 44, 61, 63 |
+| Planted | New shards accept writes before all old ones are retired, with `--reindex` | 24 | 8, 11, 12 |
