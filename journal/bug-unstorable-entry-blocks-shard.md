@@ -24,8 +24,10 @@ first 50 MB in 1.4, 2.2 and 2.8 s, against 1.8, 1.9 and 2.6 s before. Deletions 
 **Still open.** With two replicas, or with one of three down, the full follower is no majority, so nobody can overwrite the entry:
 `known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion`. A leader may not truncate its own log, because a follower may store the entry later.
 
-A deletion that a majority of full followers refuses also blocks smaller ones that would fit, while reads and drops work:
-`known_issue_a_deletion_that_full_followers_refuse_blocks_no_smaller_deletion`. Resigning for a smaller deletion was considered and not tried: with many shards,
+A deletion that a majority of full followers refuses also blocks smaller ones that would fit, while reads and drops work. A leader with space now refuses one above
+its own reserve file while no majority has space, because the followers' files follow the same data (`a_deletion_above_the_reserve_of_full_followers_blocks_no_smaller_deletion`,
+which was an expected failure). That can refuse a deletion which they could have stored. It does not know how much of their reserve is left:
+`known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion`. Resigning for a smaller deletion was considered and not tried: with many shards,
 those elections could use up the vote reserve, which would stop reads and drops too.
 
 **Independent test.** A model that wrote none of the fix confirmed that case with a bulk deletion of 4 MB. Bulk loads on disks of 256 MiB to 4 GiB got no 507 and caused no resignation.

@@ -57,6 +57,14 @@ impl Context {
                 > self.count_free_log_bytes() + log.get_preallocated_bytes()
     }
 
+    /// Returns whether the entry `data` is larger than the reserve file of a full peer is expected to be, so that it would
+    /// block all later entries. Reserve files follow the stored data, so that of a node with space is the estimate.
+    fn exceeds_peer_reserve(&self, data: &[u8]) -> bool {
+        !self.peers.own_health.is_disk_full
+            && self.shared.tuning.max_reserve_file_bytes > 0
+            && data.len() as u64 > self.shared.disk_budget.get_reserve_file_bytes().max(MAX_UNRESERVED_BYTES)
+    }
+
     /// Returns whether the log looks exhausted only because a large batch is taking its space from the reserve file.
     pub(super) fn is_consuming_reserve_file(&self) -> bool {
         self.exhausts_log(0, VOTE_RESERVE_BYTES)
@@ -126,6 +134,9 @@ impl Group {
             errors.push(match class {
                 Some(EntryClass::Write | EntryClass::BulkWrite) if refuses_writes => ProposeError::DiskFull,
                 Some(EntryClass::BulkWrite) if refuses_loads && proposal.data.len() >= MIN_LOAD_BYTES => {
+                    ProposeError::DiskFull
+                }
+                Some(EntryClass::Maintenance) if refuses_writes && context.exceeds_peer_reserve(&proposal.data) => {
                     ProposeError::DiskFull
                 }
                 Some(EntryClass::BulkWrite) if delays_bulk_writes => ProposeError::Overloaded,

@@ -134,12 +134,21 @@ fn known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion(
 }
 
 #[test]
-#[should_panic(expected = "the deletion is blocked")]
-fn known_issue_a_deletion_that_full_followers_refuse_blocks_no_smaller_deletion() {
+fn a_deletion_above_the_reserve_of_full_followers_blocks_no_smaller_deletion() {
     run_group(Tuning::default(), async |cluster| {
         fill_disks(cluster, &[2, 3], 1000).await;
         assert!(try_commit(cluster, 1, DELETION_PREFIX).await);
         assert!(!try_commit(cluster, 1, &create_deletion(4 << 20)).await);
+        assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the deletion is blocked")]
+fn known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion() {
+    run_group(Tuning::default(), async |cluster| {
+        fill_disks(cluster, &[2, 3], 1000).await;
+        while try_commit(cluster, 1, &create_deletion(600 << 10)).await {}
         assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
     });
 }
