@@ -7,7 +7,6 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 | Bug | Found by a model that | Why it has none |
 |---|---|---|
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
-| A disk of 128 MiB stays full, with failing checkpoints or an emptied replica, after another program's files are removed. It showed in 2 of 5 runs. Before the fixes for full followers it did in 2 of 3, where deletions did not help | Tested those fixes | It showed only after 100 s of random faults, and its cause is unknown |
 | A survivor that is lost during `recover` leaves its epoch unrecorded | Tested the operator's tools | It is a race with a report that follows within 0.1 s |
 | Clones with their originals' boot id and device | Tested the fix for moved nodes | It takes a virtual machine or an older kernel |
 | At cluster version 2, a slow document stalls a reindex | Ran the limits test | It takes a document whose indexing lasts over 30 s |

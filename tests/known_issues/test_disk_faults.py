@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume, damage_marker, write_large_documents
+from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, write_large_documents
 from support.system import BINARY, get_release_binary, poll_until
 
 
@@ -57,3 +57,26 @@ def test_snapshot_from_a_larger_disk_leaves_headroom():
         cluster.start_node(3)
         assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200 and has_large_segment(3), 30)
         assert not poll_until(lambda: cluster.read_metric(3, "raftsearch_disk_full"), 20)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an export keeps the replaced files of its shard")
+def test_overwrites_fit_the_disk_beside_an_unfinished_export():
+    with Cluster(1, volumes={1: MemoryVolume(128)}) as cluster:
+        collection = cluster.create_collection()
+        assert_overwrites_succeed(cluster, collection, range(280))
+        assert cluster.send(1, "POST", f"{collection}/purge?timeout_ms=10000").status == 200
+        cluster.send_checked(1, "GET", f"{collection}/shards/0/export")
+        assert_overwrites_succeed(cluster, collection, range(280))
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=False, reason="writes that outrun the builds leave no checkpoint space"
+)
+def test_large_overwrites_do_not_fill_a_small_disk():
+    with Cluster(1, volumes={1: MemoryVolume(128)}) as cluster:
+        assert_overwrites_succeed(cluster, cluster.create_collection(), list(range(90)) * 12)
+
+
+def assert_overwrites_succeed(cluster, collection, ids):
+    for path in (f"{collection}/documents/{id}" for id in ids):
+        assert poll_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200, 5)
