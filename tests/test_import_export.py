@@ -198,6 +198,23 @@ def test_export_stays_in_its_collection(cluster, change):
     assert (result.returncode, texts) == ((1, [change] * 50) if change == "alias" else (0, [change] * 60))
 
 
+@pytest.mark.parametrize(("route", "expected"), [("/tenants", (0, 2)), ("/v1/aliases", (1, 0))])
+def test_export_omits_no_tenant_if_its_alias_moves_and_returns(cluster, route, expected):
+    def move_alias(name):
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
+
+    def move_during_request(request, forward):
+        move_alias("new" if route in request.path else "old")
+        return forward(request)
+
+    for name, tenants in (("old", "ab"), ("new", "a")):
+        lines = [{"id": "1", "tenant": tenant} for tenant in tenants]
+        cluster.write_bulk(cluster.create_collection(name, multi_tenant=True), lines)
+    with Proxy(cluster.get_port(1), move_during_request) as proxy:
+        result = run_command("export", "current", "--url", proxy.url)
+    assert (result.returncode, len(result.stdout.splitlines())) == expected
+
+
 @pytest.mark.parametrize("does_alias_move", [False, True])
 def test_empty_tenant_list_is_of_the_exported_collection(cluster, does_alias_move):
     for name in ("old", "new"):

@@ -62,14 +62,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let pin = async |client: &Client| pin_collection(client, name, &arguments.tenants).await;
     let (name, tokens) = arguments.connection.send_first_request(RETRY_TIMEOUT, pin).await?;
     let client = arguments.connection.create_client(RETRY_TIMEOUT)?;
-    let tenants = list_tenants(&client, &name, arguments.tenants).await?;
-    let collection = client.open_collection(&name);
-    if tenants.is_empty() && !tokens.is_empty() {
+    // The list of tenants takes no token, and an alias could move and return around that request.
+    let own_name = if arguments.tenants.is_empty() { resolve_alias(&client, &name).await? } else { name.clone() };
+    let tenants = list_tenants(&client, &own_name, arguments.tenants).await?;
+    if (tenants.is_empty() || own_name != name) && !tokens.is_empty() {
         // No page will check that the list is of the pinned collection.
-        ensure!(!collection.resolve_tokens(&tokens).await?.is_empty(), COLLECTION_CHANGED);
+        let resolved = client.open_collection(&own_name).resolve_tokens(&tokens).await;
+        let is_refused = resolved.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::InvalidToken));
+        ensure!(!is_refused && !resolved?.is_empty(), COLLECTION_CHANGED);
     }
     let export = Export {
-        collection,
+        collection: client.open_collection(&name),
         selection: SearchRequest {
             filter,
             tokens,

@@ -1,0 +1,15 @@
+# `export` omitted tenants if its alias moved and returned
+
+**Found by** a model that tested the clients and commands, and wrote none of the code.
+
+**Symptom.** The two moves enclosed the request for the tenants. The export had 1 of 3 documents, and exited with 0.
+
+**Cause.** Only the pages carry the token that pins the collection, and by then the alias was back.
+
+**Fix.** It lists the tenants by the collection's own name, and checks the token against that name.
+
+**Test.** `test_export_omits_no_tenant_if_its_alias_moves_and_returns`.
+
+**Cost.** One request for the aliases, and through an alias one for the token.
+
+**What remains.** A key with `collections` [cannot learn that name](bug-reindex-wait-misreports.md): `test_export_with_a_limited_key_omits_no_tenant_if_its_alias_moves_and_returns` is an expected failure.
