@@ -29,4 +29,7 @@ Its output cannot change, only a pair that ends in `月` tells the two texts apa
 `a_phrase_that_needs_the_stored_text_searches_the_shards` is in the index's tests. Of 800 random phrases, 235 found more documents than under version 3 before, and 3 after,
 all like the manual's `東京、京都`. None lost a match.
 
-**Cost.** The table's. The shortcut sees the character only as it is written, so a text that also has it as a character reference or a compatibility form can keep its match.
+**Cost.** The table's. A text with a numeric character reference, or a compatibility form such as halfwidth kana, is always analyzed again.
+
+**Independent test.** A model that wrote none of the fix compared about 1,200 random phrases with b27c869 and with version 3. The shortcut kept `3个月` before Thai, and in a text
+that had `月` in two forms. It now leaves those to the analysis: `a_phrase_skips_no_character_in_another_form_under_analyzer_version_2`, whose cases failed before.

@@ -32,6 +32,7 @@ pub use folding::is_invisible;
 use language::Language;
 pub use multilingual::LanguageChoice;
 use multilingual::MULTILINGUAL;
+pub use normalization::may_normalize_to_cjk;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, SYMBOL_TERM_PREFIX, Token, TokenKind};
 pub use unicode::is_mark;

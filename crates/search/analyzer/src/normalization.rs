@@ -54,6 +54,13 @@ impl NormalizedText {
     }
 }
 
+/// Returns whether NFKC may turn `character` into other Chinese, Japanese or Korean characters, or compose it with one.
+pub fn may_normalize_to_cjk(character: char) -> bool {
+    !matches!(character, ..'\u{1100}' | '\u{4e00}'..='\u{9fff}')
+        && is_nfkc_quick(once(character)) != IsNormalized::Yes
+        && !once(character).nfkd().all(|part| part.is_ascii())
+}
+
 /// Returns whether `character` neither reorders nor composes with any text before it.
 fn starts_piece(character: char) -> bool {
     let mut first = None;

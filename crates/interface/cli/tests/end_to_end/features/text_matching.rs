@@ -169,6 +169,22 @@ fn a_phrase_skips_no_character_in_segments_of_analyzer_version_2() {
 }
 
 #[test]
+fn a_phrase_skips_no_character_in_another_form_under_analyzer_version_2() {
+    let texts = [
+        "月份 3个\u{2f49}",
+        "月份 3个&#26376;",
+        "3个月ที่",
+        "ガス 3カｶﾞ",
+        "ガス 3カカ\u{3099}",
+        "月份 3\u{2f49}",
+        "ガス 3ｶﾞ",
+    ];
+    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=2".into()]);
+    let cases = [("\"3月\"", "6"), ("\"3ガ\"", "7")];
+    check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+}
+
+#[test]
 fn a_word_without_spaces_is_found_in_a_longer_or_interrupted_run() {
     let texts = ["วันที่3", "วันที่30", "ທີ່ນີ້", "王\u{2060}小明", "မြန်\u{200c}မာ", "王\u{200b}李小明"];
     let cases = [("\"ที่3\"", "1"), ("ที่", "1 2"), ("ນີ້", "3"), ("\"王小明\"", "4"), ("\"မြန်မာ\"", "5"), ("\"王李\"", "")];

@@ -1,7 +1,7 @@
 //! Corrects the phrases of analyzer version 2, in which the last two characters of a run without spaces share a position.
 //! The positions of `3月` therefore also occur in `3个月`, and only the stored text tells them apart.
 
-use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch, is_mark};
+use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch, is_mark, may_normalize_to_cjk};
 use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Clause, TextQuery};
@@ -80,12 +80,13 @@ fn is_unigram(term: &str) -> bool {
 /// the second last if it `has_successor`. This is much faster than their analysis.
 fn may_skip(fields: &[&str], unigram: &str, has_predecessor: bool, has_successor: bool) -> bool {
     let is_boundary = |neighbor: Option<char>| neighbor.is_none_or(|it| it.is_ascii() && !"<>&;".contains(it));
-    let continues_run =
-        |next: Option<char>| next.is_some_and(|it| CharacterClass::new(it) == CharacterClass::Unspaced && !is_mark(it));
+    // Kana, the common ideographs and Hangul syllables. Thai, for example, begins another run.
+    let continues_run = |next| matches!(next, Some('ぁ'..='ゖ' | 'ァ'..='ヺ' | '\u{4e00}'..='\u{9fff}' | '가'..='힣'));
     let mut starts =
         fields.iter().flat_map(|text| text.match_indices(unigram).map(move |(start, _)| (text, start))).peekable();
     should_stop(fields.iter().map(|text| text.len()).sum())
         || starts.peek().is_none()
+        || fields.iter().any(|text| text.contains("&#") || text.contains(may_normalize_to_cjk))
         || starts.any(|(text, start)| {
             let mut after = text[start + unigram.len()..].chars();
             let (previous, next) = (text[..start].chars().next_back(), after.next());
