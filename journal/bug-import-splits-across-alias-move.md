@@ -11,3 +11,6 @@
 **Test.** `test_import_fails_only_if_its_rows_went_to_several_collections`.
 
 **Cost.** A request for each id in that case. An import through an alias that moves now fails even if something else has copied its earlier rows.
+
+**Independent test.** A model that wrote none of the fix reindexed during imports with limited keys, which succeeded. It found [two gaps of the
+check](bug-import-repeats-appends-after-failed-check.md), which are fixed.

@@ -15,3 +15,7 @@ An outage during the wait raised `no_quorum`, which means that nothing was appli
 
 **What remains.** A key with `collections` may not list aliases, and no response names the collection behind one, so its wait still follows the alias. Comparing the `name` of
 each poll was tried, but that repeats the alias. `test_wait_for_a_reindex_with_a_limited_key_stays_with_its_collection` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix reindexed through an alias with four kinds of key, from the command and from Python. Python's
+`reindex` had begun to fail behind a proxy that answers 404 for `/v1/aliases`, and now ignores any lasting error there, as the command does:
+`test_reindex_works_behind_a_proxy_that_has_no_route_for_aliases`.

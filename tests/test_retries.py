@@ -361,6 +361,37 @@ def test_import_fails_only_if_its_rows_went_to_several_collections(tmp_path, cha
         assert (result.returncode, "another collection" in result.stderr) == (change == "alias", change == "alias")
 
 
+def test_import_keeps_its_checkpoint_until_it_has_checked_its_collections(tmp_path):
+    def refuse_check(request, forward):
+        if b'"id":"1"' in request.body:
+            run_checked_command("reindex", "tickets", "--shards=3", "--url", cluster.get_url())
+        return ProxyResponse(503) if request.path.endswith("/resolve_tokens") else forward(request)
+
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines({"op": "patch", "id": id, "append": "b"} for id in "01"))
+    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=1"]
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), refuse_check) as proxy:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": "a"} for id in "01"])
+        assert run_command(*command, "--concurrency=1", "--retry-timeout=0", "--url", proxy.url).returncode == 1
+        run_checked_command(*command, "--url", cluster.get_url())
+        assert [document["text"] for document in cluster.scroll_documents(collection).values()] == ["a\nb"] * 2
+
+
+def test_resumed_import_remembers_the_rows_that_went_to_another_collection(tmp_path):
+    def move_and_interrupt(request, forward):
+        move_alias(cluster, "new" if b'"id":"1"' in request.body else "old")
+        return ProxyResponse(403) if b'"id":"2"' in request.body else forward(request)
+
+    (tmp_path / "rows.jsonl").write_bytes(encode_lines({"id": id} for id in "012"))
+    command = ["import", "current", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=1"]
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_and_interrupt) as proxy:
+        for name in ("new", "old"):
+            cluster.create_collection(name)
+        assert run_command(*command, "--concurrency=1", "--url", proxy.url).stdout.startswith("2 rows imported")
+        result = run_command(*command, "--url", cluster.get_url())
+        assert (result.returncode, "another collection" in result.stderr) == (1, True)
+
+
 @pytest.mark.parametrize("caller", ["client", "command"])
 def test_wait_for_a_reindex_stays_with_its_collection_when_the_alias_moves(caller):
     def move_after_start(request, forward):
@@ -378,6 +409,15 @@ def test_wait_for_a_reindex_stays_with_its_collection_when_the_alias_moves(calle
         else:
             run_checked_command("reindex", "current", "--shards=3", "--url", proxy.url)
         assert client.get_collection("old").shards == 3
+
+
+def test_reindex_works_behind_a_proxy_that_has_no_route_for_aliases():
+    def hide_aliases(request, forward):
+        return ProxyResponse(404) if request.path == "/v1/aliases" else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), hide_aliases) as proxy, Client(proxy.url) as client:
+        cluster.create_collection()
+        assert client.reindex("tickets", shards=3).shards == 3
 
 
 def test_outage_during_the_wait_for_a_reindex_leaves_its_outcome_unknown():

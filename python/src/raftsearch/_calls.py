@@ -158,7 +158,7 @@ class ClusterCalls:
         try:
             return (yield from self._list_aliases()).get(name, name)
         except ApiError as error:
-            if error.code != "forbidden":
+            if error.is_transient:
                 raise
             return name
 

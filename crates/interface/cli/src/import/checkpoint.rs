@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Collection;
-use raftsearch_model::{ErrorCode, ShardId, Token, get_epoch};
+use raftsearch_model::{CollectionId, ErrorCode, ShardId, Token, get_epoch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -37,6 +37,9 @@ pub struct Checkpoint {
     /// The last token of each shard's first epoch, which a forced recovery or a rollback of that shard invalidates.
     #[serde(default)]
     pub shard_tokens: BTreeMap<ShardId, Token>,
+    /// A token of each collection id that has received rows. A reindex changes the id, and so does the move of an alias.
+    #[serde(default)]
+    pub generation_tokens: BTreeMap<CollectionId, Token>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
     /// The requests of those batches, and the split ones of all unfinished batches, by idempotency key.
@@ -54,7 +57,7 @@ pub enum PartState {
 }
 
 /// Returns false if no write of `tokens` went to `collection`, or one may be lost.
-pub async fn has_writes(collection: &Collection, tokens: &[Token]) -> Result<bool> {
+async fn has_writes(collection: &Collection, tokens: &[Token]) -> Result<bool> {
     match collection.resolve_tokens(tokens).await {
         Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Ok(false),
         Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
@@ -62,6 +65,16 @@ pub async fn has_writes(collection: &Collection, tokens: &[Token]) -> Result<boo
         }
         result => Ok(!result?.is_empty()),
     }
+}
+
+/// Returns false if `generation_tokens` has several tokens, and the write of one is not in `collection`.
+pub async fn has_all_generations(collection: &Collection, generation_tokens: &[Token]) -> Result<bool> {
+    for token in generation_tokens.iter().filter(|_| generation_tokens.len() > 1) {
+        if !has_writes(collection, &[*token]).await? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 impl Checkpoint {
@@ -123,6 +136,7 @@ impl Checkpoint {
     /// Records the token of an imported row.
     pub fn record_token(&mut self, token: Token) {
         self.token.get_or_insert(token);
+        self.generation_tokens.insert(token.collection, token);
         let stored = self.shard_tokens.entry(token.shard).or_insert(token);
         if (stored.collection, get_epoch(stored.index)) == (token.collection, get_epoch(token.index)) {
             stored.index = stored.index.max(token.index);

@@ -95,15 +95,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let collection = if arguments.allow_dot_segments { collection.allow_dot_segments() } else { collection };
     let report = Arc::new(Mutex::new(report));
     let result = upload::upload_batches(collection.clone(), batches, arguments.concurrency.into(), &report).await;
-    report.lock().finish(result)?;
-    let tokens = Vec::from_iter(report.lock().generation_tokens.values().copied());
-    for token in tokens.iter().filter(|_| tokens.len() > 1) {
-        ensure!(
-            checkpoint::has_writes(&collection, &[*token]).await?,
-            "some rows went to another collection of that name, because it was replaced during the import; import the file again"
-        );
-    }
-    Ok(())
+    let tokens = Vec::from_iter(report.lock().checkpoint.generation_tokens.values().copied());
+    // The checkpoint outlasts a failure of this check, because another import would repeat appends.
+    let result = match result {
+        Ok(()) => checkpoint::has_all_generations(&collection, &tokens).await,
+        Err(error) => Err(error),
+    };
+    let is_split = matches!(result, Ok(false));
+    let result = report.lock().finish(result.map(drop));
+    ensure!(
+        !is_split,
+        "some rows went to another collection of that name, because it was replaced during the import; import the file again"
+    );
+    result
 }
 
 fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {

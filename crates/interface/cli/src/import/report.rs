@@ -1,6 +1,5 @@
 //! Records the outcomes of rows: the counts, the file of rejected rows, and the checkpoint.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -9,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use raftsearch_client::{ClientError, Collection};
-use raftsearch_model::{CollectionId, ErrorCode, Token, WriteResult};
+use raftsearch_model::{ErrorCode, WriteResult};
 use serde_json::json;
 
 use super::batch::Batch;
@@ -37,8 +36,6 @@ pub struct Report {
     arguments: ReportArguments,
     pub checkpoint: Checkpoint,
     /// Whether a version conflict means that the row is skipped on purpose.
-    /// A token of each collection id that has received rows. A reindex changes the id, and so does the move of an alias.
-    pub generation_tokens: BTreeMap<CollectionId, Token>,
     skips_conflicts: bool,
     progress_bar: ProgressBar,
 }
@@ -58,15 +55,15 @@ impl Report {
         skips_conflicts: bool,
         progress_bar: ProgressBar,
     ) -> Result<Self> {
-        let checkpoint = match &arguments.checkpoint {
+        let mut checkpoint = match &arguments.checkpoint {
             Some(path) => Checkpoint::load(path, file, options, collection)
                 .await
                 .with_context(|| format!("cannot resume from {}", path.display()))?,
             None => Checkpoint::new(),
         };
         let earlier_token = checkpoint.token.filter(|_| checkpoint.get_row_count() > 0);
-        let generation_tokens = earlier_token.map(|token| (token.collection, token)).into_iter().collect();
-        let mut report = Self { arguments, checkpoint, generation_tokens, skips_conflicts, progress_bar };
+        checkpoint.generation_tokens.extend(earlier_token.map(|token| (token.collection, token)));
+        let mut report = Self { arguments, checkpoint, skips_conflicts, progress_bar };
         report.save_progress(report.checkpoint.counts, "")?;
         Ok(report)
     }
@@ -103,7 +100,6 @@ impl Report {
                 None => match outcomes.next().context("the bulk response has too few items")? {
                     Ok(result) => {
                         self.checkpoint.record_token(result.token);
-                        self.generation_tokens.insert(result.token.collection, result.token);
                         counts.imported += 1;
                         continue;
                     }
