@@ -16,3 +16,6 @@ unless it is attached to the preceding text. No release had version 3 yet.
 `features/text_matching.rs`.
 
 **Cost.** An HTML fragment that has only such elements is indexed with its markup.
+
+**Independent test.** A model that wrote none of the fix deleted an address in 16 XML fragments and URLs. Both analyzer versions selected the same
+ones as b27c869, which also takes elements such as `<label>` for HTML.

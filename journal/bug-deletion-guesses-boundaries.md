@@ -16,3 +16,6 @@ item of a list or an international number. Such a document is spared, since a de
 **Test.** `a_number_is_whole_beside_a_sentence_but_not_in_a_fraction` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** `1234567` spares the two cells `3,1234567`, and the first 16 digits of an 18-digit card number delete it.
+
+**Independent test.** A model that wrote none of the fix tried 14 further phone numbers, card numbers, fractions and cells under analyzer versions 2
+and 3, and found no error.

@@ -12,3 +12,6 @@
 **Test.** `a_number_does_not_select_the_end_of_a_longer_one` in `features/deletion_text.rs` of the end-to-end tests.
 
 **Cost.** `99€` spares the CSV cells `48213,99€`.
+
+**Independent test.** A model that wrote none of the fix tried 21 further amounts and phone numbers. Only a space between thousands is not seen: as in
+b27c869, `500€` deletes `1 500€`, because whitespace separates words.

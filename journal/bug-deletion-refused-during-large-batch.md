@@ -12,3 +12,5 @@ until the next one.
 **Test.** `a_deletion_is_accepted_while_a_write_takes_the_reserve_file`.
 
 **Cost.** Such a deletion waits up to one tick longer than the batch.
+
+**Independent test.** A model that wrote none of the fix filled a node's disk during bulk writes of 4 MB in four runs. All 1,398 deletions succeeded.

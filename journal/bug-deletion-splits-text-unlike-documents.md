@@ -26,3 +26,7 @@ words, or have another word under `or`. `1,000` with a format character at its c
 
 **Cost.** `48213,100` no longer deletes `48213 100`. Of the 19,207 lines of the four data sets, none is refused in the `plain` syntax, and 2 in `simple`,
 which splits a number or a tag at its spaces. A word of a document still matches only where the manual says that it is whole, and not inside markup.
+
+**Independent test.** A model that wrote none of the fix sent about 3,200 fragments of real texts in English, Chinese, Thai and other languages as
+deletions. Analyzer versions 2 and 3 and the build before selected the same documents, and none was newly refused. The three tests of
+`textquery/tests/deletion.rs` fail without the fix, which also cures another model's `注文´確認`.

@@ -12,3 +12,6 @@ document, with exit status 0.
 **Test.** `test_empty_tenant_list_is_of_the_exported_collection`.
 
 **Cost.** One more request for an empty collection.
+
+**Independent test.** A model that wrote none of the fix moved the alias or replaced the collection before each request of an export. It failed in
+every case after the first request, and an empty collection still exports with a limited key.

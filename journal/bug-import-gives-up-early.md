@@ -16,3 +16,6 @@ decides. Shrinking after an unknown outcome was rejected, because the parts woul
 `test_early_413_shrinks_requests`, `test_slow_page_shrinks_the_next_one`.
 
 **Cost.** An import reaches its full concurrency only after about 20 batches.
+
+**Independent test.** A model that wrote none of the fix failed every request of both commands twice, with 429, 502, 503, 504 or a closed connection,
+and all ten runs finished. The script with the early 413 passes.

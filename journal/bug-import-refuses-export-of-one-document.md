@@ -12,3 +12,5 @@ objects with `id` and `text`.
 **Test.** `an_export_of_one_document_is_one_row` in `import_values.rs`.
 
 **Cost.** A wrapper with an id that has its rows inside `metadata` is one document unless `--rows-key` names them, as in b27c869.
+
+**Independent test.** A model that wrote none of the fix reran the finder's script, which passes, and saw the test fail on an earlier build.

@@ -23,3 +23,5 @@ None in the project, since the simulator's clock stands still within a step. The
 ## Cost
 
 None.
+
+**Independent test.** A model that wrote none of the fix reran the finder's script, which passes.

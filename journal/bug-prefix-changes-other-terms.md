@@ -24,3 +24,6 @@ That clause does not count, and an identifier that covers its phrase is added on
 ## Cost
 
 None.
+
+**Independent test.** A model that wrote none of the fix reran both scripts, which pass, and compared six texts with b27c869 under `prefix`,
+`fuzziness` and `and`. A prefix lost no stop word.

@@ -12,3 +12,6 @@ the 1,024 integers below −2⁶³ were rounded to that value.
 **Test.** `test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_rounded`.
 
 **Cost.** Two more evaluations for each document with that float.
+
+**Independent test.** A model that wrote none of the fix stored 60 wide integers with 0.1.0, also in lists, and sent 7,200 deletions with nearby and
+distant bounds after the upgrade. Each was right or refused.

@@ -12,3 +12,6 @@
 
 **Cost.** A program that sends such a `DELETE` itself must add the header.
 The set-up of one earlier tester's case, `alias-restore` in `ordinary_input`, is such a program. It passes once it sends the header.
+
+**Independent test.** A model that wrote none of the fix sent a `DELETE` to each of the five other routes without the header, with an empty one and
+with `document`. All were a 400.

@@ -11,3 +11,10 @@
 **Tests.** `test_session_resolves_again_if_its_alias_moves_back_during_a_search` and `session_resolves_again_while_that_changes_its_tokens`.
 
 **Cost.** A search whose own `tokens` are invalid can take two more requests before it fails.
+
+**Independent test.** A model that wrote none of the fix reran the finder's script, in which all 2,759 searches passed. With the alias set about 20
+times a second under kills and pauses, no read was stale, but 26 of 7,971 calls failed.
+
+**What remains.** The call still fails if the alias returns before a resolution, which then changes nothing, and leaves again before the repeated
+search. Repeating without a bound would never end for a caller's own invalid token, and searching without the tokens would hide a write that a forced
+recovery has lost. Neither was implemented. `test_session_searches_while_its_alias_returns_and_leaves_again` is an expected failure.

@@ -11,3 +11,6 @@
 **Tests.** `test_session_searches_with_the_tokens_of_9000_earlier_shards`, `tokens_beyond_the_limit_of_one_request_are_resolved_in_batches`.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix gave Python sessions 4,095 to 30,000 tokens of other collections. Each then found its own
+write, and kept one token.

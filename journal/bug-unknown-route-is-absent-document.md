@@ -11,3 +11,6 @@
 **Tests.** `test_unknown_route_is_no_absent_document`, `the_client_takes_no_unknown_route_for_an_absent_document`.
 
 **Cost.** That message is now part of the interface.
+
+**Independent test.** A model that wrote none of the fix gave the Python client five URLs with a wrong path, and each `get` raised an error. Absent
+ids, also one that equals the message, gave `None`.

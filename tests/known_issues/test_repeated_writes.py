@@ -1,7 +1,7 @@
 """Open bugs of retried and concurrent writes."""
 
 import pytest
-from raftsearch import Client, RaftsearchError
+from raftsearch import ApiError, Client, RaftsearchError
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
@@ -79,3 +79,21 @@ def test_export_with_a_limited_key_omits_no_tenant_if_its_alias_moves_and_return
             cluster.write_bulk(cluster.create_collection(name, multi_tenant=True), lines)
         result = run_command("export", "current", "--url", proxy.url)
         assert result.returncode != 0 or len(result.stdout.splitlines()) == 2
+
+
+@pytest.mark.xfail(raises=ApiError, reason="the client stops after a resolution that changed no token")
+def test_session_searches_while_its_alias_returns_and_leaves_again():
+    targets = ["new", "old", "new"]
+
+    def move_alias(request, forward):
+        if request.method == "POST" and targets:
+            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": targets.pop()})
+        return forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_alias) as proxy, Client(proxy.url) as client:
+        for name in ("new", "old"):
+            cluster.create_collection(name)
+        client.set_alias("current", "old")
+        session = client.open_collection("current").start_session()
+        session.put("1", text="refund")
+        assert session.count() == 0
