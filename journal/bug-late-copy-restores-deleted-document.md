@@ -7,7 +7,7 @@ The held request then creates the document in the target, and no later call remo
 
 **Cause.** A feed from the beginning has no earlier deletion, so the target has no `source_version` for that id.
 
-**Fix.** A call without a cursor sends `begin_copy`. That takes a log index of shard 0 as a generation, and records it in every shard's table of
+**Fix.** A call without a cursor sends `begin_copy`. That takes [a log index](bug-late-copy-passes-fence-of-new-target.md) as a generation, and records it in every shard's table of
 deleted versions, for one tenant or all. A put of a lower generation is a conflict. A call that still runs adopts the new generation,
 reads the refused documents again, and repeats the current ones, so concurrent copies both finish. The new call takes its source position before
 the fence and checks the target after it.

@@ -19,6 +19,7 @@ from support.system import run_checked_command
         ("acme", "acme", None, ["restart"]),
         ("acme", None, "acme", ["restart"]),
         ("acme", None, None, ["restart", "reindex"]),
+        (None, None, None, ["recreate"]),
     ],
 )
 def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(tenant, first_tenant, second_tenant, events):
@@ -48,6 +49,9 @@ def test_delayed_copy_restores_no_document_after_a_call_without_a_cursor(tenant,
         with contextlib.suppress(OutcomeUnknownError):
             reembed_documents(source, proxied_client.open_collection("target"), embed_documents, tenant=first_tenant)
         source.delete("deleted", tenant=tenant)
+        if "recreate" in events:
+            client.drop_collection("target")
+            cluster.create_collection("target")
         reembed_documents(source, target, embed_documents, tenant=second_tenant)
         if "restart" in events:
             cluster.restart_node(1, signal.SIGTERM)

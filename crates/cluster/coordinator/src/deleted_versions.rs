@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId,
-    VersionPage,
+    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, MAX_IMPORTED_VERSIONS, Result, ShardId, VersionPage,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, decode_output};
@@ -59,31 +58,33 @@ impl Coordinator {
             batches.entry(shard).or_default().push(version.into());
         }
         let imports = batches.into_iter().map(|(shard, batch)| self.raise_versions(routes, shard, batch, deadline));
-        join_all(imports).await.into_iter().try_for_each(|result| result.map(drop))
+        join_all(imports).await.into_iter().collect()
     }
 
-    /// Returns a new generation, after every shard has begun to refuse the copies of earlier ones into `tenant`.
-    pub async fn begin_copy(&self, routes: &CollectionRoutes, tenant: &str, deadline: Instant) -> Result<u64> {
-        self.get_cluster_version().check_feature(FormatVersion::V3, "copying a collection")?;
-        let generation = self.raise_versions(routes, 0, Vec::new(), deadline).await?;
+    /// Makes every shard refuse the copies into `tenant` whose generation is below `generation`.
+    pub async fn begin_copy(
+        &self,
+        routes: &CollectionRoutes,
+        tenant: &str,
+        generation: u64,
+        deadline: Instant,
+    ) -> Result<()> {
         let record = DeletedVersion::from_copy_generation(tenant, generation);
         let proposals =
             (0..routes.settings.shards).map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
-        join_all(proposals).await.into_iter().try_for_each(|result| result.map(drop))?;
-        Ok(generation)
+        join_all(proposals).await.into_iter().collect()
     }
 
-    /// Returns the log index of the entry.
     async fn raise_versions(
         &self,
         routes: &CollectionRoutes,
         shard: ShardId,
         versions: Vec<DeletedVersion>,
         deadline: Instant,
-    ) -> Result<LogIndex> {
+    ) -> Result<()> {
         let action = LeaderAction::Propose(Command::RaiseVersions(versions).encode());
         let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
         let reply = reply.map_err(|failure| routes.describe_write_failure(shard, failure))?;
-        decode_output(&reply.output).map(|_| reply.index)
+        decode_output(&reply.output).map(drop)
     }
 }

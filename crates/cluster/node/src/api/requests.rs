@@ -1,7 +1,7 @@
 //! Commits a client's change of the metadata at most once.
 
 use raftsearch_metadata::{ClusterState, CollectionDescription, Command, Outcome, RequestId};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, Result};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, Result};
 
 use super::Context;
 use crate::Node;
@@ -56,8 +56,7 @@ impl Context<'_> {
         mut plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
     ) -> Result<u64> {
         let Self { member, deadline, scope, .. } = *self;
-        let generate_bits = || u128::from(member.runtime.random.generate_u64());
-        let id = scope.request_id.unwrap_or_else(|| (generate_bits() << 64 | generate_bits()).to_le_bytes());
+        let id = scope.request_id.unwrap_or_else(|| self.generate_request_id());
         self.sync_catalog().await?;
         // Whether a proposal may have been applied without a reply, or may still be.
         let mut is_unresolved = false;
@@ -94,6 +93,18 @@ impl Context<'_> {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Commits a request without effect, and returns a metadata index above every earlier result. It needs version 3.
+    pub(super) async fn advance_metadata_index(&self) -> Result<LogIndex> {
+        let scope = &RequestScope { request_id: Some(self.generate_request_id()), ..self.scope.clone() };
+        Context { scope, ..*self }.commit_request(|_| Ok(None)).await?;
+        Ok(self.member.catalog.get_state().index)
+    }
+
+    fn generate_request_id(&self) -> RequestId {
+        let generate_bits = || u128::from(self.member.runtime.random.generate_u64());
+        (generate_bits() << 64 | generate_bits()).to_le_bytes()
     }
 
     /// Fails if another attempt has finished the request, or its API key was revoked. So what was read before a success
