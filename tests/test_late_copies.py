@@ -2,9 +2,10 @@
 
 import contextlib
 import signal
+from functools import partial
 
 import pytest
-from raftsearch import ApiError, Client, OutcomeUnknownError, ProxyError, reembed_documents
+from raftsearch import ApiError, Client, OutcomeUnknownError, ProxyError, VersionConflictError, reembed_documents
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
@@ -209,6 +210,25 @@ def test_fenced_copy_repeats_its_deletion():
         cluster.send_checked(1, "POST", f"{collection}/begin_copy", {})
         reembed_documents(source, target, list, cursor=cursor)
         assert target.count() == 0
+
+
+def test_copy_with_a_write_only_key_skips_no_document_of_an_emptied_target():
+    with Cluster(1, use_tls=True) as cluster:
+        cluster.write_bulk(cluster.create_collection("source"), [{"id": "1"}, {"id": "2"}])
+        cluster.create_collection("target")
+        secret = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["write"]})["secret"]
+        create_client = partial(Client, cluster.get_url(), ca_file=cluster.credentials / "ca.pem")
+        with create_client(api_key=cluster.admin_key) as client, create_client(api_key=secret) as write_client:
+            source, target = client.open_collection("source"), write_client.open_collection("target")
+            cursor = reembed_documents(source, target, create_embedder([1, 0]))
+            source.delete("2")
+            for repeated_cursor in (cursor, cursor, None):
+                reembed_documents(source, target, create_embedder([1, 0]), cursor=repeated_cursor)
+            target.delete("1")
+            with pytest.raises(VersionConflictError, match="the action `search`"):
+                reembed_documents(source, target, create_embedder([1, 0]))
+            reembed_documents(source, client.open_collection("target"), create_embedder([1, 0]))
+            assert client.open_collection("target").count() == 1
 
 
 REUSED_TARGET_MARK = pytest.mark.xfail(raises=ProxyError, reason="only a cursor in the URL overrides earlier copies")

@@ -4,7 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple, dataclass
-from functools import partial
+from functools import cache, partial
 
 from ._clients import Collection
 from ._errors import ApiError, CursorExpiredError, VersionConflictError
@@ -62,7 +62,7 @@ def reembed_documents(
     Raises:
         CursorExpiredError: If deletions were missed, or `target` lost writes. Start again with an empty `target`.
         VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
-            `source` lacks.
+            `source` lacks. With an API key that cannot search `target`, also if a copy was edited or deleted there.
         ApiError: If `target` refused a document, or is not the collection of `cursor`.
     """
     # A feed from the beginning has no deletion of a document that an earlier call wrote. So a new copy fences the puts
@@ -81,6 +81,7 @@ def reembed_documents(
     target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
     _check_target_writes(target, target_tokens)
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
+    is_target_readable = cache(partial(_is_readable, target, tenant))
     has_more = True
 
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
@@ -129,6 +130,10 @@ def reembed_documents(
         """Return whether to send `line` again, because a later copy has fenced it although it is current."""
         nonlocal has_more
         if f"version {line['source_version']} was already copied" in conflict.message:
+            if line["op"] == "put" and not is_target_readable():
+                message = f"id {line['id']!r} was edited or deleted in `target` after an earlier copy; if `target` was "
+                message += "emptied, call without `cursor` and with an API key that has the action `search` on it"
+                raise VersionConflictError(conflict.code, message)
             return False
         current = source.get(line["id"], tenant=line["tenant"])
         is_fenced = bool(_GENERATION_PATTERN.search(conflict.message))
@@ -188,6 +193,16 @@ def _has_lost_writes(target: Collection, tokens: list[str]) -> bool:
         if error.code == "invalid_token" and "forced recovery" in error.message:
             return True
         raise
+
+
+def _is_readable(collection: Collection, tenant: Identifier | None) -> bool:
+    try:
+        collection.read_changes("now", tenant=tenant)
+    except ApiError as error:
+        if error.code != "forbidden":
+            raise
+        return False
+    return True
 
 
 def _find_empty_position(collection: Collection, tenant: Identifier | None) -> str:
