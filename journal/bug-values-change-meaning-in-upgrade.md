@@ -49,4 +49,5 @@ requests with 7,652 lines were retried in a mixed cluster and at version 3. Befo
 **Cost.** In such a collection, a keyed bulk request is scanned once more. A keyed put with a dot segment commits a placeholder before its 400, so its
 repetition with `allow_dot_segments` needs a new key.
 
-**Limit.** A reindex between the attempts ends this, since the new shards do not begin at version 1.
+**Limit.** A reindex between the attempts ends this, since the new shards do not begin at version 1. No line applies twice. The expected failure is
+`test_keyed_retry_of_a_line_that_only_one_release_accepts_returns_the_first_result_after_a_reindex`.

@@ -5,6 +5,7 @@ import pytest
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
 from support.proxy import Proxy, ProxyResponse
+from support.requests import encode_lines
 from support.system import BINARY, get_release_binary, poll_until, run_checked_command, run_command, wait_until
 
 HELD_AT_VERSION_2 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}
@@ -19,6 +20,16 @@ def upgrade_cluster(cluster, version=3, binary=BINARY):
 def restore_collection(cluster, collection, location):
     cluster.send_checked(1, "DELETE", collection)
     run_checked_command("restore", location, "--url", cluster.get_url())
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the shards of a reindex do not begin at version 1")
+def test_keyed_retry_of_a_line_that_only_one_release_accepts_returns_the_first_result_after_a_reindex():
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        request = (1, "POST", f"{cluster.create_collection()}/bulk", encode_lines([{"id": "1"}, {"id": "a/../b"}]))
+        expected = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
+        upgrade_cluster(cluster)
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
+        assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).body == expected
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the second release did not record the version of a key's filter")
