@@ -11,11 +11,19 @@ from support.disks import Ext4Volume, copy_directory
 from support.system import poll_until, wait_until
 
 SEED_NODE, MOVED_NODE = 4, 5
+HELD_AT_VERSION_2 = {"environment": {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}}
+WITHOUT_SYSFS = {"prefix": ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs /sys && exec "$@"', "sh"]}
+VERSION_2_MARK = pytest.mark.xfail(raises=AssertionError, reason="version 2 does not store the previous settings")
+# This is not strict, because another process can take the loop device between two mounts.
+SYSFS_MARK = pytest.mark.xfail(strict=False, raises=AssertionError, reason="only sysfs tells the two disks apart")
 
 
-@pytest.mark.parametrize("configured_seed", [1, SEED_NODE])
-def test_current_copy_starts_at_another_address(configured_seed):
-    with Cluster() as cluster:
+@pytest.mark.parametrize(
+    ("configured_seed", "options"),
+    [(1, {}), (SEED_NODE, {}), pytest.param(SEED_NODE, HELD_AT_VERSION_2, marks=VERSION_2_MARK)],
+)
+def test_current_copy_starts_at_another_address(configured_seed, options):
+    with Cluster(**options) as cluster:
         cluster.join_node(SEED_NODE)
         cluster.wait_until_ready()
         cluster.join_node(MOVED_NODE, SEED_NODE)
@@ -59,8 +67,16 @@ def test_founders_that_move_together_reach_a_member_that_has_not_moved():
 
 
 @pytest.mark.skipif(not any(Path("/sys/block").glob("*/diskseq")), reason="needs sysfs of Linux 5.15 or later")
-def test_clones_under_the_device_number_of_their_originals_do_not_replace_them(tmp_path):
-    cluster, founders = Cluster(), [1, 2, 3]
+@pytest.mark.parametrize(
+    ("options", "timeout"),
+    [
+        ({}, 3),
+        pytest.param(HELD_AT_VERSION_2, 60, marks=VERSION_2_MARK),
+        pytest.param(WITHOUT_SYSFS, 15, marks=SYSFS_MARK),
+    ],
+)
+def test_clones_under_the_device_number_of_their_originals_do_not_replace_them(tmp_path, options, timeout):
+    cluster, founders = Cluster(**options), [1, 2, 3]
     cluster.get_data_directory = lambda node: (volume.path if node in founders else tmp_path) / f"node{node}"
 
     def stop_founders_and_copy_image(source, target):
@@ -78,7 +94,7 @@ def test_clones_under_the_device_number_of_their_originals_do_not_replace_them(t
         stop_founders_and_copy_image(volume.pool.path / "image", tmp_path / "original")
         cluster.move_founders(founders)
         cluster.wait_until_ready(founders)
-        assert not poll_until(lambda: cluster.get_health(4).get("status") == "green", 3)
+        assert not poll_until(lambda: cluster.get_health(4).get("status") == "green", timeout)
         stop_founders_and_copy_image(tmp_path / "original", volume.pool.path / "image")
         cluster.get_peer_port = get_original_port
         for node in founders:

@@ -1,8 +1,10 @@
 """Open bugs of copied, emptied and misplaced data directories."""
 
+import contextlib
 import signal
 
 import pytest
+from raftsearch import Client, CursorExpiredError, reembed_documents
 
 from support.cluster import Cluster
 from support.disks import copy_directory, copy_stopped_directory
@@ -27,7 +29,7 @@ def grow_cluster(cluster, collection):
 
 
 def is_put_acknowledged(cluster, path, body):
-    return poll_until(lambda: cluster.send(1, "PUT", path, body, timeout=5).status in (200, 201), 30)
+    return poll_until(lambda: cluster.send(1, "PUT", path, body, timeout=5).status in (200, 201), 60)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the copy knows no peer to wait for")
@@ -107,3 +109,27 @@ def test_import_notices_a_return_to_a_copy_after_later_writes(tmp_path):
         for index in range(5):
             cluster.write_bulk(collection, [{"id": str(index)}])
         assert "rollback" in run_command(*command, "--url", cluster.get_url(1)).stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a token has no term, and the log has grown past its index")
+def test_reembedding_notices_a_return_to_a_copy_after_later_writes(tmp_path):
+    def embed_documents(documents):
+        return [None] * len(documents)
+
+    with (
+        Cluster(1) as source_cluster,
+        Cluster(1) as cluster,
+        Client(source_cluster.list_urls()) as source_client,
+        Client(cluster.list_urls()) as client,
+    ):
+        source_cluster.write_bulk(source_cluster.create_collection(), [{"id": "copied"}])
+        collection = cluster.create_collection()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        source, target = source_client.open_collection("tickets"), client.open_collection("tickets")
+        cursor = reembed_documents(source, target, embed_documents)
+        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
+        for index in range(20):
+            cluster.write_bulk(collection, [{"id": str(index)}])
+        with contextlib.suppress(CursorExpiredError):
+            reembed_documents(source, target, embed_documents, cursor=cursor)
+            assert "copied" in cluster.scroll_documents(collection)

@@ -7,15 +7,18 @@ import shutil
 import pytest
 
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, write_large_documents
+from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, fill_volume, write_large_documents
 from support.system import BINARY, get_release_binary, poll_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the earlier releases cannot read a log with two copies")
-def test_only_replica_survives_a_damaged_log_record_at_version_2():
+@pytest.mark.parametrize("later_write_count", [0, 3])
+def test_only_replica_survives_a_damaged_log_record_at_version_2(later_write_count):
     with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version", "2")) as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1", "text": "acknowledged"}])
+        for _ in range(later_write_count):
+            cluster.write_bulk(collection, [{"id": "2"}])
         cluster.stop_node(1)
         damage_marker(cluster, 1, "acknowledged")
         cluster.start_node(1)
@@ -56,17 +59,21 @@ def test_snapshot_from_a_larger_disk_leaves_headroom():
         cluster.erase_directory(3)
         cluster.start_node(3)
         assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200 and has_large_segment(3), 30)
-        assert not poll_until(lambda: cluster.read_metric(3, "raftsearch_disk_full"), 20)
+        assert not poll_until(lambda: cluster.read_metric(3, "raftsearch_disk_full"), 60)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="an export keeps the replaced files of its shard")
-def test_overwrites_fit_the_disk_beside_an_unfinished_export():
-    with Cluster(1, volumes={1: MemoryVolume(128)}) as cluster:
+def test_deletions_free_a_full_disk_beside_an_unfinished_export():
+    volume = MemoryVolume(256)
+    with Cluster(1, volumes={1: volume}) as cluster:
         collection = cluster.create_collection()
-        assert_overwrites_succeed(cluster, collection, range(280))
-        assert cluster.send(1, "POST", f"{collection}/purge?timeout_ms=10000").status == 200
+        write_large_documents(cluster, collection, range(161))
+        cluster.write_bulk(collection, [{"op": "delete", "id": "160"}])
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
         cluster.send_checked(1, "GET", f"{collection}/shards/0/export")
-        assert_overwrites_succeed(cluster, collection, range(280))
+        fill_volume(volume)
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(160)])
+        assert poll_until(lambda: shutil.disk_usage(volume.path).free > 24 << 20, 10)
 
 
 @pytest.mark.xfail(
@@ -74,9 +81,6 @@ def test_overwrites_fit_the_disk_beside_an_unfinished_export():
 )
 def test_large_overwrites_do_not_fill_a_small_disk():
     with Cluster(1, volumes={1: MemoryVolume(128)}) as cluster:
-        assert_overwrites_succeed(cluster, cluster.create_collection(), list(range(90)) * 12)
-
-
-def assert_overwrites_succeed(cluster, collection, ids):
-    for path in (f"{collection}/documents/{id}" for id in ids):
-        assert poll_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200, 5)
+        collection = cluster.create_collection()
+        for path in (f"{collection}/documents/{id}" for id in list(range(90)) * 12):
+            assert poll_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200, 5)

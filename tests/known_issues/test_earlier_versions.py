@@ -55,6 +55,36 @@ def test_delayed_attempt_of_a_tenant_deletion_spares_later_writes_at_version_2()
         assert list(cluster.scroll_documents(collection, tenant="acme")) == ["1"]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no request ids")
+def test_delayed_attempt_of_a_drop_spares_a_later_collection_at_version_2():
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        for _ in range(2):
+            collection = cluster.create_collection()
+            cluster.send_checked(1, "DELETE", collection, headers=IDEMPOTENCY_HEADERS)
+        assert cluster.send(1, "GET", collection).status != 404
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an entry of version 2 counts each copy of a patched document")
+def test_32_appends_to_less_than_8_mib_apply_at_once_at_version_2():
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": id, "text": " " * 200_000} for id in range(32)])
+        items = cluster.write_bulk(collection, [{"op": "patch", "id": id, "append": "sent"} for id in range(32)])
+        assert len({item["version"] for item in items}) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="segments of version 2 take the offset's sign from its hours")
+def test_range_matches_a_time_with_a_small_negative_offset_at_version_2():
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(
+            collection, [{"id": id, "metadata": {"date": "1 Jan 2024 10:00 -0030"}} for id in range(2000)]
+        )
+        cluster.write_bulk(collection, [{"op": "delete", "id": "0"}])
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
+        assert len(cluster.scroll_documents(collection, filter={"date": {"$gt": "2024-01-01T10:00:00Z"}})) == 1999
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="version 2 cannot export the external versions of deletions")
 def test_restore_keeps_the_external_version_of_a_deletion_at_version_2(tmp_path):
     with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
@@ -114,6 +144,20 @@ def test_retention_spares_the_tenants_that_a_restore_left_out_at_version_2(tmp_p
         run_checked_command("backup", *arguments)
         cluster.send_checked(1, "DELETE", collection)
         run_checked_command("restore", *arguments, "--collection=tickets", "--tenant=acme")
+        run_checked_command("backup", *arguments, "--keep=1")
+        assert run_command("check-backup", tmp_path, "--backup=1").returncode == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no restore")
+def test_retention_spares_a_dropped_collection_whose_name_a_restore_reused_at_version_2(tmp_path):
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        arguments = (tmp_path, "--url", cluster.get_url())
+        cluster.write_bulk(cluster.create_collection("dropped"), [{"id": "1"}])
+        run_checked_command("backup", *arguments)
+        cluster.send_checked(1, "DELETE", "/v1/collections/dropped")
+        cluster.write_bulk(cluster.create_collection("other"), [{"id": "2"}])
+        run_checked_command("backup", *arguments)
+        run_checked_command("restore", *arguments, "--collection=other", "--as=dropped")
         run_checked_command("backup", *arguments, "--keep=1")
         assert run_command("check-backup", tmp_path, "--backup=1").returncode == 0
 

@@ -15,7 +15,7 @@ def test_lost_node_acknowledges_no_write_to_a_recovered_shard_of_one_replica():
         cluster.write_bulk(collection, [{"id": "1"}], lost_node)
         cluster.isolate_node(lost_node)
         cluster.force_recovery(lost_node % 3 + 1, [lost_node])
-        assert not poll_until(lambda: cluster.send(lost_node, "PUT", f"{collection}/documents/2", {}).status == 200, 10)
+        assert not poll_until(lambda: cluster.send(lost_node, "PUT", f"{collection}/documents/2", {}).status == 200, 60)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the lost nodes are a majority of an earlier list of members")

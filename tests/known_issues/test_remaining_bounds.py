@@ -45,4 +45,4 @@ def test_start_without_a_majority_stays_within_a_lowered_memory_limit():
             cluster.stop_node(node, signal.SIGTERM)
         cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
         cluster.start_node(1)
-        assert not poll_until(lambda: cluster.read_memory_mib(1, "VmHWM") >= 256, 60)
+        assert not poll_until(lambda: cluster.read_memory_mib(1, "VmHWM") >= 256, 180)

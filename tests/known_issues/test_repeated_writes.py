@@ -39,6 +39,28 @@ def test_keyed_retry_applies_once_after_its_alias_moves_at_version_2():
         assert cluster.scroll_documents(collection, tenant="acme")["1"]["text"] == "subject\ncomment"
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="idempotency keys belong to the shards of one collection")
+def test_keyed_retry_succeeds_although_the_new_collection_of_its_alias_would_reject_it_at_version_2():
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
+        request = (1, "PUT", "/v1/collections/current/documents/1?timeout_ms=20000", {"vector": [1, 0]})
+        cluster.create_collection("old")
+        cluster.create_collection("new", dimensions=3)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
+        cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+        assert cluster.send(*request, headers=IDEMPOTENCY_HEADERS).status == 200
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 does not record a deletion's collection")
+def test_keyed_retry_of_a_tenant_deletion_spares_the_new_collection_of_its_alias_at_version_2():
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
+        for name in ("old", "new"):
+            collection = create_ticket(cluster, name)
+            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
+            cluster.send_checked(1, "DELETE", "/v1/collections/current/tenants/acme", headers=IDEMPOTENCY_HEADERS)
+        assert list(cluster.scroll_documents(collection, tenant="acme")) == ["1"]
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="the guard needs a document with each negated key")
 def test_deletion_with_two_negated_keys_continues_after_a_partly_applied_last_write_at_version_2():
     with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:

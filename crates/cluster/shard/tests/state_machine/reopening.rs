@@ -93,19 +93,27 @@ fn reopening_a_checkpoint_at_any_index_changes_no_later_result() {
     }
 }
 
+fn assert_repeated_import_indexes_once(format_version: FormatVersion) {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::with_version(&simulation, "a", format_version);
+    let content = create_content(Some("refund"), None, "{}");
+    let document = Document { key: DocumentKey::new("acme", "1"), version: 7, content };
+    let command = Command::Import(Import { changes: vec![DocumentChange::Written(document)], ..Import::default() });
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        replica.apply_command(&command).unwrap();
+        replica.get_reader().get_view().count_memtable_bytes()
+    });
+    assert!(replica.get_content("1").is_some());
+    assert_eq!(first_bytes, second_bytes, "the document was indexed again");
+}
+
 #[test]
 fn a_repeated_import_indexes_its_document_once_from_version_3_on() {
-    for (format_version, is_indexed_once) in [(FormatVersion::V2, false), (FormatVersion::V3, true)] {
-        let simulation = Simulation::new(1);
-        let mut replica = Replica::with_version(&simulation, "a", format_version);
-        let content = create_content(Some("refund"), None, "{}");
-        let document = Document { key: DocumentKey::new("acme", "1"), version: 7, content };
-        let command = Command::Import(Import { changes: vec![DocumentChange::Written(document)], ..Import::default() });
-        let [first_bytes, second_bytes] = [(); 2].map(|()| {
-            replica.apply_command(&command).unwrap();
-            replica.get_reader().get_view().count_memtable_bytes()
-        });
-        assert_eq!(first_bytes == second_bytes, is_indexed_once);
-        assert!(replica.get_content("1").is_some());
-    }
+    assert_repeated_import_indexes_once(FormatVersion::V3);
+}
+
+#[test]
+#[should_panic(expected = "the document was indexed again")]
+fn known_issue_a_repeated_import_indexes_its_document_once_at_version_2() {
+    assert_repeated_import_indexes_once(FormatVersion::V2);
 }

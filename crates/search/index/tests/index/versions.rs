@@ -50,22 +50,30 @@ fn segments_do_not_depend_on_builds_or_restarts_around_the_switch() {
     }
 }
 
-#[test]
-fn keys_with_adjacent_hashes_form_no_cluster_from_version_3_on() {
+fn assert_adjacent_hashes_form_no_cluster(initial_version: FormatVersion) {
     let keys = (0..).map(|id| DocumentKey::new("acme", id.to_string())).filter(|key| key.compute_hash() >> 60 == 0);
     let entry = Entry::Write(keys.take(1000).map(|key| (key, Change::Put(Content::default()))).collect());
-    for (initial_version, expected_lengths) in [(FormatVersion::V2, 1000..=1000), (FormatVersion::V3, 1..=100)] {
-        let mut subject = Subject::with_options(0, &IndexOptions { initial_version, ..IndexOptions::default() });
-        subject.apply_entry(&entry);
-        subject.apply_entry(&Entry::Compact);
-        subject.replica.finish_builds();
-        let files = subject.replica.write_checkpoint().files;
-        let content = subject.replica.read_file(files.iter().find(|name| name.ends_with(".segment")).unwrap());
-        let (_, range) = locate_parts(&content).into_iter().find(|(name, _)| name.ends_with("keys")).unwrap();
-        let (slots, _) = content[range].as_chunks::<4>();
-        let longest_cluster = slots.split(|slot| *slot == [0; 4]).map(<[_]>::len).max().unwrap();
-        assert!(expected_lengths.contains(&longest_cluster), "{longest_cluster} at {initial_version:?}");
-        // Each put must find its key in the segment.
-        subject.apply_entry(&entry);
-    }
+    let mut subject = Subject::with_options(0, &IndexOptions { initial_version, ..IndexOptions::default() });
+    subject.apply_entry(&entry);
+    subject.apply_entry(&Entry::Compact);
+    subject.replica.finish_builds();
+    let files = subject.replica.write_checkpoint().files;
+    let content = subject.replica.read_file(files.iter().find(|name| name.ends_with(".segment")).unwrap());
+    let (_, range) = locate_parts(&content).into_iter().find(|(name, _)| name.ends_with("keys")).unwrap();
+    let (slots, _) = content[range].as_chunks::<4>();
+    let longest_cluster = slots.split(|slot| *slot == [0; 4]).map(<[_]>::len).max().unwrap();
+    // Each put must find its key in the segment.
+    subject.apply_entry(&entry);
+    assert!((1..=100).contains(&longest_cluster), "the longest cluster has {longest_cluster} keys");
+}
+
+#[test]
+fn keys_with_adjacent_hashes_form_no_cluster_from_version_3_on() {
+    assert_adjacent_hashes_form_no_cluster(FormatVersion::V3);
+}
+
+#[test]
+#[should_panic(expected = "the longest cluster has 1000 keys")]
+fn known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2() {
+    assert_adjacent_hashes_form_no_cluster(FormatVersion::V2);
 }
