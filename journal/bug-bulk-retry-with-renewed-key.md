@@ -1,4 +1,4 @@
-# A bulk retry with a renewed API key applied twice
+# A bulk retry with a renewed API key applied twice (partly open)
 
 **Found by** a model that tested access control, and wrote none of the code.
 

@@ -122,6 +122,8 @@ The original versions of the first three, and of the first three rows above, pas
 
 CI had run the fault test's upgrade from the first release only. It now runs it from both.
 
+**Cost.** None for the product, since only checks changed. CI runs one more upgrade. The checks' added time was not measured.
+
 These remain:
 
 - The simulator damages one node at a time, also with five replicas.

@@ -1,4 +1,4 @@
-# A clone under its original's device number replaced the original
+# A clone under its original's device number replaced the original (partly open)
 
 **Found by** a model that tested [the fix for nodes that move together](bug-moved-founders-split-cluster.md), and did not write it. That fix caused it.
 
@@ -13,4 +13,4 @@ without a block device of their own. Only ext4 on loop devices was tried.
 **Test.** `test_clones_under_the_device_number_of_their_originals_do_not_replace_them`. The fix has had no independent test.
 
 **Cost and limits.** Nodes that move together look like clones after their disks were attached again. There is no sequence number before Linux 5.15 or
-without `/sys`, and a virtual machine that was cloned with its memory has the same one.
+without `/sys`, and a virtual machine that was cloned with its memory has the same one. The test's case without `/sys` is an expected failure.

@@ -1,4 +1,4 @@
-# `reembed_documents` exceeded a proxy's URL limit
+# `reembed_documents` exceeded a proxy's URL limit (partly open)
 
 **Found by** a model that tested the clients, and wrote none of the code.
 

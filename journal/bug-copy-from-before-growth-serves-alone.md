@@ -1,4 +1,4 @@
-# A copy from before the cluster grew served alone
+# A copy from before the cluster grew served alone (partly open)
 
 **Found by** a model that tested the membership, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# After a crash, a node searched with the synonyms or weights that it had replaced
+# After a crash, a node searched with the synonyms or weights that it had replaced (partly open)
 
 **Found by** a model that checked a history against the promises, and wrote none of the code.
 

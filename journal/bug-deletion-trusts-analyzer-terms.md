@@ -37,4 +37,4 @@ whole tenant. A national phone number no longer deletes its international form.
 **Independent test.** A model that did not write the fix compared 20 texts in about 70 contexts, and about 50 more texts, between the
 previous release and each analyzer version. It found [wrongly deleted amounts](bug-deletion-matches-end-of-amount.md) and [missed
 identifiers](bug-deletion-misses-identifier-beside-label.md). [Some boundaries](bug-deletion-guesses-boundaries.md), [words under
-version 1](bug-deletion-misses-words-at-version-1.md) and [markup in the text](bug-deletion-text-read-as-html.md) remain open.
+version 1](bug-deletion-misses-words-at-version-1.md) and [markup in the text](bug-deletion-text-read-as-html.md) were fixed later.

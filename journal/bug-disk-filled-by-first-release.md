@@ -16,3 +16,5 @@ works on a disk with less free space than that. With peers, the node could give 
 in these runs, which preceded a fix of that. Enlarge the disk, or empty the directory.
 
 **Test.** `tests/known_issues/test_disk_faults.py`, an expected failure.
+
+**Cost.** A node whose checkpoints keep failing for lack of space now counts as full, and so gives up its leaderships. Nothing was timed.

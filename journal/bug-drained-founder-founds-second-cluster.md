@@ -1,4 +1,4 @@
-# A drained founder founded a second cluster
+# A drained founder founded a second cluster (partly open)
 
 **Found by** a model that tested the membership fixes, and wrote none of the code.
 

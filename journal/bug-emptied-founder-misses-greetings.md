@@ -1,4 +1,4 @@
-# An emptied founder missed its members' greetings
+# An emptied founder missed its members' greetings (partly open)
 
 **Found by** the simulator, and again on real processes by a model that tested the membership, and wrote none of the code.
 

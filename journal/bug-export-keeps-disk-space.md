@@ -11,4 +11,7 @@ the merges that the log calls for, so the change was dropped.
 
 **Not tried.** Ending exports on a short disk would keep writes going, but `backup` gives up after five attempts, so such a cluster would get no backups.
 
-**Test.** The expected failure `test_overwrites_fit_the_disk_beside_an_unfinished_export`. Its disk is so small that it can also fail [without the export](bug-small-disk-stays-full.md).
+**Test.** The expected failure `test_deletions_free_a_full_disk_beside_an_unfinished_export`. On a loaded machine it failed in 4 of 4 runs, and passed in 4 of 4 without the export.
+An earlier test overwrote documents on a disk so small that it could [fill without the export](bug-small-disk-stays-full.md).
+
+**Cost.** None, since nothing was changed.

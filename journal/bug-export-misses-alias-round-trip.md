@@ -1,4 +1,4 @@
-# `export` omitted tenants if its alias moved and returned
+# `export` omitted tenants if its alias moved and returned (partly open)
 
 **Found by** a model that tested the clients and commands, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# Failed requests in a drain, and others without a known cause
+# Failed requests in a drain, and others without a known cause (partly open)
 
 **Found by** the model that ran the [scenarios](../docs/performance-failures.md).
 

@@ -14,7 +14,7 @@ that write. Separately, a position beyond the read index counted as caught up.
 
 **Cost.** One read index for each repeated call.
 
-**Limit.** Once the restored log has grown past the cursor, nothing tells the histories apart, because a position has no term or hash.
+**Limit.** Once the restored log has grown past the cursor, nothing told the histories apart, because a position had no term or hash. That was [fixed later](bug-feed-cursor-after-rollback.md), for cluster version 3.
 
 **Independent test.** A model that did not write the fix kept a copy from the feed through six runs with kills, pauses, partitions and
 reindexes. It equalled the acknowledged writes at the end of each.

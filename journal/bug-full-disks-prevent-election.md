@@ -1,4 +1,4 @@
-# With every disk full, a shard could not elect a leader
+# With every disk full, a shard could not elect a leader (partly open)
 
 **Found by** the project's fault tests, and listed again by a model that reviewed the manual's caveats.
 

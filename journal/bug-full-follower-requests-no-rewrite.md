@@ -1,4 +1,4 @@
-# A full follower can stay full after deletions
+# A full follower can stay full after deletions (partly open)
 
 **Found by** a model that tested the last fixes, and wrote none of them.
 

@@ -1,4 +1,4 @@
-# Gzipped requests were refused long before their timeout
+# Gzipped requests were refused long before their timeout (partly open)
 
 **Found by** a model that tested the fixes of the bounds, and wrote none of them.
 

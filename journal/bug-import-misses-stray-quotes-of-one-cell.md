@@ -1,4 +1,4 @@
-# `import` missed stray quotes beside a valid quoted cell, and ditto marks
+# `import` missed stray quotes beside a valid quoted cell, and ditto marks (partly open)
 
 **Found by** two models that tested [the check for stray quotes](bug-import-guesses-between-two-readings.md), and did not write it.
 

@@ -12,8 +12,8 @@ objects have. A repeated header is skipped, and a declared date may be short.
 
 **Cost.** Such an object must be enclosed in an array to be one row.
 
-**Independent test.** A model that did not write the fix reran the finder's script, which passes. A data frame with words as its index is
-still one document, because it equals a row with named text fields; that is a known issue. A second header in another case or order was a row, and is
+**Independent test.** A model that did not write the fix reran the finder's script, which passes. A data frame with words as its index was
+still one document, because it equals a row with named text fields; it is [now refused](bug-import-guesses-between-two-readings.md). A second header in another case or order was a row, and is
 now skipped or refused (`a_second_header_may_differ_in_case_but_not_in_order`). A file of one real row that resembles a wrapper is refused.
 Another model found that a second `sep=;` line was a row, as was a header that differs in the case of letters beyond ASCII. Both are now
 skipped, and that test covers them.

@@ -1,4 +1,4 @@
-# Interleaved appends index a document again for each line
+# Interleaved appends index a document again for each line (open)
 
 **Found by** a model that reviewed the tests' history, and wrote none of the code.
 
@@ -25,3 +25,5 @@ The review also found that [grouped appends](bug-appends-copy-their-document.md)
 Each `add` or `remove` rebuilds its list: 100 lines for a list of 100,000 numbers took 3.5 CPU seconds. A draft would need an index of each list, with incremental lengths. That was not tried.
 
 **Test.** `tests/known_issues/test_remaining_bounds.py`. The limits test does check each node's peak resident size.
+
+**Cost.** None, since nothing was changed.

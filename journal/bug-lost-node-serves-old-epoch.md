@@ -1,4 +1,4 @@
-# A node that was declared lost served its old epoch
+# A node that was declared lost served its old epoch (partly open)
 
 **Found by** a model that tested the membership, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# Nodes that moved together did not reach the other members
+# Nodes that moved together did not reach the other members (partly open)
 
 **Found by** a model that tested the checks of a start, and wrote none of them.
 

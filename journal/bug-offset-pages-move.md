@@ -1,4 +1,4 @@
-# Hits of an approximate search can move between `offset` pages
+# Hits of an approximate search can move between `offset` pages (partly open)
 
 **Found by** a model that reviewed the manual's caveats, and wrote none of the code. A test with 40,000 vectors showed it across a merge.
 

@@ -12,7 +12,7 @@ longer full, and acknowledges entries without having any document.
 damaged or being emptied offers none, so two cannot count each other.
 
 **Not changed.** An exhausted follower still discards its files for a smaller snapshot that then fits, without this check, since it could
-otherwise never store a deletion. By the code, a shard with an emptied replica has one copy during that transfer.
+otherwise never store a deletion. By the code, a shard with an emptied replica has one copy during that transfer. That was [fixed later](bug-discard-leaves-one-copy.md).
 
 **Test.** `test_purges_leave_the_files_of_a_majority`.
 

@@ -1,4 +1,4 @@
-# The wait for a reindex reported it as refused, cancelled or finished while it ran
+# The wait for a reindex reported it as refused, cancelled or finished while it ran (partly open)
 
 **Found by** a model that tested the clients and commands, and wrote none of the code.
 

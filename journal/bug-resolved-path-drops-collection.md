@@ -11,7 +11,7 @@
 **Test.** `a_deletion_whose_path_a_client_has_resolved_deletes_nothing`, now also without any header.
 
 **Cost.** A program that sends such a `DELETE` itself must add the header.
-The set-up of one earlier tester's case, `alias-restore` in `ordinary_input`, is such a program. It passes once it sends the header.
+The set-up of a script that reproduced an earlier bug is such a program. It passes once it sends the header.
 
 **Independent test.** A model that wrote none of the fix sent a `DELETE` to each of the five other routes without the header, with an empty one and
 with `document`. All were a 400.

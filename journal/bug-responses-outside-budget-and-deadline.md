@@ -1,4 +1,4 @@
-# Responses were outside the memory budget and the deadline
+# Responses were outside the memory budget and the deadline (partly open)
 
 **Found by** models that stressed the limits and tested searches, and wrote none of the code.
 

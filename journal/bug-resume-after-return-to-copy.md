@@ -10,7 +10,7 @@
 
 **Tests.** `test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost` and `test_reembedding_does_not_resume_past_writes_that_a_return_to_a_copy_has_lost`.
 
-**What remains.** Once elections and other writes have made the log as long as before, the token passes: `test_import_notices_a_return_to_a_copy_after_later_writes` is an expected failure.
+**What remains.** Once elections and other writes have made the log as long as before, the token passes: `test_import_notices_a_return_to_a_copy_after_later_writes` and `test_reembedding_notices_a_return_to_a_copy_after_later_writes` are expected failures.
 A token has no term. A feed cursor has one, but storing a cursor needs a request for each checkpoint, and a key that may read the feed. That was not tried.
 
 **Independent test.** A model that wrote none of the fix resolved the tokens of puts, patches, deletions and keyed retries 17,347 times under kills,

@@ -1,4 +1,4 @@
-# A revocation waited for drained nodes
+# A revocation waited for drained nodes (partly open)
 
 **Found by** the simulator, in about 1 of 1,000 seeds.
 

@@ -1,4 +1,4 @@
-# A single Thai character, or a word with a format character, was missed
+# A single Thai character, or a word with a format character, was missed (partly open)
 
 **Found by** models that tested phrases and deletions, and wrote none of the code.
 

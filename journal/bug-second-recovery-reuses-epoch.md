@@ -1,4 +1,4 @@
-# A second forced recovery reused the first one's epoch
+# A second forced recovery reused the first one's epoch (partly open)
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# A session's search failed if its alias moved twice during the call
+# A session's search failed if its alias moved twice during the call (partly open)
 
 **Found by** a model that recorded histories of requests, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# A reindex never ended while commits were slow
+# A reindex never ended while commits were slow (partly open)
 
 **Found by** two models that tested the operator's tasks and client histories, and wrote none of the code.
 

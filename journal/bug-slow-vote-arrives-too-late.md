@@ -1,4 +1,4 @@
-# An election that needed a slow voter took 45 s
+# An election that needed a slow voter took 45 s (partly open)
 
 **Found by** a model that tested disk faults.
 

@@ -12,3 +12,5 @@ The limits of memtables do not depend on the disk, and single writes go on witho
 **Not fixed.** Refusing writes while the next state file would not fit should avoid the state. That changes the budget of every disk, and was not tried.
 
 **Test.** The expected failure `test_large_overwrites_do_not_fill_a_small_disk`, which is not strict, because the writes race with the builds.
+
+**Cost.** None, since nothing was changed.

@@ -1,4 +1,4 @@
-# A start exceeds a lowered memory limit
+# A start exceeds a lowered memory limit (partly open)
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 

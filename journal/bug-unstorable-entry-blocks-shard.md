@@ -1,4 +1,4 @@
-# An entry that no majority could store blocked its shard
+# An entry that no majority could store blocked its shard (partly open)
 
 **Found by** a model that tested storage faults, and by one failure of `test_shard_elects_a_leader_while_every_disk_is_full`.
 

@@ -1,4 +1,4 @@
-# An upgrade widened the filters of stored API keys
+# An upgrade widened the filters of stored API keys (partly open)
 
 **Found by** a model that read the journal and the changelog, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0
+# Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0 (partly open)
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 

@@ -1,6 +1,25 @@
-# Open bugs without a file of their own
+# The tests of open bugs
 
-The README lists all [known issues](../README.md#known-issues). A gap that a fix left is described in that fix's `bug-*.md`.
+The README lists all [known issues](../README.md#known-issues). A gap that a fix left is described in that fix's `bug-*.md`, whose title says
+"open" or "partly open", unless the gap ends with cluster version 2.
+
+Most expected failures are in [tests/known_issues](../tests/known_issues). These are beside the tests of their fixes:
+
+| Bug | Expected failure |
+|---|---|
+| Clones without `/sys`, and block-level clones at cluster version 2 | Cases of `test_clones_under_the_device_number_of_their_originals_do_not_replace_them` |
+| The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
+| An entry that a full follower cannot store | `known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion` |
+| A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
+| A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
+| Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
+| A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
+| The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
+| At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
+| At cluster version 2: a crafted path | A case of `test_path_with_the_hash_of_a_hidden_key_reads_nothing` |
+| At cluster version 2: the causes of a stalled and of a quadratic reindex | `known_issue_a_repeated_import_indexes_its_document_once_at_version_2`, `known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2` |
+
+A bug with several triggers or symptoms has a test for at least one: `offset` pages for a merge, but not for a node's failure, and a reindex on slow disks only for 500 ms.
 
 ## Without a test
 
@@ -8,6 +27,5 @@ The README lists all [known issues](../README.md#known-issues). A gap that a fix
 |---|---|---|
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
 | A survivor that is lost during `recover` leaves its epoch unrecorded | Tested the operator's tools | It is a race with a report that follows within 0.1 s |
-| Clones with their originals' boot id and device | Tested the fix for moved nodes | It takes a virtual machine or an older kernel |
-| At cluster version 2, a slow document stalls a reindex | Ran the limits test | It takes a document whose indexing lasts over 30 s |
-| At cluster versions 1 and 2: block-level clones, drained seeds, and a mass deletion's retry after an alias moves | Fixed them for version 3 | Only version 3 has tests |
+| Virtual machines that were cloned with their memory | Tested the fix for moved nodes | It takes a virtual machine |
+| At cluster version 2, replicas differ after the second release has trimmed external versions | Fixed that for version 3 | Only that release trims, after 75 minutes of log time and at a moment that depends on its memory |
