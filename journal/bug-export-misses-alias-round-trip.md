@@ -13,3 +13,7 @@
 **Cost.** One request for the aliases, and through an alias one for the token.
 
 **What remains.** A key with `collections` [cannot learn that name](bug-reindex-wait-misreports.md): `test_export_with_a_limited_key_omits_no_tenant_if_its_alias_moves_and_returns` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix ran 375 exports with each kind of key against nodes of both earlier releases and all three
+cluster versions, with the same documents and exit status as b27c869's command. Of 280 exports whose alias moved and returned, each was complete or
+failed. About 4,000 under reindexes, kills, pauses and a rolling upgrade were all complete.
