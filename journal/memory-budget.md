@@ -104,6 +104,7 @@ Two runs shared each machine, which had 4 cores, or 8 for `c6ccd79` and `86479d1
 | `1e59556` | The same, two at once on 6 busy cores | From seed 31000 | Failed after 9 minutes at a [quadratic reindex](bug-ordered-keys-cluster-in-hash-tables.md). A repetition of seed 31001 was stopped after its profile |
 | `1e59556` | The same | From seed 3039 | Stopped after 21 minutes without a failure, to run the fix |
 | `1e59556` with that fix and [appends in place](bug-appends-copy-their-document.md), before their final copy was added | The same | 2 of one hour, from seeds 3039 and 31000 | **Passed** 16 and 19 rounds, at 1,775 and 1,743 MiB, and 34% and 59% of the CPU bound |
+| `0eb0f02` | The same with the fixed step of appends, on 4 cores beside other tests | 1 of one hour, from seed 28000 | **Passed** 18 rounds, at 1,703 MiB and 32% of the CPU bound. The appends used at most 0.61 of 3.83 CPU seconds |
 
 - `VmData` did reach the cap in some runs, so the waiting allocation is in use.
 - **Wrong guess** for seed 3039: that waiting replicas polled too often. A repetition waited as long and used 0.24 s, before the polling was slowed. The cause is not known. Two further runs of that seed passed.
@@ -113,7 +114,7 @@ Two runs shared each machine, which had 4 cores, or 8 for `c6ccd79` and `86479d1
 
 ### The CPU bound
 
-From `dc2c752` on, the bound counts each edited document once again. A model that did not write it found it equal to the one before `be31b5d`, and tightened it for the last three rows:
+From `dc2c752` on, the bound counts each edited document once again. A model that did not write it found it equal to the one before `be31b5d`, and tightened it for the rows from `1e59556` on:
 the time of exited threads counts, and a document's puts no longer add up to its size.
 
 A third model added a fixed step of 10,000 short appends to one text of 840 KB, which fails the binary from before [appends in place](bug-appends-copy-their-document.md).
