@@ -207,3 +207,23 @@ def test_feed_pages_do_not_depend_on_the_size_of_hidden_fields(shard_count, visi
         pages = read_pages(600_000)
         assert pages == read_pages(0)
         assert sorted(id for page in pages for id in page) == list(range(20))
+
+
+def test_end_of_a_filtered_feed_page_does_not_depend_on_the_size_of_hidden_fields():
+    with Cluster(1, use_tls=True) as cluster:
+        scope = {"actions": ["search"], "hidden_fields": ["text.notes"], "filter": {"is_public": True}}
+        key = cluster.send_checked(1, "POST", "/v1/keys", scope)
+
+        def read_pages(hidden_bytes):
+            collection = cluster.create_collection(f"hidden-{hidden_bytes}")
+            for id in range(4):
+                line = {"id": str(id), "text": {"notes": " " * hidden_bytes}, "metadata": {"is_public": id != 1}}
+                cluster.write_bulk(collection, [line])
+            pages, page = [], {"has_more": True, "cursor": None}
+            while page["has_more"]:
+                body = {"cursor": page["cursor"], "limit": 3, "include_deletions": False, "timeout_ms": 60_000}
+                page = cluster.send_checked(1, "POST", f"{collection}/changes", body, api_key=key["secret"])
+                pages.append([int(change["id"]) for change in page["changes"]])
+            return pages
+
+        assert read_pages(3_500_000) == read_pages(0) == [[0, 2, 3], []]

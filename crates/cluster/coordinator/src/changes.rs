@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{
-    ChangeQuery, ChangesPage, ChangesRequest, DocumentChange, Error, ErrorCode, FeedCursor, FeedHistory, FeedPosition,
-    FeedStart, FormatVersion, LogIndex, Result, ShardChanges, ShardId,
+    ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
+    FeedHistory, FeedPosition, FeedStart, FormatVersion, LogIndex, Result, ShardChanges, ShardId,
 };
 use raftsearch_runtime::{Instant, MemoryUse};
 
@@ -107,7 +107,7 @@ impl Coordinator {
                 self.continue_history(routes, shard, query, history, read_indexes[shard as usize], deadline)
             });
             for (&shard, reply) in shards.iter().zip(join_all(calls).await) {
-                let (mut reply, history) = reply?;
+                let (mut reply, mut history) = reply?;
                 // The replica has applied the filter at its own format version.
                 reply.changes.retain(|change| match (change, &document_filter) {
                     (DocumentChange::Written(document), Some(filter)) => {
@@ -124,13 +124,17 @@ impl Coordinator {
                         continue;
                     }
                 }
+                byte_count += reply.changes.iter().map(DocumentChange::estimate_byte_count).sum::<usize>();
+                let is_full = changes.len() + reply.changes.len() >= limit || byte_count >= MAX_PAGE_BYTES / 2;
+                if hides_fields && is_full && filter.is_some() {
+                    rewind_to_last_change(&mut reply, &mut history, cursor.positions[shard as usize].start);
+                }
                 cursor.histories.get_mut(shard as usize).into_iter().for_each(|stored| *stored = history);
                 cursor.positions[shard as usize] = reply.next;
                 // A position past the read index is not enough: an earlier write may be superseded by a later one.
                 queue.extend((!reply.is_complete).then_some(shard));
-                byte_count += reply.changes.iter().map(DocumentChange::estimate_byte_count).sum::<usize>();
                 changes.extend(reply.changes);
-                if hides_fields && !reply.is_complete && changes.len() < limit && byte_count < MAX_PAGE_BYTES / 2 {
+                if hides_fields && !reply.is_complete && !is_full {
                     queue.rotate_right(1);
                 }
             }
@@ -246,6 +250,16 @@ fn remove_hidden_fields(changes: &mut [DocumentChange], request: &ChangesRequest
         byte_count += change.estimate_byte_count();
     }
     change_count
+}
+
+/// Ends `reply` at its last change, because the number of filtered rows that the replica skipped after it depends on
+/// hidden bytes. `start` is that of the query's position. `history` keeps its log index.
+fn rewind_to_last_change(reply: &mut ShardChanges, history: &mut FeedHistory, start: LogIndex) {
+    let Some(DocumentChange::Written(Document { key, version, .. })) = reply.changes.last() else { return };
+    let key_hash = Some(DocumentKey::hash_parts(&key.tenant, &key.id));
+    let next = FeedPosition { version: *version, key_hash, start: if start >= *version { start } else { 0 } };
+    history.index_offset += reply.next.get_minimum_index() - next.get_minimum_index();
+    (reply.next, reply.is_complete) = (next, false);
 }
 
 pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {
