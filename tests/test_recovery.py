@@ -1,6 +1,10 @@
 """Plans that use another node's metadata, and the return of a lost node."""
 
+import base64
 import signal
+import time
+import zlib
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -135,6 +139,30 @@ def test_token_from_before_a_recovery_does_not_resolve_while_its_shard_has_no_le
         cluster.stop_node(leader, signal.SIGTERM)
         path = f"{collection}/resolve_tokens"
         wait_until(lambda: cluster.send(leader % 3 + 1, "POST", path, request).code == "invalid_token", 30)
+
+
+def test_token_beyond_the_log_does_not_resolve_when_its_shard_is_dropped():
+    with ThreadPoolExecutor() as executor, Cluster() as cluster:
+        collection = cluster.create_collection(replicas=1)
+        token = cluster.write_bulk(collection, [{"id": "1"}])[0]["token"]
+        # A token ends with its log index, which has one byte here, and a CRC-32.
+        payload = base64.urlsafe_b64decode(f"{token}==")[:-5] + bytes([127])
+        token = base64.urlsafe_b64encode(payload + zlib.crc32(payload).to_bytes(4, "little")).decode().rstrip("=")
+        leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
+        node = leader % 3 + 1
+        resolve = partial(cluster.send, node, "POST", f"{collection}/resolve_tokens", {"tokens": [token]})
+        assert "rollback" in resolve().body["error"]["message"]
+        cluster.stop_node(leader, signal.SIGTERM)
+        future = executor.submit(resolve)
+        assert not poll_until(future.done, 1)
+        executor.submit(cluster.send, node, "DELETE", collection)
+        wait_until(lambda: cluster.send(node, "GET", collection).status == 404)
+        cluster.signal_node(node, signal.SIGSTOP)
+        cluster.start_node(leader)
+        wait_until(lambda: cluster.read_json("/v1/collections", leader).get("collections") == [])
+        time.sleep(2)
+        cluster.signal_node(node, signal.SIGCONT)
+        assert future.result().status in (400, 404, 503)
 
 
 def test_recovered_restores_of_one_backup_share_no_version(tmp_path):

@@ -129,14 +129,14 @@ impl CollectionRoutes {
 
 impl Coordinator {
     /// Fails if a shard's leader, or else its placement, has a later epoch than its token, if the leader's log ends before
-    /// the token, or if it has no leader by `deadline`. `tokens` has at most one for each shard of `routes`.
+    /// the token, or if it is dropped or has no leader by `deadline`. `tokens` has at most one for each shard of `routes`.
     pub async fn check_epochs(&self, routes: &CollectionRoutes, tokens: &[Token], deadline: Instant) -> Result<()> {
         if let Some(token) = tokens.iter().find(|token| token.shard >= routes.settings.shards) {
             return Err(routes.create_foreign_token_error(token));
         }
         let shards = Vec::from_iter(tokens.iter().map(|token| token.shard));
         loop {
-            let indexes = self.get_read_indexes(routes, &shards, deadline).await.unwrap_or_default();
+            let indexes = self.get_read_indexes(routes, &shards, deadline).await?;
             for (token, index) in tokens.iter().zip(&indexes) {
                 let epoch = index.map_or(routes.get_group(token.shard).get_placement().epoch, get_epoch);
                 let is_rolled_back = epoch == get_epoch(token.index) && index.is_some_and(|index| index < token.index);

@@ -1,5 +1,7 @@
 //! Changes a collection's settings while it serves.
 
+use std::sync::Arc;
+
 use raftsearch_analyzer::Analyzer;
 use raftsearch_metadata::{
     ClusterState, Collection, Command, Outcome, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
@@ -13,6 +15,7 @@ use super::capacity::{check_copy_space, check_replica_memory};
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
+use crate::catalog::CollectionEntry;
 
 impl Node {
     /// Begins to copy a collection into new shards, unless it has the requested settings or is being copied to them.
@@ -111,21 +114,23 @@ impl Node {
 
     /// Returns tokens of the current shards of `name` that stand for `tokens`. If `name` is an alias, the tokens of other
     /// collections are left out, because it may have moved since they were issued.
-    pub async fn resolve_tokens(&self, name: &str, mut tokens: Vec<Token>) -> Result<Vec<Token>> {
-        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+    pub async fn resolve_tokens(&self, name: &str, tokens: Vec<Token>) -> Result<Vec<Token>> {
+        let (context, tokens) = (&self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?, &tokens);
         context.sync_catalog().await?;
-        let entry = context.member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
-        let routes = &entry.routes;
-        if let Some(token) = tokens.iter().find(|token| routes.name == name && !routes.has_issued(token)) {
-            return Err(routes.create_foreign_token_error(token));
-        }
-        tokens.retain(|token| routes.has_issued(token));
-        let mut tokens = routes.translate_tokens(&tokens)?;
-        // No token stands for one from before a forced recovery, whose write may be lost.
-        tokens.sort_unstable_by_key(|token| (token.shard, get_epoch(token.index), std::cmp::Reverse(token.index)));
-        tokens.dedup_by_key(|token| token.shard);
-        context.member.coordinator.check_epochs(routes, &tokens, context.deadline).await?;
-        Ok(tokens)
+        let resolve = |entry: Arc<CollectionEntry>| async move {
+            let routes = &entry.routes;
+            if let Some(token) = tokens.iter().find(|token| routes.name == name && !routes.has_issued(token)) {
+                return Err(routes.create_foreign_token_error(token));
+            }
+            let issued_tokens = Vec::from_iter(tokens.iter().copied().filter(|token| routes.has_issued(token)));
+            let mut tokens = routes.translate_tokens(&issued_tokens)?;
+            // No token stands for one from before a forced recovery, whose write may be lost.
+            tokens.sort_unstable_by_key(|token| (token.shard, get_epoch(token.index), std::cmp::Reverse(token.index)));
+            tokens.dedup_by_key(|token| token.shard);
+            context.member.coordinator.check_epochs(routes, &tokens, context.deadline).await?;
+            Ok(tokens)
+        };
+        context.run_on_collection(name, |_| false, resolve).await
     }
 
     /// Returns a token that stands for no write, and that only the collection with the name or alias `name` accepts.
