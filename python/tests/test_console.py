@@ -248,6 +248,24 @@ def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change
     expect(page.locator("#rankings li")).to_have_count(0, timeout=5000)
 
 
+def test_next_page_is_refused_after_the_alias_moves(page: Page, client: Client, name: str) -> None:
+    for suffix in ("old", "new"):
+        client.create_collection(f"{name}-{suffix}", 2, shards=1)
+        lines = [BulkLine(id=f"{suffix}-{index:02}", text="refund") for index in range(12)]
+        client.open_collection(f"{name}-{suffix}").write_bulk(lines)
+    client.set_alias(name, f"{name}-old")
+    open_console(page, name, "/console#search")
+    submit_search(page, text="refund")
+    expect(page.locator("#rankings strong").first).to_contain_text("old")
+    client.set_alias(name, f"{name}-new")
+    page.get_by_role("button", name="Next").click()
+    page.locator("#search-error:not(:empty), ol[start='11']").wait_for()
+    assert "new" not in page.inner_text("#rankings")
+    expect(page.locator("#search-error")).to_contain_text("Search again")
+    submit_search(page)
+    expect(page.locator("#rankings strong").first).to_contain_text("new")
+
+
 def test_first_collection_is_not_inserted_into_the_focused_field(page: Page) -> None:
     names: list[str] = []
     page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": names}))

@@ -38,8 +38,8 @@ export async function fetchText(path, { body, signal }) {
   if (response.status === 401) getElement(isEncrypted ? "key-field" : "https-notice").hidden = false;
   if (response.ok) return text;
   const isJson = response.headers.get("Content-Type") === "application/json";
-  const message = (isJson && JSON.parse(text).error?.message) || `${location.host} gave status ${response.status}.`;
-  throw Object.assign(new Error(message), { status: response.status });
+  const { code, message } = (isJson && JSON.parse(text).error) || {};
+  throw Object.assign(new Error(message || `${location.host} gave status ${response.status}.`), { code, status: response.status });
 }
 
 /** Keeps the digits of an integer that a JavaScript number would round. `JSON.stringify` writes them unchanged. */

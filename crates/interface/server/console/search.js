@@ -5,6 +5,7 @@ import { Poller } from "./poller.js";
 
 const PAGE_SIZE = 10;
 const REQUEST_TIMEOUT_MS = 10_000;
+const PIN_TIMEOUT_MS = 2000;
 
 /** Aborts the requests of the search that is shown. */
 let controller = new AbortController();
@@ -44,8 +45,11 @@ async function runSearch(event) {
   };
   try {
     if (filter.trim()) parseField(filter, 'Filter must be a JSON object with double quotes, such as {"status": "open"}.');
+    const tokens = await pinCollection(collection, signal);
     // The filter is inserted as it was typed, because JavaScript would round its large integers.
-    const search = (fields) => sendRequest("search", fields, `"filter":${filter.trim() || null},`);
+    const search = (fields) => sendRequest("search", { ...fields, tokens }, `"filter":${filter.trim() || null},`).catch((error) => {
+      throw error.code === "invalid_token" ? new Error(`"${collection}" was moved, replaced or recovered. Search again.`) : error;
+    });
     const query = { text: text || null, vector: await resolveVector(vector.trim(), sendRequest) };
     const rankings = [
       query.text && ["Keyword", { text: query.text, track_total_hits: true }],
@@ -62,6 +66,13 @@ async function runSearch(event) {
   } catch (error) {
     if (!signal.aborted) setText("search-error", error.message);
   }
+}
+
+/** Returns tokens that only the current collection of `name` accepts, or none if the metadata group does not answer. */
+async function pinCollection(name, signal) {
+  const options = { body: '{"tokens":[]}', signal: AbortSignal.any([signal, AbortSignal.timeout(PIN_TIMEOUT_MS)]) };
+  const path = `${formatCollectionPath(name)}/resolve_tokens?pin_collection=true`;
+  return fetchJson(path, options).then(({ tokens }) => tokens, () => []);
 }
 
 function parseField(text, errorMessage) {
