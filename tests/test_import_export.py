@@ -371,6 +371,25 @@ def test_export_shrinks_a_page_that_times_out():
             finished.set()
 
 
+def test_export_avoids_a_node_whose_page_has_timed_out():
+    def stall_pages(request, forward):
+        if "/scroll" not in request.path:
+            return forward(request)
+        stalled_limits.add(json.loads(request.body)["limit"])
+        finished.wait()
+        return None
+
+    finished, stalled_limits = threading.Event(), set()
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), stall_pages) as proxy:
+        lines = [{"id": "1", "tenant": str(index)} for index in range(16)]
+        cluster.write_bulk(cluster.create_collection(multi_tenant=True), lines)
+        try:
+            result = run_checked_command("export", "tickets", "--url", f"{proxy.url},{cluster.get_url()}", timeout=200)
+        finally:
+            finished.set()
+    assert (len(result.stdout.splitlines()), len(stalled_limits)) == (16, 1)
+
+
 def test_last_row_wins_if_only_the_key_of_an_earlier_part_has_expired(cluster, tmp_path):
     (tmp_path / "rows").write_bytes(encode_lines({"id": "1", "text": text * 1000} for text in "ab"))
     is_resumed = False

@@ -20,6 +20,8 @@ use crate::connection::{ConnectionArguments, resolve_alias};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// It exceeds the client's timeout of one attempt, after which the client avoids the node that did not respond.
+const PAGE_SHRINK_TIMEOUT: Duration = PAGE_TIMEOUT.saturating_add(Duration::from_secs(5));
 /// A tenant's first page is small, because the size of its documents is still unknown.
 const FIRST_PAGE_DOCUMENTS: usize = 50;
 /// Most tenants fit one page, so the first pages of several are fetched at once.
@@ -198,7 +200,8 @@ impl Export {
         let page = loop {
             let scroll = self.collection.scroll(selection.clone(), limit, cursor);
             // The client would repeat a page that a slow link cannot deliver at the same size.
-            let Ok(result) = tokio::time::timeout(if limit > 1 { PAGE_TIMEOUT } else { Duration::MAX }, scroll).await
+            let Ok(result) =
+                tokio::time::timeout(if limit > 1 { PAGE_SHRINK_TIMEOUT } else { Duration::MAX }, scroll).await
             else {
                 limit = limit.div_ceil(8);
                 continue;
