@@ -1,5 +1,7 @@
 """Open bugs of clusters below version 3, and of data and API keys from such clusters."""
 
+import signal
+
 import pytest
 
 from support.cluster import Cluster
@@ -175,3 +177,20 @@ def test_backup_to_another_location_reports_an_unfinished_restore_at_version_2(t
         run_command("restore", tmp_path / "first", "--url", proxy.url)
         cluster.send_checked(1, "GET", collection)
         assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the lost shards and the recovered ones begin at the same log index")
+def test_recovery_that_loses_a_reindex_reuses_no_version_at_version_2():
+    with Cluster(environment=HELD_AT_VERSION_2) as cluster:
+        collection = cluster.create_collection()
+        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 2)
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.stop_node(1, signal.SIGTERM)
+        wait_until(lambda: cluster.send(2, "POST", f"{collection}/reindex", {"shards": 2}).status == 200)
+        wait_until(lambda: cluster.read_json(collection, 2).get("shards") == 2)
+        lost_versions = {cluster.write_bulk(collection, [{"id": "1"}], 2)[0]["version"] for _ in range(30)}
+        for node in (2, 3):
+            cluster.stop_node(node)
+        cluster.start_node(1)
+        cluster.force_recovery(1, [2, 3])
+        assert not lost_versions & {cluster.write_bulk(collection, [{"id": "1"}])[0]["version"] for _ in range(30)}
