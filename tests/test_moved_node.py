@@ -31,9 +31,12 @@ def test_current_copy_starts_at_another_address(configured_seed, options):
         wait_until(lambda: cluster.send(1, "DELETE", f"/v1/cluster/nodes/{SEED_NODE}").status == 200)
         cluster.processes[SEED_NODE].wait(60)
         wait_until(lambda: len(cluster.read_json("/v1/cluster", MOVED_NODE).get("nodes", [])) == 4)
+        directory, seed_address = cluster.get_data_directory(MOVED_NODE), cluster.get_peer_address(SEED_NODE).encode()
+        if options == HELD_AT_VERSION_2:
+            # The moved node removes the address from its identity files in the background.
+            wait_until(lambda: any(seed_address not in path.read_bytes() for path in directory.glob("identity*")))
         cluster.stop_node(MOVED_NODE, signal.SIGTERM)
 
-        directory = cluster.get_data_directory(MOVED_NODE)
         copy_directory(directory, cluster.directory / "copy")
         cluster.erase_directory(MOVED_NODE)
         (cluster.directory / "copy").rename(directory)
