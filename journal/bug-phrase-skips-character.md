@@ -35,5 +35,6 @@ all like the manual's `東京、京都`. None lost a match.
 that had `月` in two forms. It now leaves those to the analysis: `a_phrase_skips_no_character_in_another_form_under_analyzer_version_2`, whose cases failed before.
 
 That model measured two more costs. Among 60,000 Chinese paragraphs, a fifth of them with `3个月`, the search `"3月"` took 1.2 to 1.3 s in a release
-build on a busy machine, against 5 to 11 ms in b27c869. That exceeds the default timeout. Also, `"山田 花"` no longer finds `山田花` under version 2, which
-matched only through the shared position; `"山田 太郎"` never found `山田太郎` there. A reindex removes both.
+build on a busy machine, against 5 to 11 ms in b27c869. That exceeds the default timeout, and a reindex removes it. Also, `"山田 花"` no longer found `山田花` under version 2.
+The check now accepts the last character of a run if the phrase's pair before it has the second last:
+`a_space_before_the_last_character_of_a_run_is_optional_under_analyzer_version_2`, which failed before.

@@ -169,6 +169,13 @@ fn a_phrase_skips_no_character_in_segments_of_analyzer_version_2() {
 }
 
 #[test]
+fn a_space_before_the_last_character_of_a_run_is_optional_under_analyzer_version_2() {
+    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=2".into()]);
+    let collection = load_texts(&cluster, "standard", &["山田花", "山田 花", "山田、菊花", "山田花 ok", "山田菊花"]);
+    check_ids(&collection, json!({"syntax": "simple"}), &[("\"山田 花\"", "1 2 4"), ("\"山田 花 ok\"", "4")]);
+}
+
+#[test]
 fn a_phrase_skips_no_character_in_another_form_under_analyzer_version_2() {
     let texts = [
         "月份 3个\u{2f49}",

@@ -56,6 +56,9 @@ pub(super) fn remove_skipping_starts(
                 [(_, first), (other, last), ..] if other == position => {
                     if offset == 0 {
                         hash != last
+                    } else if hash == last && hash_preceding_character(patterns.text, phrase, offset) == Some(first) {
+                        // The pair before it has the other character, as in `山田 花`.
+                        false
                     } else {
                         hash != first || offset < last_offset
                     }
@@ -67,6 +70,14 @@ pub(super) fn remove_skipping_starts(
         verified_starts.extend(row_starts.iter().take_while(|_| !should_stop(20 * unigrams.len())).filter(is_match));
     }
     Ok(verified_starts)
+}
+
+/// Returns the hash of the second character of the pair before `offset` in `phrase`, if there is one.
+fn hash_preceding_character(text: &TextQuery, phrase: &Clause, offset: u32) -> Option<u64> {
+    let &(pattern, _) = phrase.words.iter().find(|&&(_, other)| other + 1 == offset)?;
+    let term = text.patterns[pattern].get_exact_term();
+    let (start, _) = term.char_indices().filter(|&(_, character)| !is_mark(character)).nth(1)?;
+    Some(hash_term(&term[start..]))
 }
 
 /// Returns whether `term` is one character of a script without spaces.
