@@ -10,8 +10,11 @@ title.
 
 **Fix.** A blank first cell before two or more names, and no other blank cell, counts as a name.
 
-**Still open.** A header with other unnamed columns can pass for a title. Below `id,,type,body`, a first row with the cell `text` becomes the header, and the exit status is 0.
-The same cell in a later row is refused. No fix was tried. `test_import_takes_no_row_for_the_header_below_an_unnamed_column` is an expected failure.
+**Second fix.** A model that audited the known issues showed the same below `id,,type,body`. The blank cells of a record now count if its last cell has a name, and it has three
+names, or two with a column of the mapping. `unnamed_inner_column_does_not_make_a_row_the_header` tests it. A title of that shape directly above a header of its width is refused too.
+
+**Still open.** `number,,,body` has the form of the title `Tickets,,,2024-01-01`, and so has a header whose last column is unnamed. A first row with the cell `text` then becomes the header,
+and the exit status is 0. Refusing such files would refuse ordinary titles. The same cell in a later row is refused. `test_import_takes_no_row_for_the_header_below_an_unnamed_column` is an expected failure.
 
 **Test.** `unnamed_index_column_does_not_make_a_row_the_header`.
 

@@ -51,11 +51,14 @@ impl Candidate {
         })
     }
 
-    /// Counts the cells that are not blank, and a data frame's unnamed index column before several of them.
+    /// Counts the cells that are not blank, and the unnamed columns of a record that is unlikely to be a title: a data
+    /// frame's index before several names, and any before a last name if there are three, or two with a mapped one.
     fn count_names(&self) -> usize {
         let count = self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
         let has_index_column = count > 1 && count + 1 == self.cells.len() && self.cells[0].trim_ascii().is_empty();
-        count + usize::from(has_index_column)
+        let has_last_name = self.cells.iter().next_back().is_some_and(|cell| !cell.trim_ascii().is_empty());
+        let has_unnamed_columns = has_last_name && count + usize::from(self.match_count > 0) >= 3;
+        if has_index_column || has_unnamed_columns { self.cells.len() } else { count }
     }
 
     fn follows_blank_line(&self, prefix: &[u8]) -> bool {

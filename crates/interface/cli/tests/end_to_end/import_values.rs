@@ -37,6 +37,17 @@ fn unnamed_index_column_does_not_make_a_row_the_header() {
 }
 
 #[test]
+fn unnamed_inner_column_does_not_make_a_row_the_header() {
+    let rows = "1,x,text,first\n2,y,mail,second\n";
+    for header in ["id,,type,body", "id,,,body"] {
+        expect_refusal(&format!("{header}\n{rows}"), "", "pass --text-column");
+    }
+    expect_refusal(&format!("number,,type,body\n{rows}"), "", "may be line 1 or line 2");
+    let texts = select_values(format!("Tickets,,,2024-01-01\nid,tag,type,text\n{rows}"), &[], "/text");
+    assert_eq!(texts, json!(["first", "second"]));
+}
+
+#[test]
 fn appended_cell_keeps_its_spelling() {
     for cell in ["15.03.2024", "42", "4.10", "TRUE"] {
         assert_eq!(select_values(format!("op,id,text,append\npatch,1,,{cell}\n"), &[], "/append"), json!([cell]));
