@@ -83,9 +83,9 @@ fn a_lagging_voter_that_kept_running_detects_the_restarts_of_its_peers() {
     }
 }
 
-/// Restarts all nodes with node 2 rolled back, and returns once node 1 leads. Only node 1 has the last write, and its
-/// links lose that entry.
-async fn elect_leader_that_cannot_replicate(cluster: &Cluster) {
+/// Restarts all nodes with node 2 rolled back. Only node 1 has the last write, and its frames above `max_frame_bytes`
+/// are lost.
+async fn restart_with_rolled_back_voter(cluster: &Cluster, max_frame_bytes: usize) {
     cluster.get_host(3).kill();
     cluster.sleep(2_000).await;
     let disk = cluster.get_host(2).get_disk();
@@ -93,8 +93,13 @@ async fn elect_leader_that_cannot_replicate(cluster: &Cluster) {
     cluster.write_through(&[1], GROUP, 30_000).await;
     [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
     disk.restore_image(&image);
-    set_max_frame_bytes(cluster, Some(20_000));
+    set_max_frame_bytes(cluster, Some(max_frame_bytes));
     cluster.list_nodes().for_each(|node| cluster.start(node));
+}
+
+/// Returns once node 1 leads. Its links lose the entry that only it has.
+async fn elect_leader_that_cannot_replicate(cluster: &Cluster) {
+    restart_with_rolled_back_voter(cluster, 20_000).await;
     cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
 }
 
@@ -125,6 +130,17 @@ fn a_stalled_leader_does_not_resign_to_a_rolled_back_voter_before_the_unanimity_
     run_group(Tuning::default(), async |cluster| {
         elect_leader_that_cannot_replicate(cluster).await;
         cluster.sleep(3_500).await;
+        set_max_frame_bytes(cluster, None);
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the acknowledged entry")]
+fn a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s() {
+    run_group(Tuning::default(), async |cluster| {
+        restart_with_rolled_back_voter(cluster, 1_400).await;
+        cluster.sleep(5_000).await;
         set_max_frame_bytes(cluster, None);
         cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
     });

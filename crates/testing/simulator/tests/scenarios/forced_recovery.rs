@@ -352,6 +352,34 @@ fn restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one() {
 }
 
 #[test]
+#[should_panic(expected = "the second recovery reuses the epoch")]
+fn recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..1, create_cluster, (1, 2), async |harness| {
+        let cluster = harness.cluster;
+        let find_replica = |member: &Member| member.get_node()?.get_multiraft()?.get_replica(GroupId(1));
+        let (holders, others): (Vec<_>, Vec<_>) =
+            cluster.list_members().into_iter().partition(|member| find_replica(member).is_some());
+        let (survivor, lost, observer) = (&holders[0], &holders[1], &others[0]);
+        cluster.isolate_member(lost);
+        harness.sleep_millis(5_000).await;
+        let isolate_in_new_epoch = async {
+            while find_replica(survivor).is_none_or(|replica| get_epoch(replica.get_applied_index()) == 0) {
+                cluster.simulation.sleep(Duration::from_micros(50)).await;
+            }
+            cluster.isolate_member(survivor);
+            harness.sleep_millis(1_000).await;
+            harness.commit(survivor, [create_put(0, "open")]).await
+        };
+        let (_, token) = join(recover_groups(survivor, &[lost.id], true), isolate_in_new_epoch).await;
+        let lost_nodes = [survivor.id, lost.id];
+        let report = harness.kill_during([survivor, lost], recover_groups(observer, &lost_nodes, false)).await.unwrap();
+        let shard = report.groups.iter().find(|group| group.shard.is_some()).unwrap();
+        assert!(shard.epoch > get_epoch(token.index), "the second recovery reuses the epoch {}", shard.epoch);
+    });
+}
+
+#[test]
 fn damaged_replica_beside_a_lagging_one_is_reported_and_can_be_given_up() {
     run_scenario(0..2, (1, 3), async |harness| {
         let [damaged, lagging, lost] = harness.list_roles().await;
