@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_metadata::{ClusterState, Collection, plan_reindex};
-use raftsearch_model::{EPOCH_SHIFT, NodeId};
+use raftsearch_model::{CollectionId, EPOCH_SHIFT, NodeId};
 use raftsearch_multiraft::GroupId;
 
 use super::{Inventory, Progress};
@@ -32,6 +32,7 @@ pub(super) fn find_successor(
     source: &Collection,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
+    replaced_ids: &BTreeSet<CollectionId>,
 ) -> Option<Collection> {
     let list_replicas = |(group, _)| progresses.values().filter_map(move |progress| progress.replicas.get(&group));
     source.iter_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
@@ -51,11 +52,8 @@ pub(super) fn find_successor(
     let (first_group, (mut descriptor, first_epoch, _)) =
         candidates.into_iter().max_by_key(|(first_group, (descriptor, first_epoch, counts))| {
             let groups = GroupId(*first_group)..GroupId(first_group + u64::from(descriptor.settings.shards));
-            let has_ended = progresses.values().any(|progress| {
-                let mut ancestors = progress.lineages.values().flat_map(|lineage| &lineage.ancestors);
-                ancestors.any(|ancestor| ancestor.id == descriptor.collection)
-                    || progress.destroyed_groups.range(groups.clone()).next().is_some()
-            });
+            let has_ended = replaced_ids.contains(&descriptor.collection)
+                || progresses.values().any(|progress| progress.destroyed_groups.range(groups.clone()).next().is_some());
             (!has_ended, Reverse(*first_epoch), counts.values().sum::<u64>())
         })?;
     // The nodes of a higher count may be unknown too.

@@ -14,7 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_metadata::{Command, compute_index_offset};
-use raftsearch_model::{Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_model::{
+    CollectionId, Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result,
+};
 use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{Call, Inventory, Progress, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
@@ -103,7 +105,13 @@ async fn call_all_nodes(member: &Member, call: Call, deadline: Instant) -> Vec<(
     join_all(calls).await.into_iter().flatten().collect()
 }
 
-async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Instant) -> Result<Plan> {
+/// `replaced_ids` is [`Plan::replaced_ids`] of the request's previous plan.
+async fn create_plan(
+    member: &Member,
+    request: &RecoveryRequest,
+    replaced_ids: BTreeSet<CollectionId>,
+    deadline: Instant,
+) -> Result<Plan> {
     while member.runtime.now() < deadline {
         let (mut progresses, mut inventories) = (BTreeMap::new(), BTreeMap::new());
         // The first call waits for the nodes' replays, so that the inventories are of one moment.
@@ -125,7 +133,7 @@ async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Insta
             false => member.multiraft.get_recovery().is_peer_unreachable(*node),
         };
         if member.runtime.now() < deadline && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided) {
-            return plan_recovery(request, &inventories, &progresses);
+            return plan_recovery(request, &inventories, &progresses, replaced_ids);
         }
         member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + RETRY_INTERVAL)).await;
     }
@@ -140,7 +148,7 @@ pub(crate) async fn recover_groups(
     request: &RecoveryRequest,
     deadline: Instant,
 ) -> Result<RecoveryReport> {
-    let plan = create_plan(member, request, deadline).await?;
+    let plan = create_plan(member, request, BTreeSet::new(), deadline).await?;
     if !request.accept_data_loss {
         let steps = plan.metadata_step.into_iter().chain(plan.shard_steps);
         return Ok(RecoveryReport {
@@ -182,7 +190,7 @@ async fn execute_plan(
         let results = join_all(steps.into_iter().map(|step| execute_step(member, step, deadline))).await;
         groups.extend(results.iter().flatten().flatten().cloned());
         results.into_iter().try_for_each(|result| result.map(drop))?;
-        plan = create_plan(member, request, deadline).await?;
+        plan = create_plan(member, request, plan.replaced_ids, deadline).await?;
     }
     if !groups.is_empty() || plan.is_unfinished {
         propose_with_retries(member, Command::FinishRecovery, deadline).await?;

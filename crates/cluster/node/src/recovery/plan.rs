@@ -1,10 +1,11 @@
 //! Decides which groups need a forced recovery, and which replica each one keeps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_metadata::{ClusterState, Collection, Command, ReindexCommand, ShardPlacement};
 use raftsearch_model::{
-    Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+    CollectionId, Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result,
+    ShardId, get_epoch,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, Member};
 use raftsearch_protocol::recovery::ReplicaProgress;
@@ -28,6 +29,8 @@ pub(super) struct Plan {
     pub deleted_collections: Vec<String>,
     /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
     pub is_unfinished: bool,
+    /// The generations that any node's metadata has shown as replaced. The recovered metadata overwrites that evidence.
+    pub replaced_ids: BTreeSet<CollectionId>,
 }
 
 struct Planner<'a> {
@@ -50,7 +53,10 @@ pub(super) fn plan_recovery(
     request: &RecoveryRequest,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
+    mut replaced_ids: BTreeSet<CollectionId>,
 ) -> Result<Plan> {
+    let lineages = progresses.values().flat_map(|progress| progress.lineages.values());
+    replaced_ids.extend(lineages.flat_map(|lineage| &lineage.ancestors).map(|ancestor| ancestor.id));
     let states = inventories.values().map(|inventory| &inventory.state);
     let Some(state) = states.max_by_key(|state| state.index) else { return Ok(Plan::default()) };
     if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
@@ -72,8 +78,8 @@ pub(super) fn plan_recovery(
         )));
     }
     let planner = Planner { request, state, inventories, progresses };
-    let mut plan =
-        Plan { metadata_step: planner.plan_group(GroupId::METADATA, None, false)?, is_unfinished, ..Plan::default() };
+    let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
+    let mut plan = Plan { metadata_step, is_unfinished, replaced_ids, ..Plan::default() };
     let state = plan.metadata_step.as_ref().map_or(state, |(group, _)| &inventories[&group.node].state);
     let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |(group, _)| group.epoch);
     let is_replaced = |state: &ClusterState, collection: &Collection| {
@@ -81,7 +87,7 @@ pub(super) fn plan_recovery(
     };
     let mut restored_state = ClusterState::clone(state);
     for source in state.collections.values().filter(|it| is_replaced(state, it)) {
-        if let Some(target) = find_successor(state, source, inventories, progresses) {
+        if let Some(target) = find_successor(state, source, inventories, progresses, &plan.replaced_ids) {
             // Only a generation of version 3 has a name, so every node was prepared for a raise that `state` may have missed.
             let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
             for command in [

@@ -11,9 +11,11 @@ use raftsearch_model::{
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
+use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
+use crate::reindex::request_shards;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -349,6 +351,78 @@ fn restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one() {
         };
         harness.kill_during([&lost[0], &lost[1]], harness.kill_during([&lost[2], &lost[3]], plan)).await;
     });
+}
+
+/// The source node misses two reindexes, and a second survivor misses the later one. Only the metadata of a third shows
+/// that the first one's shards were replaced.
+fn recover_after_two_missed_reindexes(is_interrupted: bool) {
+    let tuning = Tuning { replacement_delay: 2 * TIMEOUT, ..Tuning::create_for_simulation() };
+    let create_cluster = |simulation| Cluster::new(simulation, 7, 0, tuning.clone());
+    run_scenario_on(0..1, create_cluster, (7, 3), async |harness| {
+        let (cluster, source) = (harness.cluster, harness.cluster.get_member(7));
+        let reindex_without = async |absent: &Member, shard_count| {
+            cluster.isolate_member(absent);
+            absent.start();
+            harness.sleep_millis(5_000).await;
+            let member = cluster.get_member(if absent.id == 1 { 2 } else { 1 });
+            let begin = |node: Node| async move { node.begin_reindex("main", request_shards(shard_count)).await };
+            member.call(TIMEOUT, begin).await.unwrap().unwrap();
+            harness.sleep_millis(3_000).await;
+            let shards = harness.get_shards(&member).await.unwrap();
+            assert_eq!(shards.len(), shard_count as usize);
+            Vec::from_iter(shards.iter().flat_map(|shard| &shard.replicas).map(|replica| replica.node))
+        };
+        let first_holders = reindex_without(&source, 1).await;
+        let outdated = cluster.get_member(*first_holders.iter().max().unwrap());
+        let second_holders = reindex_without(&outdated, 2).await;
+        let current = cluster.get_member(second_holders.into_iter().find(|it| !first_holders.contains(it)).unwrap());
+
+        let mut lost = cluster.list_members();
+        lost.retain(|member| ![source.id, outdated.id, current.id].contains(&member.id));
+        let lost_nodes = Vec::from_iter(lost.iter().map(|member| member.id));
+        let request =
+            RecoveryRequest { lost_nodes, source_node: Some(7), accept_data_loss: true, ..Default::default() };
+        let recover = async {
+            harness.reconnect_without_leader().await;
+            // The recovered metadata then reaches `current` before the request's second plan.
+            let latency = Duration::from_millis(200);
+            for peer in [&source, &current] {
+                let conditions = LinkConditions { latency: latency..=latency, ..Default::default() };
+                cluster.simulation.get_network().set_link_conditions(&outdated.host, &peer.host, conditions);
+            }
+            harness.sleep_millis(2_000).await;
+            if is_interrupted {
+                let first_request = request.clone();
+                let attempt =
+                    outdated.call(TIMEOUT, |node: Node| async move { node.force_recovery(&first_request).await });
+                let restart_in_new_epoch = async {
+                    let find_replica = || source.get_node()?.get_multiraft()?.get_replica(GroupId::METADATA);
+                    while find_replica().is_none_or(|replica| get_epoch(replica.get_applied_index()) == 0) {
+                        harness.sleep_millis(1).await;
+                    }
+                    outdated.start();
+                    harness.sleep_millis(10_000).await;
+                };
+                join(attempt, restart_in_new_epoch).await;
+            }
+            let report = send_recovery_request(&outdated, request).await.unwrap();
+            let shard_count = report.groups.iter().filter(|group| group.collection.as_deref() == Some("main")).count();
+            assert_eq!(shard_count, 2, "the recovery has kept a replaced generation: {report:?}");
+        };
+        harness.kill_during([&lost[0], &lost[1]], harness.kill_during([&lost[2], &lost[3]], recover)).await;
+        lost.iter().for_each(|member| member.host.get_disk().wipe());
+    });
+}
+
+#[test]
+fn recovery_keeps_the_generation_that_its_first_plan_chose() {
+    recover_after_two_missed_reindexes(false);
+}
+
+#[test]
+#[should_panic(expected = "the recovery has kept a replaced generation")]
+fn repeated_recovery_keeps_the_generation_that_its_first_attempt_chose() {
+    recover_after_two_missed_reindexes(true);
 }
 
 #[test]
