@@ -16,7 +16,7 @@ const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns the metadata with every entry that the local replica knows to be committed. After a start, the catalog lacks
 /// those, and it does not follow a halted replica.
-async fn load_replayed_state(member: &Member) -> Arc<ClusterState> {
+pub(super) async fn load_replayed_state(member: &Member) -> Arc<ClusterState> {
     loop {
         let mut states = vec![member.catalog.get_state(), member.initial_state.clone()];
         if let Some(handle) = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| !handle.is_damaged()) {

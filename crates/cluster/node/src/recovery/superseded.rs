@@ -13,6 +13,7 @@ use raftsearch_metadata::ClusterState;
 use raftsearch_model::{LogIndex, NodeId, get_epoch};
 use raftsearch_multiraft::GroupId;
 
+use super::inventory::load_replayed_state;
 use super::{Call, Reply, call_node};
 use crate::member::Member;
 
@@ -21,7 +22,8 @@ const REPLAY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Consults the running peers that take no part in the elections of some local shard. It must end before the node serves.
+/// Waits for the replay of the local metadata, and consults the running peers that take no part in the elections of some
+/// local shard. It must end before the node serves, whose catalog would otherwise begin at the last checkpoint.
 pub(crate) async fn check_epochs_at_start(member: &Member) {
     let multiraft = &member.multiraft;
     let (peers, mut nodes) = (multiraft.get_recovery().list_verified_peers(), BTreeSet::new());
@@ -31,7 +33,9 @@ pub(crate) async fn check_epochs_at_start(member: &Member) {
         let is_no_voter = |&node: &NodeId| configuration.iter_voters().all(|voter| voter.node != node);
         nodes.extend(peers.iter().map(|&(node, _)| node).filter(is_no_voter));
     }
-    if !nodes.is_empty() {
+    if nodes.is_empty() {
+        member.runtime.timeout_at(member.runtime.now() + REPLAY_TIMEOUT, load_replayed_state(member)).await.ok();
+    } else {
         check_epochs(member, nodes.into_iter().chain([member.config.id])).await;
     }
 }

@@ -139,6 +139,33 @@ fn create_synonyms(term: &str) -> SynonymSet {
     serde_json::from_value(json!({"rules": [{"terms": ["refund", term]}]})).unwrap()
 }
 
+#[test]
+fn restarted_node_searches_with_its_synonyms_although_its_replay_is_slow() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, restarted, _] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open")]).await;
+        // The purge writes a checkpoint of the metadata. The later entries are too large to be applied inline.
+        harness.cluster.purge_collection(&leader).await.unwrap();
+        let large_sets = (0..10).map(|set_index| {
+            let create_rule = |index| json!({"terms": [format!("first{index}"), format!("second{set_index}x{index}")]});
+            serde_json::from_value(json!({"rules": Vec::from_iter((0..300).map(create_rule))})).unwrap()
+        });
+        for synonyms in large_sets.chain([create_synonyms("ticket")]) {
+            let set = |node: Node| async move { node.set_synonyms("main", "", synonyms).await };
+            restarted.call(TIMEOUT, set).await.unwrap().unwrap();
+        }
+        let set_latency = |latency| restarted.host.set_pool_latency(Pool::Compute, latency..=latency);
+        set_latency(Duration::from_secs(2));
+        restarted.start();
+        harness.sleep_millis(1_000).await;
+        set_latency(Duration::ZERO);
+        let request = SearchRequest { text: Some("refund".into()), ..create_search(Consistency::Linearizable) };
+        let search =
+            |node: Node| async move { node.search("main", SearchRequest { timeout: TIMEOUT, ..request }).await };
+        assert_eq!(list_ids(&restarted.call(TIMEOUT, search).await.unwrap().unwrap().hits), [0]);
+    });
+}
+
 /// Stores synonyms, and then runs `test` on a node whose disk hangs and that has applied a later change of the metadata.
 fn run_with_hung_disk(test: impl AsyncFn(&Member)) {
     run_scenario(0..1, (1, 3), async |harness| {
