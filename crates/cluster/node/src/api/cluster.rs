@@ -55,7 +55,9 @@ impl Node {
 
     async fn collect_survey(&self) -> Result<Survey> {
         let context = self.begin_cluster_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
-        Ok(Survey::collect(context.member, context.try_sync_catalog().await).await)
+        // It takes two round trips, and a timeout counts as a metadata group without a leader.
+        let is_synced = context.member.sync_catalog(context.member.runtime.now() + ELECTION_WAIT).await;
+        Ok(Survey::collect(context.member, is_synced).await)
     }
 
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.

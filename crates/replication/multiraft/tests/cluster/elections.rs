@@ -110,6 +110,26 @@ fn a_flapping_node_receives_no_leadership_until_it_is_stable() {
 }
 
 #[test]
+#[should_panic(expected = "node 1 has lost the leadership")]
+fn a_transfer_to_a_distant_voter_completes() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(1).kill();
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+        for (from, to) in [(1, 2), (2, 1), (1, 3), (3, 1)] {
+            let conditions = LinkConditions { latency: milliseconds(125)..=milliseconds(125), ..Default::default() };
+            let (from, to) = (cluster.get_host(from), cluster.get_host(to));
+            cluster.simulation.get_network().set_link_conditions(from, to, conditions);
+        }
+        cluster.start(1);
+        cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
+        for _ in 0..20 {
+            cluster.sleep(100).await;
+            assert_eq!(cluster.list_leaders(GROUP), [1], "node 1 has lost the leadership");
+        }
+    });
+}
+
+#[test]
 fn a_leader_with_repeated_growing_stalls_is_not_deposed() {
     run_group(Tuning::default(), async |cluster| {
         let commit_index = cluster.get_replica(1, GROUP).get_commit_index();

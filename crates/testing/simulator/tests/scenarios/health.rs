@@ -6,7 +6,7 @@ use raftsearch_model::{HealthCode, HealthStatus};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::DiskOperation;
+use raftsearch_simulation::{DiskOperation, LinkConditions};
 use raftsearch_simulator::{Cluster, Member};
 
 use crate::harness::*;
@@ -39,6 +39,35 @@ impl Harness<'_> {
         };
         self.cluster.wait_until(2 * TIMEOUT, check_nodes).await.unwrap();
     }
+}
+
+/// Asserts green health on every node while the metadata leader's links have a round trip of `round_trip_ms`.
+fn check_health_beside_distant_leader(round_trip_ms: u64) {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [leader, second, third] = harness.list_metadata_roles();
+        // A sudden rise would look like a pause.
+        for latency in (1..=10).map(|step| Duration::from_millis(round_trip_ms) * step / 20) {
+            for (from, to) in [(&leader, &second), (&second, &leader), (&leader, &third), (&third, &leader)] {
+                let conditions = LinkConditions { latency: latency..=latency, ..Default::default() };
+                harness.cluster.simulation.get_network().set_link_conditions(&from.host, &to.host, conditions);
+            }
+            harness.sleep_millis(500).await;
+        }
+        for member in [&leader, &second, &third] {
+            assert_eq!(get_status(member).await, Some(HealthStatus::Green), "health of node {}", member.id);
+        }
+    });
+}
+
+#[test]
+fn health_is_green_beside_a_metadata_leader_with_a_round_trip_of_300_ms() {
+    check_health_beside_distant_leader(300);
+}
+
+#[test]
+#[should_panic(expected = "left: Some(Red)")]
+fn health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms() {
+    check_health_beside_distant_leader(600);
 }
 
 #[test]
