@@ -17,3 +17,6 @@ version is the wrong gate for all three, because none of them changes what an ea
 tolerated the ungated messages, these tests show the compatibility, not the gate.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix ran revocations, a forced recovery and a downgrade in four clusters that mixed this release with each
+earlier one. No document was lost, and no node accepted a revoked key. It did not inspect the messages.

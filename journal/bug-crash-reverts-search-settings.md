@@ -24,3 +24,6 @@ searches were wrong, against 136 of 496 before. Full and slow disks failed no su
 
 **Still open.** A hung disk cannot store a change, so the node cannot promise to search with it after a crash. It answers a change with 504, although the change applies,
 and a read of synonyms that changed since the disk hung with 429. Answering anyway would bring the wrong searches back. `node_with_a_hung_disk_changes_synonyms` is an expected failure.
+
+**Independent test.** A model that wrote none of the second fix cut the power after about 400 changes and reads of synonyms, also on a frozen disk and at
+cluster version 2. No acknowledged change was lost, but three searches [ran before the replay](bug-search-during-metadata-replay.md).

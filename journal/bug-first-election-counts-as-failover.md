@@ -11,3 +11,6 @@
 **Test.** `test_first_elections_of_new_shards_are_no_failovers`, which failed before.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix counted no failover in reindexes to 16, 1, 9 and 6 shards. [A distant node](bug-distant-node.md) causes
+real ones.

@@ -13,3 +13,6 @@ A leader that must leave may still hand over to it, and a restart begins a new h
 `requests_through_other_nodes_succeed_while_one_flaps` has that test's requests and assertion.
 
 **Cost.** Leaderships stay unbalanced for those 5 s. The first two outages still cause a failover each.
+
+**Independent test.** A model that wrote none of the fix cut off a node every 0.05 to 1.2 s, by dropping and by resetting. None of 11,700 requests through the
+others failed, and the longest took 0.44 s.

@@ -15,3 +15,6 @@ It exists because a crash forgets the watermark that would expose a rolled-back 
 The finder's script failed none of 4,173 reads in two runs.
 
 **Cost.** A disconnected voter that has not restarted is now passed over at once, as a silent one always was. The stalled lane still takes 2.5 s to close.
+
+**Independent test.** A model that wrote none of the fix dropped a leader's large outgoing packets under writes, reads and searches. On three nodes none failed.
+On five, six searches with a timeout of 1 s failed in the first seconds, and the longest read took 4.1 s.

@@ -19,3 +19,6 @@ to 9 KiB, which every release ignores, so the two cannot reconnect over that lin
 
 **Cost.** Such a link no longer carries small messages either, so a cluster with the fault on all links does not connect. A connection that TCP cannot
 advance for 2 s is replaced, and its calls are repeated.
+
+**Independent test.** A model that wrote none of the fix dropped a leader's large incoming packets, and those of both directions, under writes of 4 KB. No write
+or read failed, and the longest took 3 s. One search reached its timeout of 1 s.

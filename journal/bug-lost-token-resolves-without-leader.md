@@ -12,4 +12,6 @@ All 12 clusters then refused the token.
 **Tests.** `test_token_from_before_a_recovery_does_not_resolve_while_its_shard_has_no_leader`, `test_session_reembedding_and_import_notice_the_loss_of_one_shard`.
 
 **Cost.** Resolving needs a leader of each token's shard. So does a session's search that has to resolve its tokens, as after an alias's move.
-No other model has tested the fix.
+
+**Independent test.** A model that wrote none of the fix lost the majorities of 3 of 8 shards. Such a token got 503 until the recovery, and right after it every
+node refused exactly those three.

@@ -15,3 +15,6 @@ leave the identity files. It now waits for the node's member list, and still fai
 
 **Cost and limit.** One address per removed node. A directory of version 1 or 2 has no such record, so the drained seed looks like a clone's
 seed that has not started. It waits, and logs the members to name in `--join`. Dialing them would let clones replace their originals again.
+
+**Independent test.** A model that wrote none of the fix moved a node twice under TLS: after restarts, after it had missed the drain, and with a silent seed. It
+was ready within 2 s each time, with all documents.

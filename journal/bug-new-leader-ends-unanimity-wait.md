@@ -1,4 +1,4 @@
-# One connection reset let a rolled-back voter outvote the running node that had the write
+# One connection reset let a rolled-back voter outvote the running node that had the write (partly open)
 
 **Found by** a model that tested [the fix that caused it](bug-large-packet-loss-delays-failover.md), and wrote none of the code.
 
@@ -20,3 +20,7 @@ Ignoring `TimeoutNow` was rejected: a leader whose followers cannot store its lo
 **Cost and limit.** A leader that is elected after a restart and cannot replicate is replaced up to 3 s later. It then counts as unreachable,
 as it does if a majority has no space for its entries. The finder's other case, a node whose large packets are lost for the first 3.5 s after its start, stays within
 [that limit](../docs/guarantees.md#limits): its lanes never connect. Nobody can tell whether those entries were acknowledged, so a longer wait would stop shards without any rollback.
+`a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix kept the documents with a reset, with a reset and a pause, and with 2 s of lost large packets. With 3.5
+or 6 s it lost them in all three runs. Histories of 99,000 requests with rollbacks had no violation.

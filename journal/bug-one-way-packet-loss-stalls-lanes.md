@@ -12,3 +12,6 @@ A build from before that change stalled once, and so did a link with the fault i
 **Test.** `test_lanes_stop_stalling_on_a_link_that_drops_large_packets_in_one_direction` in `tests/test_link_faults.py`.
 
 **Cost.** 9 KiB in each direction for each further lane. `greetings_and_lanes_connect_promptly_at_256_kbit` passes unchanged.
+
+**Independent test.** A model that wrote none of the fix dropped the large packets of one direction of one link. In two clusters, three searches with a timeout
+of 1 s failed before the lane closed. From 7 s on, no request took over 0.12 s.

@@ -24,3 +24,6 @@ Without any majority, the error listed one of 8 shards. A `local` search with `s
 ## Cost
 
 `mget` may have one read per shard in flight, instead of 64.
+
+**Independent test.** A model that wrote none of the fix lost the majorities of 3 of 8 shards. `mget` named exactly those on every node, and all 60 `local`
+searches with `similar_to` succeeded.

@@ -12,3 +12,6 @@ because the recovered metadata may have replaced it by then.
 **Test.** `test_recovery_keeps_the_live_shards_instead_of_their_unfinished_copy`, which failed before. The finder's script now finds exactly the 300 documents.
 
 **Cost and limit.** If the second reindex had switched and no survivor shows that, the earlier generation is kept. The report says that all versions may be lost.
+
+**Independent test.** A model that wrote none of the fix recovered after missed, cancelled and running reindexes, and after drops. With two outdated survivors,
+the fix [deleted the newest shards](bug-recovery-keeps-replaced-generation.md).

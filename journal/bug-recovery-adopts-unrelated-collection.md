@@ -16,3 +16,6 @@ alias served the other collection.
 **The same with a restore.** A model that read the code suspected it, and the simulator showed it. If a survivor had applied a shard's drop but not yet destroyed it,
 a restored collection of that name replaced the kept one. Only a retired replica now counts as evidence of a reindex, and nodes report that apart from a drop.
 `restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one` failed before.
+
+**Independent test.** A model that wrote none of the fix reran the finder's script, and recovered after a missed drop and creation, with and without an earlier
+reindex. The kept collection stayed. It tried no restore.

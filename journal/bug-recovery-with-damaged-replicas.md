@@ -14,3 +14,6 @@ repeated `--accept-data-loss` must not discard a shard that no plan has shown.
 **Tests.** `replica_with_unnoticed_damage_is_not_kept_in_place_of_an_intact_one`, `damaged_shard_blocks_no_other_group_and_is_emptied_only_on_request`.
 
 **Cost.** A recovery reads every kept file once.
+
+**Independent test.** A model that wrote none of the fix damaged a segment of the source node, whose intact peer was kept with all 5,000 documents. With both
+damaged, the shard was skipped, the other collection recovered, and only `damaged_nodes` emptied it.

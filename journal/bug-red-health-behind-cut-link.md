@@ -15,3 +15,6 @@ The other nodes report `yellow`.
 **Limit.** Health is still red for the 1 to 2 s before the relay connects, and below cluster version 3.
 
 **Cost.** That of the relay.
+
+**Independent test.** A model that wrote none of the fix cut one link of three nodes in one and in both directions. Each of its ends answered red once, and all
+nodes were then yellow.

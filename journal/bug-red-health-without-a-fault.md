@@ -11,3 +11,6 @@
 **Test.** `reindex_without_a_fault_is_never_red`.
 
 **Cost.** An answer with `no_leader` takes 1 s and up to 11 surveys.
+
+**Independent test.** A model that wrote none of the fix saw no red health in four reindexes under writes. Beside [a distant node](bug-distant-node.md), it can
+be red.

@@ -11,3 +11,6 @@
 **Test.** `survivor_of_two_replicas_repairs_the_other_after_a_transient_read_error`.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix emptied each node of a pair, and failed the other's reads until its replica reopened. Both times the
+pair repaired itself in the same epoch, with all 6,001 documents.

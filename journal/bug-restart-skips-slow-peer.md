@@ -15,3 +15,6 @@ The finder's script kept all writes in three runs, at 180 ms, 250 ms and with sl
 
 **Cost and limit.** While a member is silent, such as a paused process or a machine without power, a restart takes 3 s instead of 0.3 s.
 A peer that completes no handshake in that time counts as unreachable.
+
+**Independent test.** A model that wrote none of the fix kept all writes at round trips of 250, 300 and 400 ms, and with syncs of 0.6 and 1 s. A drained node's
+silent address did not lengthen restarts.

@@ -12,3 +12,6 @@ majority.
 **Test.** `only_node_that_connects_the_others_is_not_safe_to_stop`.
 
 **Cost.** One node id per peer in each report. A cluster that is held at version 1 or 2 does not exchange them.
+
+**Independent test.** A model that wrote none of the fix asked about every node of three under seven faults of links. The answer was false for exactly the nodes
+that the majority needed.

@@ -14,3 +14,6 @@
 
 **Still open** if the survivor acknowledges a write and is lost before that report, while `recover` is still running. Reporting the epoch first would make the nodes delete
 the replicas that are to be kept. A separate reservation in the metadata would close the gap, and was not built.
+`recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix reran the finder's script and 51 random recoveries, without a violation.

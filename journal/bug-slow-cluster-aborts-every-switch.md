@@ -18,3 +18,6 @@ a write reached its deadline during the switch, and was refused.
 
 **Still open** with syncs of 500 ms, where a longer pause would outlast the writes' deadlines, and where only the shards' disks are slow, not the metadata group's.
 `reindex_ends_under_writes_with_syncs_of_500_ms` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix saw the finder's reindex end. Beside [one distant node](bug-distant-node.md), a reindex can still abort
+every switch.

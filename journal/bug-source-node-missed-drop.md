@@ -15,3 +15,6 @@ The recovery does not repeat the drop, which would delete replicas that the oper
 
 **Cost and limit.** A node's report lists every group that it ever destroyed. No tombstone can be withdrawn, so the collection gets no replica on such a disk,
 and can lack copies until it is dropped again.
+
+**Independent test.** A model that wrote none of the fix recovered with a source node that had missed a drop, a drop and a creation, or a reindex and both. Each
+recovery finished with that node's documents, and the collection could be dropped again.

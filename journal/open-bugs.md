@@ -13,6 +13,10 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
+| A rollback beside a node that cannot replicate | `a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` |
+| A survivor that is lost during `recover` | `recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` |
+| A repeated `recover` after two missed reindexes | `repeated_recovery_keeps_the_generation_that_its_first_attempt_chose` |
+| A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 | At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
@@ -27,6 +31,5 @@ A bug with several triggers or symptoms has a test for at least one: `offset` pa
 |---|---|---|
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
 | 503s in a sudden flood, and a slow reindex beside writes that get 429 | Tested client histories and the operator's tools | They [take a saturated machine](leads-of-clients-histories-and-operations.md), and so depend on its speed |
-| A survivor that is lost during `recover` leaves its epoch unrecorded | Tested the operator's tools | It is a race with a report that follows within 0.1 s |
 | Virtual machines that were cloned with their memory | Tested the fix for moved nodes | It takes a virtual machine |
 | At cluster version 2, replicas differ after the second release has trimmed external versions | Fixed that for version 3 | Only that release trims, after 75 minutes of log time and at a moment that depends on its memory |
