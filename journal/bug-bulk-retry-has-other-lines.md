@@ -26,3 +26,6 @@ Each entry decoded the records of all earlier ones, which was quadratic: in a de
 **Second fix.** Such a record's fingerprint is the range of its line numbers, and an entry decodes only the first record and those that overlap its own lines. No result changes.
 In one run of a debug build, 700,000 keyed patches took 14.2 instead of 25.8 CPU seconds, against 10.5 without a key. An entry still looks up one key for each earlier entry, of which a
 million small patches have about 500. The test is `an_entry_decodes_only_the_first_record_and_those_that_overlap_its_lines`.
+
+**Independent test.** A model that wrote none of the second fix cut keyed requests of up to 30,000 patches short with timeouts, and retried them after a restart or an
+upgrade. Each of 529,100 lines applied once and kept its result. It did not measure the CPU time.

@@ -14,3 +14,5 @@ One generation could replace the cursor if each record of a copy held its genera
 **Test.** `test_url_length_of_a_copy_is_independent_of_the_shard_count`, whose second case is an expected failure.
 
 **Cost.** A second request for a page with such conflicts.
+
+**Independent test.** A model that wrote none of the fix saw the test's first case fail with a 414 from the earlier client.

@@ -25,3 +25,6 @@ first write, the deletion succeeds: no document is left, and an error would make
 ## Cost
 
 None.
+
+**Independent test.** A model that wrote none of the fix moved an alias around 165 tenant deletions, 66 times during the request, and dropped the old collection in
+about half. No collection lost only its documents or only its synonyms, and without a drop exactly one lost both.

@@ -13,3 +13,5 @@ requests got `outcome_unknown` long before their deadline. The message names a s
 On a busy machine that test passed six times with the fix, but also three times without it.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix moved an alias 257 times and dropped its old collection within 0.2 s. All 24,244 keyed requests succeeded.

@@ -17,3 +17,7 @@ One fence for the whole alias would need no record per key. It was rejected, bec
 **Test.** `a_late_attempt_does_not_apply_in_the_collection_that_its_alias_has_left`. With the fix, the run above applied each of 24,350 lines once.
 
 **Cost.** About 12 bytes in such an entry. For 15 to 30 minutes after a move, each keyed write leaves a record of about 35 bytes in the old collection's shard.
+
+**Independent test.** A model that wrote none of the fix paused a coordinator 93 times with single and bulk writes in flight, moved the alias once or twice, and
+reindexed. Each of 73,964 lines applied once, with equal results, and none of 161,000 appends under kills, partitions and emptied nodes applied twice. Mixed clusters
+and rollbacks at versions 1 and 2 lost nothing.

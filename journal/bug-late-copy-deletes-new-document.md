@@ -11,3 +11,6 @@
 **Tests.** `test_delayed_deletion_removes_no_document_that_was_written_after_a_call_without_a_cursor` and `test_fenced_copy_repeats_its_deletion`.
 
 **Cost.** Up to three more lookups for a copied deletion.
+
+**Independent test.** A model that wrote none of the fix saw `test_fenced_copy_repeats_its_deletion` fail with the earlier client. After concurrent copies under
+delayed requests, kills and reindexes, no target differed from its source.

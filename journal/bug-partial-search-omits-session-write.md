@@ -13,3 +13,6 @@ indexes found no other way to miss the write.
 **Tests.** `test_partial_search_of_a_session_omits_no_copy_of_its_write_after_its_alias_moves`, and `session_reads_linearizably_after_it_has_dropped_tokens` in Rust.
 
 **Cost.** Such a session's searches fail while any shard is unreachable, as do those of a session that has written to every shard.
+
+**Independent test.** A model that wrote none of the fix stopped each of three nodes in turn after an alias's move. With `allow_partial`, no search or count of a
+Python session returned a partial result, although searches without a session did.

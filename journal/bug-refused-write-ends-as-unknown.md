@@ -12,3 +12,6 @@ proposals during each of its futile transfers.
 **Tests.** `write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown` fails without the first change. The second has no test of its own.
 
 **Cost.** A write gives up on an election up to 100 ms before its deadline.
+
+**Independent test.** A model that wrote none of the fix froze the disks of a majority five times and paused one three times, with timeouts of 20 ms to 1 s. All
+12,392 writes from 2.2 s on got `no_quorum`, and no refused write appeared.

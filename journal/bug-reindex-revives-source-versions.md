@@ -10,3 +10,5 @@ The imported records also got log indexes above `empty_at`.
 **Fix.** Of two records of copies, the one with the later document version stays, and `empty_at` is compared with that version. A reindex keeps it.
 
 **Tests.** The two that begin with `test_reindex` in `tests/test_late_copies.py`. **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix reindexed targets before and during copies, also emptied ones. No target differed from its source.

@@ -11,3 +11,6 @@
 **Test.** `test_relevance_scores_need_no_settings`.
 
 **Cost.** These searches return vectors, and make one request fewer.
+
+**Independent test.** A model that wrote none of the fix searched with five kinds of key that may only search, through an alias and with each metric. Every score
+equalled the cosine, limited to the range from 0 to 1.

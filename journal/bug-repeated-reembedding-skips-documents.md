@@ -16,3 +16,6 @@ writes none. A conflict with a higher version than the source has now raises `Ve
 **Cost.** A first copy reads the source twice, and the target keeps 8 more bytes per document for 7 days. Not timed.
 
 A first version reset the source versions before it saved a cursor, so a failure in that pass left none to resume from.
+
+**Independent test.** A model that wrote none of the fix copied 184 times into an emptied, recreated or reindexed target, also from recreated sources, and restarted
+191 failed calls with or without a cursor. Every target equalled its source.

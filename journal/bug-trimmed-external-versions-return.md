@@ -28,3 +28,6 @@ The finders' two scripts need a trim, so their set-up now fails. The two cases o
 
 The finders' two scripts wait for a trim, which no longer happens. A model that did not write the fix removed that dependency, and then saw the bug
 with `b27c869` and not with the fix. It read the tests above and found them as strict.
+
+**Independent test.** A model that wrote none of the fix let the second release trim, upgraded its three nodes, and restarted the leader six times. At version 3 each
+leader refused a put below a trimmed version, and the replicas had the same documents.
