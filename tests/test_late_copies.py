@@ -247,3 +247,19 @@ def test_url_length_of_a_copy_is_independent_of_the_shard_count(has_earlier_copy
         target = client.open_collection("target")
         reembed_documents(client.open_collection("source"), target, create_embedder([1, 0]))
         assert target.count() == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the tokens of its writes bind a cursor to its target")
+def test_cursor_from_before_the_first_write_keeps_no_deleted_document_in_another_target():
+    with Cluster(1) as cluster, Client(cluster.get_url()) as client:
+        for name in ("source", "first", "second"):
+            cluster.create_collection(name)
+        source, first, second = map(client.open_collection, ("source", "first", "second"))
+        source.put("deleted")
+        reembed_documents(source, second, create_embedder([1, 0]))
+        source.delete("deleted")
+        cursors = []
+        reembed_documents(source, first, list, save_cursor=cursors.append)
+        with contextlib.suppress(ApiError):
+            reembed_documents(source, second, list, cursor=cursors[0])
+            assert second.count() == 0
