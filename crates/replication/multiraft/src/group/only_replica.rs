@@ -14,10 +14,13 @@ use crate::ReplicaId;
 use crate::verification::spawn_verification;
 
 impl Group {
-    /// Returns whether the log must tell a voter that it is to become the only one, or that this was cancelled.
+    /// Returns whether the log must tell a voter that it is to become the only one, or that this was cancelled. The
+    /// same holds for any other target with fewer voters; see [`Self::may_reduce_voters`].
     pub(super) fn must_log_target(&self) -> bool {
         let (logged, expected) = (&self.configuration.target.voters, &self.get_target().voters);
-        self.has_several_settled_voters() && logged != expected && (logged.len() == 1 || expected.len() == 1)
+        self.has_several_settled_voters()
+            && logged != expected
+            && logged.len().min(expected.len()) < self.configuration.voters.len()
     }
 
     fn has_several_settled_voters(&self) -> bool {

@@ -107,6 +107,16 @@ impl Group {
         self.configuration.is_removed(self.raft.id)
     }
 
+    /// Returns false if `next` has fewer voters, until a quorum of it has stored the entry with its target. In an idle group,
+    /// a voter whose disk hangs passes for caught up, and the smaller group might have no majority without it.
+    pub(super) fn may_reduce_voters(&self, next: &Configuration) -> bool {
+        let has_stored_target = |voter: &Member| {
+            self.raft.prs().get(voter.replica).is_some_and(|progress| progress.matched >= self.configuration.index)
+        };
+        next.voters.len() >= self.configuration.voters.len()
+            || (!self.must_log_target() && next.has_quorum(has_stored_target))
+    }
+
     pub(super) fn propose_next_configuration(&mut self, context: &Context) {
         let view = LeaderView { group: self, context };
         let must_log_target = self.must_log_target();
@@ -117,11 +127,11 @@ impl Group {
             return;
         }
         let mut next = match plan_next_configuration(&self.configuration, self.get_target(), &view) {
-            Some(next) if next.voters.len() > 1 => next,
+            Some(next) if next.voters.len() > 1 && self.may_reduce_voters(&next) => next,
             _ if must_log_target => {
                 Configuration { target: self.get_target().clone(), ..(*self.configuration).clone() }
             }
-            Some(next) if self.may_keep_only(context, next.voters[0].replica) => next,
+            Some(next) if next.voters.len() == 1 && self.may_keep_only(context, next.voters[0].replica) => next,
             _ => return,
         };
         next.index = self.raft.raft_log.last_index() + 1;

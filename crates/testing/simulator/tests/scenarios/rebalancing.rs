@@ -118,6 +118,21 @@ fn lower_replica_count_removes_the_replicas_on_a_hung_disk() {
 }
 
 #[test]
+fn lower_replica_count_keeps_a_majority_beside_a_disk_that_hung_while_idle() {
+    run_scenario(0..2, (6, 3), async |harness| {
+        let [member, hung, _] = harness.list_metadata_roles();
+        // Without an append in flight, the node does not know that its disk hangs.
+        harness.sleep_millis(10_000).await;
+        hung.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
+        harness.set_replica_count(2).await.unwrap();
+        harness.sleep_millis(10_000).await;
+        harness.commit(&member, (0..60).map(|id| create_put(id, "open"))).await;
+        hung.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+        hung.host.kill();
+    });
+}
+
+#[test]
 fn drained_node_exits_at_a_restart_without_asking_a_peer() {
     run_scenario(0..2, (1, 1), async |harness| {
         let drained = harness.cluster.get_member(3);

@@ -1,0 +1,18 @@
+# A lower replica count stopped shards beside a disk that hung while idle
+
+**Found by** a model that tested [an earlier fix](bug-lower-replica-count-keeps-hung-disk.md), and wrote none of it. It also wrote this fix,
+which has had no independent test.
+
+**Symptom.** One disk of three hung in an idle cluster, whose health stayed green. After a change to two replicas, 2 of 6 shards had no leader
+until the disk returned. The second release did the same.
+
+**Cause.** A node notices a hung disk only during an append, so the planner kept its replicas. The leader took the idle follower for caught up,
+and entered a joint configuration that needed it.
+
+**Fix.** Before it reduces the voters, a leader logs the target and waits until a majority of the remaining voters has stored that entry, as it
+already did for a change to one replica. No format changes.
+
+**Test.** The scenario `lower_replica_count_keeps_a_majority_beside_a_disk_that_hung_while_idle`, which failed before. On processes, the counts also fell
+beside crashes and nodes of the second release, and drains ended beside nodes of both releases.
+
+**Cost.** One more configuration entry for each removal of a voter. Such a shard keeps its extra replicas while the disk hangs.
