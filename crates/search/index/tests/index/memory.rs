@@ -161,6 +161,24 @@ fn a_purge_rewrites_a_segment_from_a_higher_memory_limit() {
 }
 
 #[test]
+fn an_only_replica_adds_parity_to_a_segment_from_a_higher_memory_limit() {
+    let mut subject = load_distinct_terms(1 << 30);
+    subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], "1"), Change::Delete)]));
+    subject.apply_entry(&create_metadata_write("70", Change::Patch, r#"{"k":1}"#.to_owned()));
+    reopen_with_limit(&mut subject.replica, 2 << 20);
+    subject.replica.index.set_only_replica(true);
+    assert!(subject.replica.get_view().is_adding_parity());
+    for id in 128..512 {
+        subject.apply_entry(&create_metadata_write(&id.to_string(), Change::Put, r#"{"k":1}"#.to_owned()));
+        subject.replica.finish_builds();
+        assert!(!subject.replica.get_view().is_adding_parity());
+    }
+    subject.check_view();
+    assert!(reopen_with_limit(&mut subject.replica, 2 << 20) > 1);
+    subject.check_view();
+}
+
+#[test]
 fn a_split_keeps_the_changes_that_arrive_meanwhile_and_merges_to_the_same_file() {
     let [split_files, expected_files] = [4 << 20, 4 << 30].map(|limit_bytes| {
         let mut subject = load_distinct_terms(1 << 30);
