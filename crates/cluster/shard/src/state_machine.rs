@@ -589,6 +589,11 @@ impl StateMachine for ShardStateMachine {
                 self.is_dropped = true;
                 Output::Done.encode()
             }
+            // The drop ends only once the other shards are open, and they may be waiting for this memory.
+            Entry::Compact if self.is_dropped && self.format_version >= FormatVersion::V3 => {
+                self.index.compact();
+                Output::Dropped.encode()
+            }
             Entry::Compact | Entry::Purge | Entry::RewriteSegment | Entry::EraseKeys(_) if self.is_dropped => {
                 Output::Dropped.encode()
             }

@@ -341,6 +341,18 @@ fn a_drop_is_final() {
 }
 
 #[test]
+fn a_dropped_replica_seals_its_memtable_from_version_3_on() {
+    for (version, is_sealed) in [(FormatVersion::V2, false), (FormatVersion::V3, true)] {
+        let simulation = Simulation::new(1);
+        let mut replica = Replica::with_version(&simulation, "a", version);
+        replica.write_at_version(version, None, &[create_put("1", "a")]).unwrap();
+        replica.apply_command(&Command::Drop).unwrap();
+        assert_eq!(replica.apply_command(&Command::Compact).unwrap_err().code, ErrorCode::CollectionNotFound);
+        assert_eq!(replica.get_reader().get_view().has_pending_builds(), is_sealed, "{version:?}");
+    }
+}
+
+#[test]
 fn entries_name_the_keys_that_they_may_write() {
     let hash_key = |id: u32| DocumentKey::new("acme", id.to_string()).compute_hash();
     let entry = create_write(0, 0, None, (0..50).map(|id| create_delete(&id.to_string())).collect()).encode();
