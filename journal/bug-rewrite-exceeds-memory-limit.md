@@ -19,3 +19,7 @@ Its files repeat the terms that they share. One large row in the sample of the m
 
 **Tests.** `a_purge_rewrites_a_segment_from_a_higher_memory_limit`, which was an expected failure, `a_segment_whose_metadata_exceeds_the_memory_limit_is_split` and
 `a_split_keeps_the_changes_that_arrive_meanwhile_and_merges_to_the_same_file`.
+
+**Independent test.** A model that wrote none of the split upgraded segments of 0.1.0 with tenants, vectors and Unicode text under different limits, beside patches, kills,
+snapshots and a rollback. Documents, answers and digests matched, and the three scripts against the first fix passed. It restored the removed test of an only replica as
+`an_only_replica_adds_parity_to_a_segment_from_a_higher_memory_limit`.

@@ -17,3 +17,6 @@ committed configuration waits for its disk. No message changes.
 **Test.** `a_replica_on_a_slow_disk_can_become_the_only_one`, which was an expected failure.
 
 **Cost.** The remaining voter receives no leadership transfer while it prepares. A follower of an earlier release reports that it is ready without a verification.
+
+**Independent test.** A model that wrote none of the fix delayed every sync by 300 ms, and the change ended with three slow disks. With one slow or full disk, all shards
+reached one replica, but two then began to move to that node and kept a recovering second replica there, as before the fix.

@@ -17,3 +17,6 @@ under a limit of 512 MiB.
 
 **Still open.** Seals need a majority and disk space. If no replica is admitted for 30 s, all open as before, because a forced recovery and deletions need them open:
 the expected failure `test_start_without_a_majority_stays_within_a_lowered_memory_limit`.
+
+**Independent test.** A model that wrote none of the fix lowered the limit in rolling upgrades from both releases, and beside kills, purges, a full disk, an emptied
+disk and a forced recovery. No document was lost and no count was wrong. It found that [a drop stalled the start](bug-drop-stalls-opening.md).

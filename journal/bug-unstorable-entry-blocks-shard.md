@@ -32,3 +32,4 @@ those elections could use up the vote reserve, which would stop reads and drops 
 
 **Independent test.** A model that wrote none of the fix confirmed that case with a bulk deletion of 4 MB. Bulk loads on disks of 256 MiB to 4 GiB got no 507 and caused no resignation.
 Seven runs that filled disks, killed and paused nodes under load, one of them with a node of the second release, lost no write.
+Another model confirmed the refusal: beside two full followers, a bulk deletion of 6 MB got `disk_full`, while smaller ones and mass deletions succeeded.
