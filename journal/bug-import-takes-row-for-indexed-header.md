@@ -11,7 +11,7 @@ title.
 **Fix.** A blank first cell before two or more names, and no other blank cell, counts as a name.
 
 **Second fix.** A model that audited the known issues showed the same below `id,,type,body`. The blank cells of a record now count if its last cell has a name, and it has three
-names, or two with a column of the mapping. `unnamed_inner_column_does_not_make_a_row_the_header` tests it. A title of that shape directly above a header of its width is refused too.
+names, or two with a column of the mapping. `unnamed_inner_column_does_not_make_a_row_the_header` tests it. A title of that shape is refused too, if it is directly above a header of its width that has only one column of the mapping.
 
 **Still open.** `number,,,body` has the form of the title `Tickets,,,2024-01-01`, and so has a header whose last column is unnamed. A first row with the cell `text` then becomes the header,
 and the exit status is 0. Refusing such files would refuse ordinary titles. The same cell in a later row is refused. `test_import_takes_no_row_for_the_header_below_an_unnamed_column` is an expected failure.
@@ -20,4 +20,7 @@ and the exit status is 0. Refusing such files would refuse ordinary titles. The 
 
 **Cost.** A title of that shape directly above a header of its width is refused.
 
-**Independent test.** A model that did not write the fix repeated the case, which is refused.
+**Independent test.** A model that did not write the fix repeated the case, which is refused. Another compared the second fix with b27c869 on about 1,200 random files. It counted
+the blank cells of titles and rows in every comparison, so it refused 42 titled files that both earlier builds read, and took a title or a row for the header of 3 more. They now count only above a
+record with one mapped cell: `blank_cells_do_not_make_a_title_or_a_row_the_header`, whose files failed before. Of 2,331 files, that refuses 29 which were read before the second fix, and misreads no further one.
+No other model has tested this correction.

@@ -51,14 +51,20 @@ impl Candidate {
         })
     }
 
-    /// Counts the cells that are not blank, and the unnamed columns of a record that is unlikely to be a title: a data
-    /// frame's index before several names, and any before a last name if there are three, or two with a mapped one.
+    /// Counts the cells that are not blank, and a data frame's unnamed index column before several of them.
     fn count_names(&self) -> usize {
         let count = self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
         let has_index_column = count > 1 && count + 1 == self.cells.len() && self.cells[0].trim_ascii().is_empty();
+        count + usize::from(has_index_column)
+    }
+
+    /// Counts the names for a comparison with `later`. If that has one mapped cell, it may be a row of this record, whose
+    /// unnamed columns then count before a last name, given three names or two with a mapped one.
+    fn count_columns_above(&self, later: &Self) -> usize {
+        let count = self.count_names();
         let has_last_name = self.cells.iter().next_back().is_some_and(|cell| !cell.trim_ascii().is_empty());
         let has_unnamed_columns = has_last_name && count + usize::from(self.match_count > 0) >= 3;
-        if has_index_column || has_unnamed_columns { self.cells.len() } else { count }
+        if has_unnamed_columns && later.match_count == 1 { self.cells.len() } else { count }
     }
 
     fn follows_blank_line(&self, prefix: &[u8]) -> bool {
@@ -110,7 +116,7 @@ impl Dialect {
             )
         };
         for &candidate in &matches {
-            let is_wider = candidate.count_names() > header.count_names();
+            let is_wider = candidate.count_names() > header.count_columns_above(candidate);
             let adds_content_column = is_wider && candidate.has_content_column && !header.has_content_column;
             if candidate.match_count <= header.match_count && !adds_content_column {
                 continue;
@@ -138,7 +144,8 @@ impl Dialect {
             .take_while(|&offset| offset < header_offset && !header.follows_blank_line(prefix))
             .filter_map(|offset| Candidate::parse(prefix, offset, delimiter, mapping))
             .find(|line| {
-                line.cells.len() == header.cells.len() && line.count_names() >= header.count_names().max(min_name_count)
+                line.cells.len() == header.cells.len()
+                    && line.count_columns_above(header) >= header.count_names().max(min_name_count)
             });
         earlier_header.map_or(Ok(header.dialect), |line| Err(create_header_error(&line, header)))
     }

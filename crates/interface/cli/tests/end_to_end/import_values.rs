@@ -48,6 +48,15 @@ fn unnamed_inner_column_does_not_make_a_row_the_header() {
 }
 
 #[test]
+fn blank_cells_do_not_make_a_title_or_a_row_the_header() {
+    for title in ["Tickets,Exported by Ann,,,2024-01-01", "Format,Text,,,2024-01-01"] {
+        let texts = select_values(format!("{title}\nid,type,owner,status,text\n1,mail,Ann,open,hello\n"), &[], "/text");
+        assert_eq!(texts, json!(["hello"]), "{title}");
+    }
+    expect_refusal("id,title,note,\n1,a,b,\n2,text,,x\n3,c,d,\n", "", "pass --text-column");
+}
+
+#[test]
 fn appended_cell_keeps_its_spelling() {
     for cell in ["15.03.2024", "42", "4.10", "TRUE"] {
         assert_eq!(select_values(format!("op,id,text,append\npatch,1,,{cell}\n"), &[], "/append"), json!([cell]));
