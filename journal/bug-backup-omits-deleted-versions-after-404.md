@@ -14,3 +14,6 @@ function.
 **Test.** `test_node_that_serves_nothing_costs_no_deleted_versions`.
 
 **Cost.** Before cluster version 3, one request to each node per collection.
+
+**Independent test.** A model that wrote none of the fix put a proxy that answers 404 and 503 before or after the real node in about 100 random
+backups. Every restore refused the late writes.

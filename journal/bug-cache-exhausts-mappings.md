@@ -11,3 +11,6 @@ its eviction. About 32,000 of them abort the node.
 every mode, and counts the mappings.
 
 **Cost.** In that mode the cache holds fewer scattered blocks, and at most 32 GiB.
+
+**Independent test.** A model that wrote none of the fix showed a node the value 2 through a private mount, and read 536,000 scattered documents
+through a cache of 32 MiB. All were right, with at most 7,611 mappings. The kernel's own mode was not changed.

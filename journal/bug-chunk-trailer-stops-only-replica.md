@@ -14,3 +14,6 @@ place. Files without parity are still repaired from a peer.
 **Test.** `test_only_replica_repairs_the_last_block_of_its_chunk_files`.
 
 **Cost.** One hash for each byte of a damaged chunk.
+
+**Independent test.** A model that wrote none of the fix damaged a byte or a block of a chunk file 60 times, mostly the last block, before a digest or
+a restart. Each file was repaired byte for byte.

@@ -14,3 +14,6 @@ A grant from the leader was rejected, because it must survive failovers and cras
 **Test.** The scenario `concurrent_discards_leave_the_files_of_three_of_five_replicas` fails on its first seed without the fix. The finder's process test passes.
 
 **Cost.** The other voters first write a checkpoint, which can add a retry of about 1 s. A peer that is too full for that no longer counts, so the follower waits.
+
+**Independent test.** A model that wrote none of the fix killed the coordinators of purges and paused full followers, with three and five replicas. In
+six runs a majority had its files at every sample, and no document was lost.

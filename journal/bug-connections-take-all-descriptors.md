@@ -13,3 +13,6 @@ enforces the sum. The WAL keeps its directory open, and lets its segment grow wh
 **Tests.** `tests/test_file_limit.py`, and `appends_and_releases_need_no_free_file_descriptor` with a new fault of the simulated disk.
 
 **Cost.** Under a hard limit below 20,000, a node serves fewer connections than before, and logs a warning at its start.
+
+**Independent test.** A model that wrote none of the fix wrote 100 MB beside idle connections under limits of 256 and 512 files, on one and three
+nodes. Idle connections to the peer port can still take every descriptor. Purges then got 504, but no node exited and no write failed.

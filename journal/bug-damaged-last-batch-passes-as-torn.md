@@ -14,3 +14,6 @@ the start like that of any other batch. For a batch of the last 0.5 s before a c
 **Test.** `damage_to_the_last_batch_of_an_idle_log_is_detected_without_peers`.
 
 **Cost.** Two syncs after each burst of writes.
+
+**Independent test.** A model that wrote none of the fix flipped, zeroed or cut off all copies of the last batch after 25 crashes that followed it by
+0.7 or 1.5 s, at the versions 1 to 3. Each start refused the log.

@@ -12,3 +12,6 @@
 **Test.** `a_local_page_reuses_the_grouping_of_a_forwarded_one` in the simulator's scenarios.
 
 **Cost.** The key hashes the field weights. That was not measured.
+
+**Independent test.** A model that wrote none of the fix fetched 100 pairs of pages on 13 nodes with active time slots, also with field weights and
+without synonyms. Each second page reused the replicas of the first, and no hit was repeated.

@@ -27,3 +27,8 @@ simulator's scenarios.
 ## Cost
 
 An owner has a sixteenth less time, at most 50 ms. A search through a cut-off owner still takes half of its timeout.
+
+## Independent test
+
+A model that wrote none of the fix cut three owners off from the other replicas, and paused one, on 13 nodes. None of 33,000 searches failed. With one
+shard's majority down, the error named only one shard.

@@ -11,3 +11,6 @@
 **Tests.** `small_placement_groups_give_up_their_full_copies_in_a_larger_cluster`. The test of five nodes had lost its check of the leaders' spread when it came to allow a spread of two replicas, and has it again.
 
 **Cost.** Searches in such a cluster ask more nodes.
+
+**Independent test.** A model that wrote none of the fix joined 2 to 6 nodes to five. With zones, the replica counts differed by at most one. Seven
+nodes without zones had 8 or 12 of the 72 replicas each.

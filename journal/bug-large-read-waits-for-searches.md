@@ -11,3 +11,6 @@
 **Test.** `test_large_document_is_read_beside_costly_searches` in `tests/test_resource_bounds.py`.
 
 **Cost.** Four threads.
+
+**Independent test.** A model that wrote none of the fix read, patched and scrolled documents of 200 KB beside 16 highlighting searches, on one and
+three nodes, without a failure. On three nodes, 7 of 785 reads of a document of 3.6 MB got 429.

@@ -12,3 +12,6 @@ caught up.
 **Test.** `lower_replica_count_removes_the_replicas_on_a_hung_disk`.
 
 **Cost.** A disk that has hung for only a second or two is not known to be slow yet.
+
+**Independent test.** A model that wrote none of the fix lowered the counts 3 and 5 beside frozen file systems. Under writes, every shard kept
+serving. It found that [a disk that hangs while idle](bug-lower-replica-count-keeps-idle-hung-disk.md) still stopped shards.

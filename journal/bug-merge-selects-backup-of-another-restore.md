@@ -13,3 +13,6 @@ repeat the restore's own command.
 **Test.** `test_unfinished_restore_of_one_collection_selects_no_backup_for_others`.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix mixed interrupted restores of collections and tenants with their continuations and with
+`restore --merge` of all collections, in 30 random sequences. Each restore wrote the expected backup.

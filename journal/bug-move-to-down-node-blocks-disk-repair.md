@@ -15,3 +15,6 @@ now. The move continues after that repair.
 fix.
 
 **Cost.** The emptied node can receive a replica that the move then takes away.
+
+**Independent test.** A model that wrote none of the fix killed a node right after its join, also during a drain or a raise of the replica count, and
+then emptied another. In 10 of 10 runs with two or three replicas, the emptied node became ready and no write was lost.

@@ -12,3 +12,6 @@ node kept the deleted text.
 **Test.** `purge_covers_a_node_that_joins_during_it`. It passed without the fix until the new node's builds were slowed too.
 
 **Cost.** One more read of the metadata for each purge.
+
+**Independent test.** A model that wrote none of the fix ran over 50 purges beside joins, drains, replaced disks and changes of the replica count. No
+member kept deleted text after a 200. The log of a node that has left the cluster does, which the manual now says.

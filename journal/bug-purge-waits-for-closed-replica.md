@@ -11,3 +11,6 @@
 **Test.** `test_purge_succeeds_if_replicas_are_removed_during_their_rewrites`.
 
 **Cost.** None known.
+
+**Independent test.** A model that wrote none of the fix ran over 50 purges beside changes of the replica count, drains, joins and replaced disks.
+None waited for its deadline.

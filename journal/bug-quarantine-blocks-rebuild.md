@@ -19,3 +19,6 @@ For two replicas, `test_quarantine_leaves_space_to_rebuild_one_of_two_replicas`.
 small for their segments even without a quarantine. It now builds the segments first, and asserts the same.
 
 **Cost.** On a small disk the quarantine may be gone before anybody has examined it.
+
+**Independent test.** A model that wrote none of the fix quarantined nodes with two and three replicas on nearly full disks, also with a crash during
+the rebuild. Each was rebuilt, and the quarantined segment of a one-replica shard stayed.

@@ -15,3 +15,6 @@ that it recreated began at version 1.
 
 **Independent test.** A model that did not write the fix recovered from outdated metadata through its own and another node. It found
 [a missed raise of the version](bug-recovery-misses-version-raise.md).
+Another model recovered 100 loaded clusters that 0.1.0 had filled: with mixed releases, at a held version, during and after the raise, after a
+recovery by 0.1.0, and before a rollback. It recovered 60 more after random reindexes, restores and drains. It found no loss beyond the reports,
+which it did not check where a survivor still ran 0.1.0.

@@ -11,3 +11,6 @@
 **Test.** `test_restore_succeeds_from_a_directory_with_one_free_block`, which failed before. The finder wrote the fix.
 
 **Cost.** Only the cluster records such a restore. A stored record must still be cleared, which an S3 server that fills up meanwhile can refuse.
+
+**Independent test.** A model that wrote none of the fix restored two collections 42 times from tmpfs and ext4 with 0 to 6 free blocks. Each restore
+and the next backup succeeded.

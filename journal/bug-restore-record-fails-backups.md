@@ -14,3 +14,6 @@ empty files.
 `test_restore_by_another_user_does_not_stop_retention`.
 
 **Cost.** A tenant's restore into a new collection reads the chunks up to the tenant's first document twice.
+
+**Independent test.** A model that wrote none of the fix mistyped tenants in 30 random sequences of backups and restores. That created no collection
+and failed no backup. It did not try another user.

@@ -1,4 +1,4 @@
-# Sporadic read errors quarantined an intact mirrored log
+# Sporadic read errors quarantined an intact mirrored log (partly open)
 
 **Found by** a model that tested the storage fixes, and wrote none of them. It also wrote this fix.
 
@@ -13,3 +13,7 @@ succeeded, as with a bad sector.
 **Test.** `test_sporadic_read_errors_do_not_quarantine_a_mirrored_log`.
 
 **Cost.** None without errors.
+
+**Independent test.** A model that wrote none of the fix failed every 3rd to 50th read, which quarantined nothing. **Open:** random errors in 5% or
+10% of the reads quarantined the log in 10 of 10 starts, but not in 2%, nor a log of one copy at 10%. A block gets one read of each copy, so two
+consecutive errors fail a whole batch; no fix was tried, and `test_bursts_of_read_errors_do_not_quarantine_a_mirrored_log` is an expected failure.

@@ -15,3 +15,6 @@ replica reopens. Meanwhile the replica abstains from confirming a search hit tha
 `test_start_does_not_load_the_entries_of_a_replica_whose_checkpoints_failed`.
 
 **Cost.** A start reads and verifies the WAL twice. A damaged replica whose entries exceed the memory for them keeps the WAL from shrinking.
+
+**Independent test.** A model that wrote none of the fix killed both healthy nodes three times while they kept up to 600 MiB of log for a full
+follower. Each start peaked below 150 MiB, and no write was lost. It did not try failing checkpoints.

@@ -16,3 +16,6 @@ for other texts.
 
 **Cost.** Nearly full disks build smaller segments, and merge more. Memtables below 1/16 of a margin keep their estimate, so several hundred
 shards can still make a small disk count as full somewhat early.
+
+**Independent test.** A model that wrote none of the fix filled a disk of 1 GiB with 32, 64, 128 and 256 shards, also on a node with peers. It took
+917, 907, 848 and 639 MB, and bulk writes resumed after deletions.
