@@ -1,4 +1,4 @@
-# `reembed_documents` accepted a cursor after its target was created again
+# `reembed_documents` accepted a cursor after its target was created again (partly open)
 
 **Found by** a model that tested the clients and searches, and wrote none of the code.
 

@@ -1,4 +1,4 @@
-# A restarted node searched with the synonyms of its last checkpoint
+# A restarted node searched with the synonyms of its last checkpoint (partly open)
 
 **Found by** a model that tested [the fix for crashes](bug-crash-reverts-search-settings.md), and wrote none of it.
 
@@ -11,3 +11,5 @@
 **Test.** `restarted_node_searches_with_its_synonyms_although_its_replay_is_slow`, which failed before.
 
 **Cost and limit.** A node serves only after that replay, or after 3 s, because shards must serve without the metadata group. No other model has tested the fix.
+
+**Still open** for a longer replay. No fix was tried. `restarted_node_searches_with_its_synonyms_although_its_replay_takes_8_s` is an expected failure.

@@ -139,8 +139,8 @@ fn create_synonyms(term: &str) -> SynonymSet {
     serde_json::from_value(json!({"rules": [{"terms": ["refund", term]}]})).unwrap()
 }
 
-#[test]
-fn restarted_node_searches_with_its_synonyms_although_its_replay_is_slow() {
+/// Searches through a restarted node whose replay of the metadata takes at least `replay_duration`.
+fn search_during_slow_replay(replay_duration: Duration) {
     run_scenario(0..2, (1, 3), async |harness| {
         let [leader, restarted, _] = harness.list_roles().await;
         harness.commit(&leader, [create_put(0, "open")]).await;
@@ -155,15 +155,27 @@ fn restarted_node_searches_with_its_synonyms_although_its_replay_is_slow() {
             restarted.call(TIMEOUT, set).await.unwrap().unwrap();
         }
         let set_latency = |latency| restarted.host.set_pool_latency(Pool::Compute, latency..=latency);
-        set_latency(Duration::from_secs(2));
+        set_latency(replay_duration);
         restarted.start();
         harness.sleep_millis(1_000).await;
         set_latency(Duration::ZERO);
         let request = SearchRequest { text: Some("refund".into()), ..create_search(Consistency::Linearizable) };
         let search =
             |node: Node| async move { node.search("main", SearchRequest { timeout: TIMEOUT, ..request }).await };
-        assert_eq!(list_ids(&restarted.call(TIMEOUT, search).await.unwrap().unwrap().hits), [0]);
+        let hits = restarted.call(TIMEOUT, search).await.unwrap().unwrap().hits;
+        assert_eq!(list_ids(&hits), [0], "the search lacks acknowledged synonyms");
     });
+}
+
+#[test]
+fn restarted_node_searches_with_its_synonyms_although_its_replay_is_slow() {
+    search_during_slow_replay(Duration::from_secs(2));
+}
+
+#[test]
+#[should_panic(expected = "the search lacks acknowledged synonyms")]
+fn restarted_node_searches_with_its_synonyms_although_its_replay_takes_8_s() {
+    search_during_slow_replay(Duration::from_secs(8));
 }
 
 /// Stores synonyms, and then runs `test` on a node whose disk hangs and that has applied a later change of the metadata.
