@@ -12,3 +12,5 @@ A reuse needs the two ranges to overlap, which has a chance of at most about the
 
 **Still open** at cluster version 2, whose first log indexes are part of the released format. No fix was tried.
 `test_recovery_that_loses_a_reindex_reuses_no_version_at_version_2` is an expected failure.
+
+**Cost.** None, since nothing was changed.
