@@ -8,7 +8,7 @@ peaked at 351 MiB. Without the drop they took 7 s and 232 MiB.
 **Cause.** A dropped replica ignored `Compact`, and kept its memtable until every shard had applied the drop. The other shards waited for that memory before they
 opened, until the timeout of 30 s opened them all.
 
-**Fix.** From version 3 on, a dropped replica seals its memtable. The entry's result is unchanged. The same start peaked at 243 MiB, and took 14 s in a debug build.
+**Fix.** From version 3 on, a dropped replica seals its memtable. The entry's result is unchanged. The same start took 3 s and peaked at 260 MiB, or 14 s and 243 MiB in a debug build.
 
 **Test.** `a_dropped_replica_seals_its_memtable_from_version_3_on`. No independent tester has tried the fix.
 

@@ -1,7 +1,6 @@
 # A lower replica count stopped shards beside a disk that hung while idle
 
-**Found by** a model that tested [an earlier fix](bug-lower-replica-count-keeps-hung-disk.md), and wrote none of it. It also wrote this fix,
-which has had no independent test.
+**Found by** a model that tested [an earlier fix](bug-lower-replica-count-keeps-hung-disk.md), and wrote none of it. It also wrote this fix.
 
 **Symptom.** One disk of three hung in an idle cluster, whose health stayed green. After a change to two replicas, 2 of 6 shards had no leader
 until the disk returned. The second release did the same.
@@ -16,3 +15,6 @@ already did for a change to one replica. No format changes.
 beside crashes and nodes of the second release, and drains ended beside nodes of both releases.
 
 **Cost.** One more configuration entry for each removal of a voter. Such a shard keeps its extra replicas while the disk hangs.
+
+**Independent test.** A model that wrote none of the fix lowered three and five replicas beside kills, pauses, drains, slow, full and emptied disks and nodes of the
+second release. Each change ended, and no write was lost. It tried no hung disk.
