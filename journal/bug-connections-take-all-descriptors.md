@@ -1,4 +1,4 @@
-# Idle connections took every file descriptor and ended the node
+# Idle connections took every file descriptor and ended the node (partly open)
 
 **Found by** a model that tested resource limits, and wrote none of the code.
 
@@ -16,3 +16,4 @@ enforces the sum. The WAL keeps its directory open, and lets its segment grow wh
 
 **Independent test.** A model that wrote none of the fix wrote 100 MB beside idle connections under limits of 256 and 512 files, on one and three
 nodes. Idle connections to the peer port can still take every descriptor. Purges then got 504, but no node exited and no write failed.
+Their bound ignores the file limit. No fix was tried, and `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` is an expected failure.

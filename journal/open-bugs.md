@@ -18,6 +18,7 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | A survivor that is lost during `recover` | `recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` |
 | A repeated `recover` after two missed reindexes | `repeated_recovery_keeps_the_generation_that_its_first_attempt_chose` |
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
+| Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 | At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
