@@ -1,4 +1,4 @@
-# Sporadic read errors quarantined an intact mirrored log (partly open)
+# Sporadic read errors quarantined an intact mirrored log
 
 **Found by** a model that tested the storage fixes, and wrote none of them. It also wrote this fix.
 
@@ -14,6 +14,14 @@ succeeded, as with a bad sector.
 
 **Cost.** None without errors.
 
-**Independent test.** A model that wrote none of the fix failed every 3rd to 50th read, which quarantined nothing. **Open:** random errors in 5% or
-10% of the reads quarantined the log in 10 of 10 starts, but not in 2%, nor a log of one copy at 10%. A block gets one read of each copy, so two
-consecutive errors fail a whole batch; no fix was tried, and `test_bursts_of_read_errors_do_not_quarantine_a_mirrored_log` is an expected failure.
+**Independent test.** A model that wrote none of the fix failed every 3rd to 50th read, which quarantined nothing. Random errors in 5% or
+10% of the reads still quarantined the log in 10 of 10 starts, but not in 2%, nor a log of one copy at 10%. A block got one read of each copy, so two
+consecutive errors failed a whole batch.
+
+**Second fix.** Each copy of a block gets three reads. A start that cannot read a long range repeats its attempts block by block, so only an
+error that stays at one block is damage. Segments and checkpoint files had no retry, so one failed read marked a replica as damaged. They now get three reads too.
+
+**Tests.** `test_bursts_of_read_errors_do_not_quarantine_a_mirrored_log`, whose bursts of two fail without the fix, as does `sporadic_read_errors_are_no_corruption`.
+With random errors in 5% and in 10% of the reads, 10 of 10 starts became ready. With 30%, none of 3 quarantined, and 2 were ready within 8 s.
+
+**Cost.** A bad sector is read three to six times as often before it is repaired or reported.

@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,19 @@ from support.cluster import Cluster
 from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault
 from support.requests import encode_lines
 from support.system import poll_until, require_programs, require_root, wait_until
+
+# strace cannot inject errors in bursts. This library fails the last BURST_LENGTH of every 40 reads.
+READ_ERROR_LIBRARY = """
+#include <errno.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int descriptor, void *buffer, size_t length, off_t offset) {
+    static _Thread_local unsigned read_count;
+    if (read_count++ % 40 < 40 - BURST_LENGTH) return syscall(SYS_pread64, descriptor, buffer, length, offset);
+    errno = EIO;
+    return -1;
+}
+"""
 
 
 def test_purge_succeeds_if_replicas_are_removed_during_their_rewrites():
@@ -106,6 +120,30 @@ def test_sporadic_read_errors_do_not_quarantine_a_mirrored_log():
         cluster.prefixes[2] = ["strace", "-D", "-f", "-o", "/dev/null", *options]
         cluster.start_node(2)
         wait_until(lambda: list(directory.glob("quarantine-*")) or cluster.send(2, "GET", "/ready").status == 200)
+        assert not list(directory.glob("quarantine-*"))
+
+
+# The longer bursts outlast the retries of a record, so the log opens, but its shards do not become ready.
+@pytest.mark.parametrize(("burst_length", "path"), [(2, "/ready"), (7, "/v1/collections")])
+def test_bursts_of_read_errors_do_not_quarantine_a_mirrored_log(tmp_path, burst_length, path):
+    require_programs("cc")
+    library = tmp_path / "read_errors.so"
+    command = ["cc", "-shared", "-fPIC", f"-DBURST_LENGTH={burst_length}", "-o", library, "-xc", "-"]
+    subprocess.run(command, input=READ_ERROR_LIBRARY.encode(), check=True)
+    with Cluster(2) as cluster:
+        collection = cluster.create_collection(shards=2, replicas=1)
+        cluster.write_bulk(collection, [{"id": id, "text": LARGE_TEXT} for id in range(40)])
+        cluster.stop_node(2)
+        cluster.environments[2] = {"LD_PRELOAD": str(library)}
+        cluster.start_node(2)
+        directory = cluster.get_data_directory(2)
+        wait_until(
+            lambda: (
+                list(directory.glob("quarantine-*"))
+                or cluster.get_exit_codes()
+                or cluster.send(2, "GET", path).status == 200
+            )
+        )
         assert not list(directory.glob("quarantine-*"))
 
 

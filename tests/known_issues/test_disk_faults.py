@@ -3,26 +3,12 @@
 import contextlib
 import random
 import shutil
-import subprocess
 
 import pytest
 
 from support.cluster import Cluster
 from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, fill_volume, write_large_documents
-from support.system import BINARY, get_release_binary, poll_until, require_programs, wait_until
-
-# strace cannot inject errors in bursts. This library fails the last 2 of every 40 reads.
-READ_ERROR_LIBRARY = """
-#include <errno.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread64(int descriptor, void *buffer, size_t length, off_t offset) {
-    static _Thread_local unsigned read_count;
-    if (read_count++ % 40 < 38) return syscall(SYS_pread64, descriptor, buffer, length, offset);
-    errno = EIO;
-    return -1;
-}
-"""
+from support.system import BINARY, get_release_binary, poll_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the earlier releases cannot read a log with two copies")
@@ -98,25 +84,3 @@ def test_large_overwrites_do_not_fill_a_small_disk():
         collection = cluster.create_collection()
         for path in (f"{collection}/documents/{id}" for id in list(range(90)) * 12):
             assert poll_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200, 5)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a block of a mirrored log gets only one read of each copy")
-def test_bursts_of_read_errors_do_not_quarantine_a_mirrored_log(tmp_path):
-    require_programs("cc")
-    library = tmp_path / "read_errors.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=READ_ERROR_LIBRARY.encode(), check=True)
-    with Cluster(2) as cluster:
-        collection = cluster.create_collection(shards=2, replicas=1)
-        cluster.write_bulk(collection, [{"id": id, "text": LARGE_TEXT} for id in range(40)])
-        cluster.stop_node(2)
-        cluster.environments[2] = {"LD_PRELOAD": str(library)}
-        cluster.start_node(2)
-        directory = cluster.get_data_directory(2)
-        wait_until(
-            lambda: (
-                list(directory.glob("quarantine-*"))
-                or cluster.get_exit_codes()
-                or cluster.send(2, "GET", "/ready").status == 200
-            )
-        )
-        assert not list(directory.glob("quarantine-*"))

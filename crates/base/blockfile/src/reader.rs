@@ -187,7 +187,7 @@ impl BlockReader {
 }
 
 fn read_bytes(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<(), String> {
-    let result = file.read_exact_at(buffer, offset);
+    let result = file.read_with_retries(buffer, offset);
     result.map_err(|error| format!("cannot read {} bytes at offset {offset}: {error}", buffer.len()))
 }
 

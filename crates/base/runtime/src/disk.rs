@@ -37,17 +37,28 @@ pub enum CacheAdvice {
     Release,
 }
 
+fn is_media_error(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG))
+}
+
 /// An open file, which stays readable after its removal. Dropping it closes it.
 pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
-    /// Like [`File::read_exact_at`], but returns false if the device cannot read these bytes. It tries three times,
-    /// because a caller then gives up data.
+    /// Like [`File::read_exact_at`], but tries three times after a media error, for callers that treat a failure as damage.
+    fn read_with_retries(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let mut attempts = (0..2).map(|_| self.read_exact_at(buffer, offset));
+        let result = attempts.find(|result| !result.as_ref().is_err_and(is_media_error));
+        result.unwrap_or_else(|| self.read_exact_at(buffer, offset))
+    }
+
+    /// Like [`File::read_with_retries`], but returns false if the device cannot read these bytes.
     fn read_unless_damaged(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        let is_media_error = |error: &io::Error| matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG));
-        let mut attempts = (0..3).map(|_| self.read_exact_at(buffer, offset));
-        attempts.find(|result| !result.as_ref().is_err_and(is_media_error)).transpose().map(|read| read.is_some())
+        match self.read_with_retries(buffer, offset) {
+            Err(error) if is_media_error(&error) => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     /// Writes all of `data` at `offset`.

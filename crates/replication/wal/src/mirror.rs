@@ -72,11 +72,11 @@ fn split_blocks(offset: u64, length: usize) -> impl Iterator<Item = (Range<usize
 
 impl File for MirroredFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        // Each block is one read, so without the other copy, sporadic errors would fail every attempt at a long range.
+        // Each block is one read, so without its own retries, sporadic errors would fail every attempt at a long range.
         split_blocks(offset, buffer.len()).try_for_each(|(range, offset)| {
             let (part, offset) = (&mut buffer[range], offset + self.copy_offset);
-            let result = self.file.read_exact_at(part, offset);
-            result.or_else(|error| self.file.read_exact_at(part, offset ^ BLOCK_BYTES).map_err(|_| error))
+            let result = self.file.read_with_retries(part, offset);
+            result.or_else(|error| self.file.read_with_retries(part, offset ^ BLOCK_BYTES).map_err(|_| error))
         })
     }
 

@@ -188,5 +188,10 @@ fn read_bytes(file: &dyn File, path: &Path, buffer: &mut [u8], offset: u64) -> R
             return Ok(());
         }
     }
+    // Each attempt at a long range may have failed at another block.
+    if buffer.len() > BLOCK_BYTES as usize {
+        let mut parts = buffer.chunks_mut(BLOCK_BYTES as usize).zip((offset..).step_by(BLOCK_BYTES as usize));
+        return parts.try_for_each(|(part, offset)| read_bytes(file, path, part, offset));
+    }
     Err(WalError::Corruption { path: path.to_owned(), offset, reason: "the disk cannot read a block" })
 }

@@ -2,6 +2,7 @@
 
 mod cache;
 mod parity;
+mod read_errors;
 
 use std::io::Write;
 use std::path::Path;
