@@ -12,6 +12,7 @@ use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, No
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
 use raftsearch_protocol::health::{NodeReport, ReplicaHealth, decode_reply, encode_reply, get_request};
 use raftsearch_protocol::services::HEALTH_SERVICE;
+use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 
 use crate::catalog::has_disputed_results;
@@ -31,6 +32,8 @@ struct ExpectedGroup<'a> {
 
 /// The metadata, and the reports of the nodes that answered.
 pub(crate) struct Survey {
+    /// When the reports were requested.
+    pub start_time: Instant,
     state: Arc<ClusterState>,
     /// Whether `state` is known to be current.
     is_synced: bool,
@@ -84,7 +87,8 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
 impl Survey {
     pub async fn collect(member: &Member, is_synced: bool) -> Self {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
-        let deadline = member.runtime.now() + REPORT_TIMEOUT;
+        let start_time = member.runtime.now();
+        let deadline = start_time + REPORT_TIMEOUT;
         let request = get_request(member.catalog.get_cluster_version());
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
@@ -95,7 +99,7 @@ impl Survey {
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
-        Self { state, is_synced, reports, problems }
+        Self { start_time, state, is_synced, reports, problems }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {

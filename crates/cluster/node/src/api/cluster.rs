@@ -38,8 +38,11 @@ impl Node {
         let runtime = self.get_runtime();
         let deadline = runtime.now() + ELECTION_WAIT;
         loop {
-            let health = self.collect_survey().await?.assess_cluster();
-            if runtime.now() >= deadline || health.reasons.iter().all(|reason| reason.code != HealthCode::NoLeader) {
+            let survey = self.collect_survey().await?;
+            let health = survey.assess_cluster();
+            // A survey that has waited for a paused node has the other nodes' reports from before the failover.
+            if survey.start_time >= deadline || health.reasons.iter().all(|reason| reason.code != HealthCode::NoLeader)
+            {
                 return Ok(health);
             }
             runtime.sleep(SURVEY_INTERVAL).await;

@@ -71,6 +71,18 @@ fn health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms() {
 }
 
 #[test]
+fn health_waits_for_the_failover_of_a_leader_that_has_just_paused() {
+    run_scenario(0..1, (6, 3), async |harness| {
+        // The metadata read needs no election, so the survey begins before the pause is noticed.
+        let [member, paused, _] = harness.list_metadata_roles();
+        harness.sleep_millis(10_000).await;
+        paused.host.pause();
+        assert_eq!(get_status(&member).await, Some(HealthStatus::Yellow));
+        paused.host.resume();
+    });
+}
+
+#[test]
 fn stalled_apply_of_a_follower_is_reported() {
     run_scenario(0..2, (1, 3), async |harness| {
         let [leader, follower, _] = harness.list_roles().await;
