@@ -1,4 +1,4 @@
-# `recover --source-node` deleted the shards that its plan had kept (partly open)
+# `recover --source-node` deleted the shards that its plan had kept
 
 **Found by** a model that tested [the fix that caused it](bug-recovery-adopts-partial-copy.md), and wrote none of that fix.
 
@@ -7,11 +7,12 @@ With a round trip of 200 ms to the node that ran `recover`, the plan kept the ne
 
 **Cause.** Only the third survivor's metadata showed that the earlier shards were replaced. The recovered metadata overwrote it before the request's second plan.
 
-**Fix.** A request keeps that evidence from one plan to the next.
+**First fix.** A request kept that evidence from one plan to the next. A request that was interrupted after the metadata's recovery, and repeated, still lacked it.
 
-**Test.** `recovery_keeps_the_generation_that_its_first_plan_chose`, which failed before.
+**Fix.** Before it changes a group, a recovery sends the ids of the replaced generations to every running node. Each keeps them in its
+[recovery record](bug-second-recovery-reuses-epoch.md), and reports them to every later plan.
 
-**Cost.** None. No other model has tested the fix.
+**Tests.** `recovery_keeps_the_generation_that_its_first_plan_chose`, and `repeated_recovery_keeps_the_generation_that_its_first_attempt_chose`, which cuts the
+power of all survivors between the attempts. Both failed before.
 
-**Still open** if the request is interrupted after the metadata's recovery, and repeated. The evidence would have to be stored.
-`repeated_recovery_keeps_the_generation_that_its_first_attempt_chose` is an expected failure.
+**Cost.** That of the record. No other model has tested the fix.

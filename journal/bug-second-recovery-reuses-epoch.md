@@ -1,4 +1,4 @@
-# A second forced recovery reused the first one's epoch (partly open)
+# A second forced recovery reused the first one's epoch
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -6,14 +6,21 @@
 
 **Cause.** Only the survivor knew the new epoch until its periodic report reached the metadata.
 
-**Fix.** `recover` returns once the metadata has the epochs of the recovered shards. It waits at most 3 s, so that a shard without a leader cannot fail it.
+**First fix.** `recover` returns once the metadata has the epochs of the recovered shards. It waits at most 3 s, so that a shard without a leader cannot fail it.
+`test_second_recovery_of_a_shard_begins_a_new_epoch` failed before. A model that wrote none of that fix reran the finder's script and 51 random recoveries, without a violation.
+The bug remained if the survivor acknowledged a write and was lost before its report, while `recover` was still running.
 
-**Test.** `test_second_recovery_of_a_shard_begins_a_new_epoch`, which failed before. The finder's script passes 5 of 5 trials.
+**Second fix.** Before a group begins a new epoch, every running node adds that epoch and the survivor's disk to its *recovery record*, the file `recovery-record`.
+The request fails if one of them does not answer. A later plan skips the epochs of the disks that no longer answer. The other disks report their replicas,
+so a repeated request chooses the same epochs as before.
 
-**Cost.** A recovery takes up to one report interval longer, 0.1 s.
+**Rejected.** Reporting the epoch to the metadata first would make the nodes delete the replicas that are to be kept. A separate reservation in the metadata
+would be lost with a survivor that also has the only replica of the recovered metadata, and could not cover the metadata's own epoch.
 
-**Still open** if the survivor acknowledges a write and is lost before that report, while `recover` is still running. Reporting the epoch first would make the nodes delete
-the replicas that are to be kept. A separate reservation in the metadata would close the gap, and was not built.
-`recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` is an expected failure.
+**Tests.** `recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` failed before.
+`recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost` fails without the file.
 
-**Independent test.** A model that wrote none of the fix reran the finder's script and 51 random recoveries, without a violation.
+**Cost.** A recovery takes up to one report interval longer, 0.1 s, and each of its steps one call and two syncs per node. No other model has tested the second fix.
+
+**Limits.** A node whose disk fails the write, or takes over 1 s, answers with the record in its memory, so that one disk cannot prevent a recovery. Below cluster
+version 3 no node writes the file. A record is gone once every node has lost both forms.

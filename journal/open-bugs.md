@@ -15,13 +15,12 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | A rollback beside a node that cannot replicate | `a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` |
-| A survivor that is lost during `recover` | `recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` |
-| A repeated `recover` after two missed reindexes | `repeated_recovery_keeps_the_generation_that_its_first_attempt_chose` |
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 | At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
+| At cluster version 2: a survivor that is lost during `recover` | `known_issue_recovery_begins_new_epochs_after_a_lost_survivor_and_a_restart_at_version_2` |
 | At cluster version 2: a crafted path | A case of `test_path_with_the_hash_of_a_hidden_key_reads_nothing` |
 | At cluster version 2: the causes of a stalled and of a quadratic reindex | `known_issue_a_repeated_import_indexes_its_document_once_at_version_2`, `known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2` |
 

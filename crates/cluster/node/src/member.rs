@@ -13,6 +13,7 @@ use raftsearch_runtime::Runtime;
 use crate::NodeConfig;
 use crate::catalog::Catalog;
 use crate::peers::{self, Peers};
+use crate::recovery::RecordStore;
 use crate::revocation::{self, KeyLease};
 use crate::service::Service;
 
@@ -26,6 +27,7 @@ pub(crate) struct Member {
     pub metadata_route: GroupRoute,
     pub admission: Admission,
     pub key_lease: KeyLease,
+    pub recovery_store: Arc<RecordStore>,
     /// Whether the local metadata differs from a voter's, and no majority confirms either.
     pub is_metadata_disputed: AtomicBool,
     /// The metadata before its first entry, which stands in until the local replica has more.
@@ -58,6 +60,7 @@ impl Member {
                 config.tuning.slot_mode,
             ),
             admission,
+            recovery_store: RecordStore::open(runtime.clone(), config.data_directory.clone()),
             runtime,
             config,
             multiraft,

@@ -1,12 +1,12 @@
-//! The messages of [`crate::services::RECOVERY_SERVICE`]. Only peers that support version 3 get [`Call::GetProgress`]
-//! and [`Call::Discard`].
+//! The messages of [`crate::services::RECOVERY_SERVICE`]. Only peers that support version 3 get [`Call::GetProgress`],
+//! [`Call::Discard`] and [`Call::ExtendRecord`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, Lineage, LogIndex};
+use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, Lineage, LogIndex, NodeId};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,31 @@ pub struct ReplicaProgress {
     pub descriptor: Bytes,
 }
 
+/// What a later recovery must know of an interrupted one. Every running node gets it before any group is recovered.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RecoveryRecord {
+    /// The generations that the kept metadata lacks, and that the overwritten metadata of a node has shown as replaced.
+    pub replaced_ids: BTreeSet<CollectionId>,
+    /// By the node and disk that were to begin them, the new epochs of groups.
+    pub reserved_epochs: BTreeMap<(NodeId, DiskId), BTreeMap<GroupId, u64>>,
+}
+
+impl RecoveryRecord {
+    /// Records that `group` may begin `epoch` on the node and disk `owner`.
+    pub fn reserve_epoch(&mut self, owner: (NodeId, DiskId), group: GroupId, epoch: u64) {
+        let reserved_epoch = self.reserved_epochs.entry(owner).or_default().entry(group).or_default();
+        *reserved_epoch = epoch.max(*reserved_epoch);
+    }
+
+    /// Adds the content of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        self.replaced_ids.extend(&other.replaced_ids);
+        for (&owner, epochs) in &other.reserved_epochs {
+            epochs.iter().for_each(|(&group, &epoch)| self.reserve_epoch(owner, group, epoch));
+        }
+    }
+}
+
 /// What version 3 adds to an [`Inventory`].
 #[derive(Serialize, Deserialize)]
 pub struct Progress {
@@ -74,6 +99,8 @@ pub struct Progress {
     pub lineages: BTreeMap<String, Arc<Lineage>>,
     /// The dropped groups of which the node's disk never holds a replica again.
     pub destroyed_groups: BTreeSet<GroupId>,
+    /// What the node has received in [`Call::ExtendRecord`].
+    pub record: RecoveryRecord,
 }
 
 /// A request to one node.
@@ -112,6 +139,8 @@ pub enum Call {
         /// The descriptor and the target of a [`Call::Recreate`], if no replica is kept.
         new_replica: Option<(Bytes, Target)>,
     },
+    /// Adds to the node's [`Progress::record`].
+    ExtendRecord(RecoveryRecord),
 }
 
 /// The response to a [`Call`].

@@ -12,7 +12,7 @@ use raftsearch_shard::Fence;
 use crate::catalog::get_shard_reader;
 use crate::member::Member;
 
-const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns the metadata with every entry that the local replica knows to be committed. After a start, the catalog lacks
 /// those, and it does not follow a halted replica.
@@ -82,6 +82,7 @@ pub(super) async fn create_progress(member: &Member) -> Progress {
         founding_settings,
         lineages,
         destroyed_groups: member.multiraft.list_destroyed_groups().await.into_iter().collect(),
+        record: member.recovery_store.get_record(),
     }
 }
 

@@ -5,6 +5,7 @@
 mod generations;
 mod inventory;
 mod plan;
+mod record;
 mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,11 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_metadata::{Command, compute_index_offset};
-use raftsearch_model::{
-    CollectionId, Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result,
-};
+use raftsearch_model::{Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result};
 use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
-use raftsearch_protocol::recovery::{Call, Inventory, Progress, ReplicaInventory, Reply};
+use raftsearch_protocol::recovery::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_shard::retire_checkpoint;
@@ -26,6 +25,7 @@ use raftsearch_transport::Lane;
 
 use self::inventory::{complete_inventory, create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
+pub(crate) use self::record::RecordStore;
 pub(crate) use self::superseded::{check_epochs_at_start, follow_epochs};
 use crate::catalog::decode_descriptor;
 use crate::member::Member;
@@ -53,6 +53,10 @@ async fn handle_call(member: &Member, call: Call) -> Reply {
         Call::GetProgress => return Reply::Progress(create_progress(member).await),
         Call::Discard(group, replica) => {
             multiraft.get_replica(group).filter(|it| it.get_replica_id() == replica).inspect(|it| it.discard_state());
+            Ok(0)
+        }
+        Call::ExtendRecord(addition) => {
+            member.recovery_store.extend_record(&addition, member.catalog.get_cluster_version()).await;
             Ok(0)
         }
         Call::Recover { group, epoch } => {
@@ -86,7 +90,8 @@ async fn call_node(member: &Member, node: NodeId, call: Call, deadline: Instant)
     if node == member.config.id {
         return member.runtime.timeout_at(deadline, handle_call(member, call)).await.ok();
     }
-    let is_supported = !matches!(call, Call::GetProgress | Call::Discard(..)) || member.supports_version_3(node);
+    let is_supported = !matches!(call, Call::GetProgress | Call::Discard(..) | Call::ExtendRecord(_))
+        || member.supports_version_3(node);
     if !is_supported || !member.multiraft.is_node_alive(node) {
         return None;
     }
@@ -105,13 +110,7 @@ async fn call_all_nodes(member: &Member, call: Call, deadline: Instant) -> Vec<(
     join_all(calls).await.into_iter().flatten().collect()
 }
 
-/// `replaced_ids` is [`Plan::replaced_ids`] of the request's previous plan.
-async fn create_plan(
-    member: &Member,
-    request: &RecoveryRequest,
-    replaced_ids: BTreeSet<CollectionId>,
-    deadline: Instant,
-) -> Result<Plan> {
+async fn create_plan(member: &Member, request: &RecoveryRequest, deadline: Instant) -> Result<Plan> {
     while member.runtime.now() < deadline {
         let (mut progresses, mut inventories) = (BTreeMap::new(), BTreeMap::new());
         // The first call waits for the nodes' replays, so that the inventories are of one moment.
@@ -133,7 +132,7 @@ async fn create_plan(
             false => member.multiraft.get_recovery().is_peer_unreachable(*node),
         };
         if member.runtime.now() < deadline && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided) {
-            return plan_recovery(request, &inventories, &progresses, replaced_ids);
+            return plan_recovery(request, &inventories, &progresses);
         }
         member.runtime.clock.sleep_until(deadline.min(member.runtime.now() + RETRY_INTERVAL)).await;
     }
@@ -148,7 +147,7 @@ pub(crate) async fn recover_groups(
     request: &RecoveryRequest,
     deadline: Instant,
 ) -> Result<RecoveryReport> {
-    let plan = create_plan(member, request, BTreeSet::new(), deadline).await?;
+    let plan = create_plan(member, request, deadline).await?;
     if !request.accept_data_loss {
         let steps = plan.metadata_step.into_iter().chain(plan.shard_steps);
         return Ok(RecoveryReport {
@@ -180,6 +179,7 @@ async fn execute_plan(
 ) -> Result<RecoveryReport> {
     // A recovery applies the uncommitted end of a log, which can add collections and nodes, or retire a shard.
     while plan.metadata_step.is_some() || !plan.commands.is_empty() || !plan.shard_steps.is_empty() {
+        distribute_record(member, &plan.record, &plan.recording_nodes, deadline).await?;
         if plan.metadata_step.is_none() {
             for command in plan.commands {
                 propose_with_retries(member, command, deadline).await?;
@@ -190,7 +190,7 @@ async fn execute_plan(
         let results = join_all(steps.into_iter().map(|step| execute_step(member, step, deadline))).await;
         groups.extend(results.iter().flatten().flatten().cloned());
         results.into_iter().try_for_each(|result| result.map(drop))?;
-        plan = create_plan(member, request, plan.replaced_ids, deadline).await?;
+        plan = create_plan(member, request, deadline).await?;
     }
     if !groups.is_empty() || plan.is_unfinished {
         propose_with_retries(member, Command::FinishRecovery, deadline).await?;
@@ -200,8 +200,22 @@ async fn execute_plan(
     Ok(RecoveryReport { executed: true, groups: groups.clone(), skipped, deleted_collections })
 }
 
-/// Waits until the metadata has the new epochs of `groups`. Until then, a recovery after the loss of their only replicas
-/// would choose the same epochs again.
+/// Fails unless all `nodes` have received `record`.
+async fn distribute_record(
+    member: &Member,
+    record: &RecoveryRecord,
+    nodes: &[NodeId],
+    deadline: Instant,
+) -> Result<()> {
+    let calls = nodes.iter().map(|&node| async move {
+        let reply = call_node(member, node, Call::ExtendRecord(record.clone()), deadline).await;
+        reply.map(drop).ok_or_else(|| Error::new(ErrorCode::NoQuorum, format!("node {node} did not answer")))
+    });
+    join_all(calls).await.into_iter().collect()
+}
+
+/// Waits until the metadata has the new epochs of `groups`. Until then, only their replicas and the records of the running
+/// nodes have them.
 async fn wait_for_epoch_reports(member: &Member, groups: &[GroupRecovery], deadline: Instant) {
     while member.runtime.now() < deadline {
         let state = member.catalog.get_state();

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_metadata::{ClusterState, Collection, Command, ReindexCommand, ShardPlacement};
 use raftsearch_model::{
-    CollectionId, Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result,
-    ShardId, get_epoch,
+    Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, Member};
 use raftsearch_protocol::recovery::ReplicaProgress;
 
 use super::generations::{find_successor, has_lost_replacement, list_unknown_generations};
-use super::{Call, Inventory, Progress, ReplicaInventory};
+use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
 use crate::catalog::create_descriptor;
 
 /// Each step is an affected group, with the call that recovers it on its `node`.
@@ -29,8 +28,10 @@ pub(super) struct Plan {
     pub deleted_collections: Vec<String>,
     /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
     pub is_unfinished: bool,
-    /// The generations that any node's metadata has shown as replaced. The recovered metadata overwrites that evidence.
-    pub replaced_ids: BTreeSet<CollectionId>,
+    /// What `recording_nodes` must have before `metadata_step` or, without one, before `shard_steps`.
+    pub record: RecoveryRecord,
+    /// The running nodes that support version 3.
+    pub recording_nodes: Vec<NodeId>,
 }
 
 struct Planner<'a> {
@@ -53,10 +54,10 @@ pub(super) fn plan_recovery(
     request: &RecoveryRequest,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
-    mut replaced_ids: BTreeSet<CollectionId>,
 ) -> Result<Plan> {
     let lineages = progresses.values().flat_map(|progress| progress.lineages.values());
-    replaced_ids.extend(lineages.flat_map(|lineage| &lineage.ancestors).map(|ancestor| ancestor.id));
+    let mut replaced_ids = BTreeSet::from_iter(lineages.flat_map(|it| &it.ancestors).map(|ancestor| ancestor.id));
+    replaced_ids.extend(progresses.values().flat_map(|progress| &progress.record.replaced_ids));
     let states = inventories.values().map(|inventory| &inventory.state);
     let Some(state) = states.max_by_key(|state| state.index) else { return Ok(Plan::default()) };
     if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
@@ -79,7 +80,8 @@ pub(super) fn plan_recovery(
     }
     let planner = Planner { request, state, inventories, progresses };
     let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
-    let mut plan = Plan { metadata_step, is_unfinished, replaced_ids, ..Plan::default() };
+    let recording_nodes = progresses.keys().copied().collect();
+    let mut plan = Plan { metadata_step, is_unfinished, recording_nodes, ..Plan::default() };
     let state = plan.metadata_step.as_ref().map_or(state, |(group, _)| &inventories[&group.node].state);
     let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |(group, _)| group.epoch);
     let is_replaced = |state: &ClusterState, collection: &Collection| {
@@ -87,7 +89,7 @@ pub(super) fn plan_recovery(
     };
     let mut restored_state = ClusterState::clone(state);
     for source in state.collections.values().filter(|it| is_replaced(state, it)) {
-        if let Some(target) = find_successor(state, source, inventories, progresses, &plan.replaced_ids) {
+        if let Some(target) = find_successor(state, source, inventories, progresses, &replaced_ids) {
             // Only a generation of version 3 has a name, so every node was prepared for a raise that `state` may have missed.
             let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
             for command in [
@@ -110,6 +112,13 @@ pub(super) fn plan_recovery(
                 Ok(step) => plan.shard_steps.extend(step),
                 Err(error) => plan.skipped.push(error.message),
             }
+        }
+    }
+    replaced_ids.retain(|&id| restored_state.find_generation(id).is_none());
+    plan.record.replaced_ids = replaced_ids;
+    for (step, call) in plan.metadata_step.as_ref().map_or(plan.shard_steps.as_slice(), std::slice::from_ref) {
+        if let Call::Recover { group, epoch } | Call::Recreate { group, epoch, .. } = *call {
+            plan.record.reserve_epoch((step.node, inventories[&step.node].disk), group, epoch);
         }
     }
     for (step, call) in &mut plan.shard_steps {
@@ -148,6 +157,13 @@ impl Planner<'_> {
     fn can_create_replica(&self, node: NodeId, group: GroupId) -> bool {
         self.inventories.contains_key(&node)
             && self.progresses.get(&node).is_none_or(|progress| !progress.destroyed_groups.contains(&group))
+    }
+
+    /// Returns the last epoch of `group` that a lost disk may have begun, or 0. The other disks report their replicas.
+    fn find_lost_epoch(&self, group: GroupId) -> u64 {
+        let reservations = self.progresses.values().flat_map(|progress| &progress.record.reserved_epochs);
+        let lost_reservations = reservations.filter(|&(&(node, disk), _)| !self.has_disk(node, disk));
+        lost_reservations.filter_map(|(_, epochs)| epochs.get(&group).copied()).max().unwrap_or(0)
     }
 
     fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
@@ -203,7 +219,7 @@ impl Planner<'_> {
             .collect();
         let known_indexes = replicas.iter().map(|(_, replica)| replica.last_index);
         let known_indexes = known_indexes.chain(shard.map(|(_, _, placement)| placement.configuration_index));
-        let epoch = get_epoch(known_indexes.max().unwrap_or(0)) + 1;
+        let epoch = get_epoch(known_indexes.max().unwrap_or(0)).max(self.find_lost_epoch(group)) + 1;
         let describe = |cause, node, last_kept_index| GroupRecovery {
             collection: shard.map(|(collection, ..)| self.state.get_key(collection).to_owned()),
             shard: shard.map(|(_, shard, _)| shard),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use raftsearch_model::{
-    CollectionRequest, ErrorCode, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, ReindexRequest, Result,
-    WriteOptions, get_epoch,
+    CollectionRequest, ErrorCode, FormatVersion, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest,
+    ReindexRequest, Result, WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
@@ -353,6 +353,14 @@ fn restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one() {
     });
 }
 
+impl Harness<'_> {
+    async fn restart_after_power_loss(&self, members: &[&Rc<Member>]) {
+        members.iter().for_each(|member| member.host.cut_power());
+        members.iter().for_each(|member| member.start());
+        self.sleep_millis(10_000).await;
+    }
+}
+
 /// The source node misses two reindexes, and a second survivor misses the later one. Only the metadata of a third shows
 /// that the first one's shards were replaced.
 fn recover_after_two_missed_reindexes(is_interrupted: bool) {
@@ -404,6 +412,7 @@ fn recover_after_two_missed_reindexes(is_interrupted: bool) {
                     harness.sleep_millis(10_000).await;
                 };
                 join(attempt, restart_in_new_epoch).await;
+                harness.restart_after_power_loss(&[&source, &outdated, &current]).await;
             }
             let report = send_recovery_request(&outdated, request).await.unwrap();
             let shard_count = report.groups.iter().filter(|group| group.collection.as_deref() == Some("main")).count();
@@ -420,13 +429,11 @@ fn recovery_keeps_the_generation_that_its_first_plan_chose() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery has kept a replaced generation")]
 fn repeated_recovery_keeps_the_generation_that_its_first_attempt_chose() {
     recover_after_two_missed_reindexes(true);
 }
 
 #[test]
-#[should_panic(expected = "the second recovery reuses the epoch")]
 fn recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one() {
     let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
     run_scenario_on(0..1, create_cluster, (1, 2), async |harness| {
@@ -450,7 +457,51 @@ fn recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one(
         let report = harness.kill_during([survivor, lost], recover_groups(observer, &lost_nodes, false)).await.unwrap();
         let shard = report.groups.iter().find(|group| group.shard.is_some()).unwrap();
         assert!(shard.epoch > get_epoch(token.index), "the second recovery reuses the epoch {}", shard.epoch);
+        cluster.simulation.get_network().heal();
     });
+}
+
+/// Loses the survivor before another node has its metadata, restarts the last node, and recovers that one.
+fn recover_after_loss_of_recovered_metadata(version: FormatVersion) {
+    let create_cluster =
+        |simulation| Cluster::with_held_version(simulation, 4, 0, Tuning::create_for_simulation(), Some(version));
+    run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
+        let cluster = harness.cluster;
+        let [survivor, lost @ .., observer] = [1, 2, 3, 4].map(|id| cluster.get_member(id));
+        let recover_twice = async {
+            harness.sleep_millis(5_000).await;
+            let isolate_in_new_epoch = async {
+                while get_epoch(get_metadata_replica(&survivor).get_applied_index()) == 0 {
+                    cluster.simulation.sleep(Duration::from_micros(50)).await;
+                }
+                cluster.isolate_member(&survivor);
+            };
+            let (lost_nodes, source_node) = (vec![2, 3], Some(survivor.id));
+            let request = RecoveryRequest { lost_nodes, source_node, accept_data_loss: true, ..Default::default() };
+            join(send_recovery_request(&survivor, request), isolate_in_new_epoch).await.0.unwrap_err();
+            let recover = async {
+                harness.restart_after_power_loss(&[&observer]).await;
+                recover_groups(&observer, &[1, 2, 3], true).await.unwrap()
+            };
+            survivor.host.kill();
+            let report = cluster.keep_stopped(&survivor, recover).await;
+            let metadata = report.groups.iter().find(|group| group.shard.is_none()).unwrap();
+            assert_eq!(metadata.epoch, 2, "the second recovery reuses the epoch of the metadata");
+        };
+        harness.kill_during([&lost[0], &lost[1]], recover_twice).await;
+        cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost() {
+    recover_after_loss_of_recovered_metadata(FormatVersion::V3);
+}
+
+#[test]
+#[should_panic(expected = "the second recovery reuses the epoch of the metadata")]
+fn known_issue_recovery_begins_new_epochs_after_a_lost_survivor_and_a_restart_at_version_2() {
+    recover_after_loss_of_recovered_metadata(FormatVersion::V2);
 }
 
 #[test]
