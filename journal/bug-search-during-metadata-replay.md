@@ -1,4 +1,4 @@
-# A restarted node searched with the synonyms of its last checkpoint (partly open)
+# A restarted node searched with the synonyms of its last checkpoint
 
 **Found by** a model that tested [the fix for crashes](bug-crash-reverts-search-settings.md), and wrote none of it.
 
@@ -6,10 +6,13 @@
 
 **Cause.** The catalog began at the metadata's checkpoint. A start waited for the replay only if some peer was no voter of a local shard.
 
-**Fix.** Every start waits for it.
+**First fix.** Every start waits for it, but at most 3 s, because shards must serve without the metadata group. The bug remained for a longer replay.
 
-**Test.** `restarted_node_searches_with_its_synonyms_although_its_replay_is_slow`, which failed before.
+**Second fix.** A search or mass deletion with a `text` waits until the catalog has reached the commit index that the node stored before its start. That needs no peer.
+At its deadline it gets `no_quorum` with the cause. The catalog also follows the replay of a halted metadata replica, which that wait would otherwise outlast.
 
-**Cost and limit.** A node serves only after that replay, or after 3 s, because shards must serve without the metadata group. No other model has tested the fix.
+**Tests.** The two that begin with `restarted_node_searches_with_its_synonyms`, `long_replay_of_the_metadata_fails_only_searches_with_a_text` and
+`restarted_node_searches_with_the_synonyms_of_its_halted_metadata`.
 
-**Still open** for a longer replay. No fix was tried. `restarted_node_searches_with_its_synonyms_although_its_replay_takes_8_s` is an expected failure.
+**Cost.** A node serves only after that replay, or after 3 s. Requests with a `text` wait for the rest, also in a collection without synonyms or weights.
+No other model has tested the second fix.

@@ -11,7 +11,6 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
 | An entry that a full follower cannot store | `known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion` |
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
-| Synonyms during a long replay | `restarted_node_searches_with_its_synonyms_although_its_replay_takes_8_s` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | A rollback beside a node that cannot replicate | `a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` |

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use raftsearch_admission::{Admission, SearchExecutor};
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_metadata::{ClusterState, encode_descriptor};
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::{FormatVersion, LogIndex, NodeId};
 use raftsearch_multiraft::{Genesis, GroupId, MultiRaft};
 use raftsearch_runtime::Runtime;
 
@@ -32,6 +32,8 @@ pub(crate) struct Member {
     pub is_metadata_disputed: AtomicBool,
     /// The metadata before its first entry, which stands in until the local replica has more.
     pub initial_state: Arc<ClusterState>,
+    /// The commit index of the local metadata at the start. It covers every change that this node has acknowledged.
+    pub replay_index: LogIndex,
 }
 
 impl Member {
@@ -45,6 +47,7 @@ impl Member {
         let voters = initial_state.metadata_target.voters.iter();
         let voters: Vec<_> = voters.map(|node| (*node, founders[node].disk_id)).collect();
         multiraft.create_group(GroupId::METADATA, encode_descriptor(&initial_state), &voters, Some(voters[0].0));
+        let replay_index = multiraft.get_replica(GroupId::METADATA).map_or(0, |handle| handle.get_commit_index());
 
         let catalog = Arc::new(Catalog::default());
         catalog.raise_cluster_version(multiraft.get_recovery().get_cluster_version());
@@ -70,6 +73,7 @@ impl Member {
             key_lease: KeyLease::default(),
             is_metadata_disputed: AtomicBool::new(false),
             initial_state: Arc::new(initial_state),
+            replay_index,
         });
         member.service.member.get_or_init(|| Arc::downgrade(&member));
         crate::recovery::register_service(&member);

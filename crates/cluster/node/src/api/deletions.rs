@@ -39,6 +39,7 @@ impl Node {
         let mut context = self.begin_request(Access::Write, request.selection.timeout).await?;
         let scope = RequestScope { request_id: self.1.request_id.filter(|_| !request.is_dry_run), ..self.1.clone() };
         context.scope = &scope;
+        context.wait_for_text_settings(&request.selection).await?;
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();
         let run_steps = async {

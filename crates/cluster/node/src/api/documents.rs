@@ -131,6 +131,7 @@ impl Node {
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
+        context.wait_for_text_settings(&request).await?;
         let permit = context.admit_request(collection, &request.tenant).await?;
         let request = &request;
         let search = |entry: Entry| async move {

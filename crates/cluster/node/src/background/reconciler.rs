@@ -13,6 +13,7 @@ use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
 use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
 use crate::member::Member;
+use crate::recovery::REPLAY_POLL_INTERVAL;
 
 pub(super) async fn follow_changes(member: &Member) -> Infallible {
     let mut subscription = member.multiraft.subscribe();
@@ -42,6 +43,10 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
         let next_state = async {
             match &handle {
                 Some(handle) if handle.wait_until_applied(snapshot.state.index + 1).await.is_ok() => {}
+                // A halted replica replays its log too, but signals no progress.
+                Some(handle) if handle.is_halted() && snapshot.state.index < member.replay_index => {
+                    member.runtime.sleep(REPLAY_POLL_INTERVAL).await
+                }
                 _ => std::future::pending().await,
             }
         };

@@ -23,6 +23,7 @@ use raftsearch_runtime::Instant;
 use raftsearch_shard::retire_checkpoint;
 use raftsearch_transport::Lane;
 
+pub(crate) use self::inventory::REPLAY_POLL_INTERVAL;
 use self::inventory::{complete_inventory, create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
 pub(crate) use self::record::RecordStore;

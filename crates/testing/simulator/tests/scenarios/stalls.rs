@@ -1,5 +1,6 @@
 //! A shard whose replicas answer heartbeats, but store no entries.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -7,6 +8,7 @@ use raftsearch_model::{
     Change, ChangesRequest, CollectionRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation,
     SearchRequest, SynonymSet, Text, WriteOptions,
 };
+use raftsearch_multiraft::GroupId;
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
@@ -139,31 +141,89 @@ fn create_synonyms(term: &str) -> SynonymSet {
     serde_json::from_value(json!({"rules": [{"terms": ["refund", term]}]})).unwrap()
 }
 
-/// Searches through a restarted node whose replay of the metadata takes at least `replay_duration`.
+/// Returns a node that has acknowledged synonyms after its last checkpoint of the metadata.
+async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<Member> {
+    let [leader, member, _] = harness.list_roles().await;
+    harness.commit(&leader, [create_put(0, "open")]).await;
+    // The purge writes a checkpoint of the metadata. The later entries are too large to be applied inline.
+    harness.cluster.purge_collection(&leader).await.unwrap();
+    let large_sets = (0..10).map(|set_index| {
+        let create_rule = |index| json!({"terms": [format!("first{index}"), format!("second{set_index}x{index}")]});
+        serde_json::from_value(json!({"rules": Vec::from_iter((0..300).map(create_rule))})).unwrap()
+    });
+    for synonyms in large_sets.chain([create_synonyms("ticket")]) {
+        let set = |node: Node| async move { node.set_synonyms("main", "", synonyms).await };
+        member.call(TIMEOUT, set).await.unwrap().unwrap();
+    }
+    member
+}
+
+/// Restarts `member` so that its replay of the metadata takes at least `replay_duration`.
+async fn restart_with_slow_replay(harness: &Harness<'_>, member: &Rc<Member>, replay_duration: Duration) {
+    let set_latency = |latency| member.host.set_pool_latency(Pool::Compute, latency..=latency);
+    set_latency(replay_duration);
+    member.start();
+    harness.sleep_millis(1_000).await;
+    set_latency(Duration::ZERO);
+}
+
+async fn search_synonym(member: &Member, timeout: Duration) -> raftsearch_model::Result<Vec<usize>> {
+    let request = SearchRequest { text: Some("refund".into()), timeout, ..create_search(Consistency::Linearizable) };
+    let search = |node: Node| async move { node.search("main", request).await };
+    member.call(timeout, search).await.unwrap().map(|response| list_ids(&response.hits))
+}
+
 fn search_during_slow_replay(replay_duration: Duration) {
     run_scenario(0..2, (1, 3), async |harness| {
-        let [leader, restarted, _] = harness.list_roles().await;
-        harness.commit(&leader, [create_put(0, "open")]).await;
-        // The purge writes a checkpoint of the metadata. The later entries are too large to be applied inline.
-        harness.cluster.purge_collection(&leader).await.unwrap();
-        let large_sets = (0..10).map(|set_index| {
-            let create_rule = |index| json!({"terms": [format!("first{index}"), format!("second{set_index}x{index}")]});
-            serde_json::from_value(json!({"rules": Vec::from_iter((0..300).map(create_rule))})).unwrap()
-        });
-        for synonyms in large_sets.chain([create_synonyms("ticket")]) {
-            let set = |node: Node| async move { node.set_synonyms("main", "", synonyms).await };
-            restarted.call(TIMEOUT, set).await.unwrap().unwrap();
-        }
-        let set_latency = |latency| restarted.host.set_pool_latency(Pool::Compute, latency..=latency);
-        set_latency(replay_duration);
-        restarted.start();
-        harness.sleep_millis(1_000).await;
-        set_latency(Duration::ZERO);
-        let request = SearchRequest { text: Some("refund".into()), ..create_search(Consistency::Linearizable) };
-        let search =
-            |node: Node| async move { node.search("main", SearchRequest { timeout: TIMEOUT, ..request }).await };
-        let hits = restarted.call(TIMEOUT, search).await.unwrap().unwrap().hits;
-        assert_eq!(list_ids(&hits), [0], "the search lacks acknowledged synonyms");
+        let member = set_synonyms_after_checkpoint(harness).await;
+        restart_with_slow_replay(harness, &member, replay_duration).await;
+        assert_eq!(search_synonym(&member, TIMEOUT).await.unwrap(), [0], "the search lacks acknowledged synonyms");
+    });
+}
+
+#[test]
+fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let member = set_synonyms_after_checkpoint(harness).await;
+        restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
+        assert_eq!(
+            list_ids(
+                &harness
+                    .find_hits(
+                        &member,
+                        SearchRequest {
+                            text: None,
+                            vector: Some(vec![1.0, 0.0]),
+                            timeout: TIMEOUT,
+                            ..create_search(Consistency::Linearizable)
+                        }
+                    )
+                    .await
+            ),
+            [0]
+        );
+        let error = search_synonym(&member, Duration::from_secs(1)).await.unwrap_err();
+        assert!(error.message.contains("still replaying its metadata"), "{error}");
+    });
+}
+
+#[test]
+fn restarted_node_searches_with_the_synonyms_of_its_halted_metadata() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let member = set_synonyms_after_checkpoint(harness).await;
+        // A forced recovery halts the group, and then waits for a checkpoint.
+        member.host.set_pool_latency(Pool::Disk, TIMEOUT..=TIMEOUT);
+        let multiraft = member.get_node().unwrap().get_multiraft().unwrap();
+        let recovery = member.host.run(async move { multiraft.force_recovery(GroupId::METADATA, 1.into()).await });
+        let restart = async {
+            harness.sleep_millis(500).await;
+            member.host.set_pool_latency(Pool::Disk, Duration::ZERO..=Duration::ZERO);
+            restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
+        };
+        futures::future::join(recovery, restart).await;
+        assert_eq!(search_synonym(&member, TIMEOUT).await.unwrap(), [0]);
+        assert!(get_metadata_replica(&member).is_halted());
+        crate::forced_recovery::recover_groups(&member, &[], true).await.unwrap();
     });
 }
 
@@ -173,7 +233,6 @@ fn restarted_node_searches_with_its_synonyms_although_its_replay_is_slow() {
 }
 
 #[test]
-#[should_panic(expected = "the search lacks acknowledged synonyms")]
 fn restarted_node_searches_with_its_synonyms_although_its_replay_takes_8_s() {
     search_during_slow_replay(Duration::from_secs(8));
 }
