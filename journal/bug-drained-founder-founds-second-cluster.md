@@ -17,3 +17,6 @@ started the founders on empty directories. They joined.
 
 **Still open.** At another address, the emptied founder has no files, its settings name no peer, and no member knows where to greet it. That is exactly a
 first start, so nothing can detect it. `test_drained_sole_founder_founds_no_cluster_at_another_address` is an expected failure.
+
+**Rejected, and not built.** An option that a first start alone gets would close the gap, but every documented command line for a new cluster would stop working.
+A marker outside the data directory is absent on another machine, and would refuse a new cluster on the same one.

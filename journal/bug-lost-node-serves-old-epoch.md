@@ -15,6 +15,8 @@ peers that have no vote in one of its shards. While it knows no metadata leader,
 
 **Limit.** A node that reaches no peer receives the same messages, none, whether or not `recover` has run. Without a recovery it must serve,
 because shards are promised to outlast the metadata majority. A lease would break that promise and depend on clocks, so none was built.
+Nor can `recover` wait for that node: to the others, one that is cut off looks like one that is destroyed.
+`test_lost_node_acknowledges_no_write_to_a_recovered_shard_of_one_replica` is an expected failure.
 
 **Independent test.** A model that did not write the fix returned three lost nodes of five under load, with one to three replicas, and lost
 no write. It found [a gap after a drop](bug-lost-node-serves-dropped-collection.md).

@@ -18,7 +18,8 @@ so a repeated request chooses the same epochs as before.
 would be lost with a survivor that also has the only replica of the recovered metadata, and could not cover the metadata's own epoch.
 
 **Tests.** `recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one` failed before.
-`recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost` fails without the file.
+`recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost` fails without the file. On five real nodes, whose survivor was killed as it
+began its epoch and whose others then restarted, the next recovery reused the epoch in 0 of 4 trials, against 4 of 4 before.
 
 **Cost.** A recovery takes up to one report interval longer, 0.1 s, and each of its steps one call and two syncs per node. No other model has tested the second fix.
 
