@@ -9,7 +9,9 @@
 **First fix.** Every start waits for it, but at most 3 s, because shards must serve without the metadata group. The bug remained for a longer replay.
 
 **Second fix.** A search or mass deletion with a `text` waits until the catalog has reached the commit index that the node stored before its start. That needs no peer.
-At its deadline it gets `no_quorum` with the cause. The catalog also follows the replay of a halted metadata replica, which that wait would otherwise outlast.
+At its deadline it gets `overloaded` with the cause. The catalog also follows the replay of a halted metadata replica, which that wait would otherwise outlast.
+
+The error was `no_quorum` at first. The simulator rejected that in 1 of 400 seeds, because no majority was missing.
 
 **Tests.** The two that begin with `restarted_node_searches_with_its_synonyms`, `long_replay_of_the_metadata_fails_only_searches_with_a_text` and
 `restarted_node_searches_with_the_synonyms_of_its_halted_metadata`.

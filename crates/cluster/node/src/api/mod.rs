@@ -133,7 +133,7 @@ impl<'a> Context<'a> {
         }
         let result = member.runtime.timeout_at(deadline, member.catalog.wait_until_applied(member.replay_index)).await;
         let cause = "the node is still replaying its metadata, which has the synonyms and field weights for `text`";
-        result.map_err(|_| create_unavailable_error(self.access, cause))
+        result.map_err(|_| Error::new(ErrorCode::Overloaded, cause))
     }
 
     /// Brings the catalog up to date if that is quick. Returns whether it was.

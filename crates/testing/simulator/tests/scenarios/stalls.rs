@@ -203,7 +203,7 @@ fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
             [0]
         );
         let error = search_synonym(&member, Duration::from_secs(1)).await.unwrap_err();
-        assert!(error.message.contains("still replaying its metadata"), "{error}");
+        assert!(error.code == ErrorCode::Overloaded && error.message.contains("replaying its metadata"), "{error}");
     });
 }
 
