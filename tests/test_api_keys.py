@@ -1,14 +1,16 @@
 """API keys across upgrades, retries and revocations."""
 
+import base64
 import signal
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cluster import Cluster
 from support.requests import encode_lines
-from support.system import BINARY, get_release_binary, wait_until
+from support.system import BINARY, get_release_binary, run_checked_command, wait_until
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -103,6 +105,25 @@ def test_open_reads_return_nothing_after_the_revocation():
         cluster.signal_node(reader, signal.SIGCONT)
         for response in (read.result() for read in reads):
             assert not (response.body.get("document_count") or response.body.get("tenants")), response
+
+
+def test_open_search_returns_nothing_after_the_rotation_of_the_admin_key():
+    with Cluster(1, use_tls=True) as cluster, ThreadPoolExecutor(1) as pool:
+        collection = cluster.create_collection(shards=1)
+        token = cluster.send_checked(1, "PUT", f"{collection}/documents/1", {})["token"]
+        # The search waits for a later log index. A small index is the last byte before the token's checksum.
+        content = bytearray(base64.urlsafe_b64decode(token + "==")[:-4])
+        content[-1] += 10
+        token = base64.urlsafe_b64encode(content + zlib.crc32(content).to_bytes(4, "little")).decode().rstrip("=")
+        body = {"text": "ticket", "tokens": [token], "timeout_ms": 60_000}
+        search = pool.submit(cluster.send, 1, "POST", f"{collection}/search", body, api_key=cluster.admin_key)
+        run_checked_command("rotate-admin-key", cluster.credentials)
+        run_checked_command("rotate-admin-key", cluster.credentials, "--finish")
+        wait_until(lambda: cluster.send(1, "GET", collection).status == 401)
+        cluster.admin_key = (cluster.credentials / "admin-key").read_text().strip()
+        for _ in range(10):
+            cluster.send_checked(1, "PUT", f"{collection}/documents/2", {})
+        assert search.result().status == 401
 
 
 @pytest.mark.parametrize("version", [1, 2, 3])

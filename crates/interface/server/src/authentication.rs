@@ -10,7 +10,6 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
 use parking_lot::RwLock;
 use raftsearch_model::{ApiKey, Error, ErrorCode, Grant, Result};
-use raftsearch_node::Node;
 use ring::digest::{SHA256, digest};
 use ring::rand::SystemRandom;
 
@@ -58,19 +57,24 @@ async fn authenticate(parts: &Parts, state: &ServerState) -> Result<Caller> {
 
 /// Checks the header `Authorization`. A body can take minutes to arrive, so this is repeated after it.
 pub(crate) async fn authenticate_header(headers: &HeaderMap, state: &ServerState) -> Result<Caller> {
-    let Security::Credentials { admin_keys, .. } = &state.config.security else { return Ok(Caller::Unrestricted) };
+    let Security::Credentials { .. } = &state.config.security else { return Ok(Caller::Unrestricted) };
     let secret =
         find_secret(headers).ok_or_else(|| create_refusal("the header `Authorization: Bearer KEY` is missing"))?;
     // Only hashes are compared, so the time of a comparison says nothing about a secret.
     let secret_hash = hash_secret(secret);
-    if admin_keys.0.read().contains(&secret_hash) {
-        return Ok(Caller::Unrestricted);
+    if is_admin_key(&secret_hash, state) {
+        return Ok(Caller::Admin { secret_hash });
     }
     let key = match find_key_id(secret) {
         Some(id) => state.node.find_key(id).await?,
         None => None,
     };
     check_key(key.filter(|key| key.secret_hash == secret_hash)).map(Caller::Key)
+}
+
+fn is_admin_key(secret_hash: &[u8; 32], state: &ServerState) -> bool {
+    let Security::Credentials { admin_keys, .. } = &state.config.security else { return false };
+    admin_keys.0.read().contains(secret_hash)
 }
 
 /// Returns whether authenticating a request with `headers` has to wait for other nodes.
@@ -103,9 +107,13 @@ fn create_refusal(message: &str) -> Error {
 impl Caller {
     /// Fails if the caller's key has been revoked or has expired. A read can wait for its tokens or shards for an hour,
     /// and must then return nothing that was written after the key's end.
-    pub async fn confirm_key(&self, node: &Node) -> Result<()> {
-        let Some(id) = self.get_key_id() else { return Ok(()) };
-        check_key(node.find_key(id).await?).map(drop)
+    pub async fn confirm_key(&self, state: &ServerState) -> Result<()> {
+        match self {
+            Self::Unrestricted => Ok(()),
+            Self::Admin { secret_hash } if is_admin_key(secret_hash, state) => Ok(()),
+            Self::Admin { .. } => Err(create_refusal("the admin key in `Authorization` has been replaced")),
+            Self::Key(key) => check_key(state.node.find_key(&key.id).await?).map(drop),
+        }
     }
 }
 

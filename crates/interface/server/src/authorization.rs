@@ -15,8 +15,12 @@ pub(crate) const DESCRIPTION: &[Action] = &[Action::Monitor, Action::Admin, Acti
 
 /// The authenticated sender of a request. Every handler of `/v1` extracts it first, before the body is read.
 pub(crate) enum Caller {
-    /// The holder of the admin key, or anyone if the node has no credentials.
+    /// Anyone, if the node has no credentials.
     Unrestricted,
+    /// The holder of an admin key.
+    Admin {
+        secret_hash: [u8; 32],
+    },
     Key(Arc<ApiKey>),
 }
 
@@ -33,7 +37,7 @@ fn is_in_scope(scope: Option<&Vec<String>>, name: &str) -> bool {
 impl Caller {
     fn get_grant(&self) -> Option<&Grant> {
         match self {
-            Self::Unrestricted => None,
+            Self::Unrestricted | Self::Admin { .. } => None,
             Self::Key(key) => Some(&key.grant),
         }
     }

@@ -82,6 +82,6 @@ impl ReadCall {
 
     pub async fn run_search(&self, request: SearchRequest) -> Result<SearchResponse> {
         let response = self.state.node.search(&self.collection, request).await?;
-        self.caller.confirm_key(&self.state.node).await.map(|()| response)
+        self.caller.confirm_key(&self.state).await.map(|()| response)
     }
 }

@@ -80,7 +80,7 @@ pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body
     keys.iter().try_for_each(|key| caller.authorize_read(&key.tenant))?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     let documents = state.node.get_documents(&collection, keys, restrict_document, timeout).await?;
-    caller.confirm_key(&state.node).await?;
+    caller.confirm_key(&state).await?;
     Ok(json::split_multi_get_response(documents).into())
 }
 

@@ -25,7 +25,7 @@ pub(super) async fn export_deleted_versions(
     let request: VersionExportRequest = body.parse(&state.bodies, |body| json::decode(body)).await?;
     caller.authorize_tenant(request.tenant.as_deref().unwrap_or_default())?;
     let page = state.node.export_deleted_versions(&collection, request).await?;
-    caller.confirm_key(&state.node).await?;
+    caller.confirm_key(&state).await?;
     if !page.versions.is_empty() {
         caller.authorize_version_export()?;
     }

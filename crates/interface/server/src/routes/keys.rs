@@ -24,6 +24,10 @@ pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller
     // A retry could not return the first attempt's secret, so the request takes no idempotency key.
     let scope = RequestScope { request_id: None, api_key_id: caller.get_key_id().map(str::to_owned) };
     state.node.with_scope(scope).create_key(&key).await?;
+    if let Caller::Admin { .. } = caller {
+        // The metadata group checks only stored keys. A replaced admin key must not learn the new secret.
+        caller.confirm_key(&state).await?;
+    }
     Ok(JsonBody::encode(KeyJson::new(&key, Some(secret))))
 }
 
