@@ -96,6 +96,15 @@ impl Node {
             }
             match results.iter().find(|result| is_fenced(result)).cloned() {
                 Some(fenced) => {
+                    // The successor of `entry` may have other settings, so it checks the rejected lines again.
+                    for (result, &line) in results.iter_mut().zip(line_numbers) {
+                        let is_rejection = |error: &Error| {
+                            routes.settings.check_operation(&operations[line]).is_err_and(|it| it.code == error.code)
+                        };
+                        if result.as_ref().is_err_and(is_rejection) {
+                            *result = fenced.clone();
+                        }
+                    }
                     *known_results.lock() = results;
                     fenced.map(|_| Vec::new())
                 }

@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use raftsearch_model::json::decode_content;
-use raftsearch_model::{Change, CollectionRequest, Consistency, ErrorCode, ReindexRequest, SearchRequest};
+use raftsearch_model::{
+    Change, CollectionRequest, Consistency, ErrorCode, ReindexRequest, SearchRequest, WriteOptions,
+};
 use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::{Cluster, Member};
@@ -45,6 +47,26 @@ fn isolated_node_refuses_nothing_by_the_settings_of_a_dropped_collection() {
         assert_eq!(isolated.call(TIMEOUT, send_requests).await, Some([Some(ErrorCode::NoQuorum); 4]));
         harness.cluster.simulation.get_network().heal();
     });
+}
+
+#[test]
+fn lagging_node_rejects_no_bulk_line_by_the_settings_of_a_dropped_collection() {
+    for idempotency_key in [None, Some("key")] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            let [leader, first, lagging] = harness.list_metadata_roles();
+            create_other_collection(&lagging, 3).await;
+            lagging.host.pause();
+            harness.sleep_millis(1000).await;
+            drop_other_collection(&first).await;
+            create_other_collection(&leader, 2).await;
+            lagging.host.resume();
+            let options = WriteOptions { idempotency_key: idempotency_key.map(Into::into), timeout: TIMEOUT };
+            let lines = vec![create_put(0, "open"), create_delete(1)];
+            let write = async |node: Node| node.write_bulk("other", lines, options).await;
+            let results = lagging.call(TIMEOUT, write).await.unwrap().unwrap();
+            assert!(results[0].is_ok(), "{results:?}");
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# A bulk line was rejected by a dropped collection's settings, and applied anyway
+
+**Found by** a model that checked client histories, and wrote none of the code.
+
+**Symptom.** A node was paused while a collection was dropped and created with other `dimensions`. It then reported a valid line as `invalid_request`, in 7 of 10 requests.
+With an idempotency key, that line also overwrote its document.
+
+**Cause.** The node rejected the line by the old settings, and the old shards fenced the others. The repetition on the new collection kept the rejection.
+
+**Fix.** Once a line is fenced, the lines that the settings rejected count as fenced too, and are checked again.
+
+**Test.** `lagging_node_rejects_no_bulk_line_by_the_settings_of_a_dropped_collection`, which fails without the fix. The finder's script passes 10 of 10 rounds.
+
+**Cost.** If the repetition fails, an invalid line gets that error instead of its 400.
