@@ -260,3 +260,10 @@ def test_node_with_an_emptied_replica_becomes_ready_after_a_restart():
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
         cluster.restart_node(3)
         assert not cluster.send_checked(1, "GET", "/v1/cluster/nodes/2/safe_to_stop")["safe_to_stop"]
+
+
+def test_large_overwrites_do_not_fill_a_small_disk():
+    with Cluster(1, volumes={1: MemoryVolume(128)}) as cluster:
+        collection = cluster.create_collection()
+        for path in (f"{collection}/documents/{id}" for id in list(range(90)) * 12):
+            assert poll_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200, 5)

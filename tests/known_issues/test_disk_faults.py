@@ -7,7 +7,7 @@ import shutil
 import pytest
 
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, fill_volume, write_large_documents
+from support.disks import MemoryVolume, damage_marker, fill_volume, write_large_documents
 from support.system import BINARY, get_release_binary, poll_until
 
 
@@ -74,13 +74,3 @@ def test_deletions_free_a_full_disk_beside_an_unfinished_export():
         fill_volume(volume)
         cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(160)])
         assert poll_until(lambda: shutil.disk_usage(volume.path).free > 24 << 20, 10)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="writes that outrun the builds leave no checkpoint space"
-)
-def test_large_overwrites_do_not_fill_a_small_disk():
-    with Cluster(1, volumes={1: MemoryVolume(128)}) as cluster:
-        collection = cluster.create_collection()
-        for path in (f"{collection}/documents/{id}" for id in list(range(90)) * 12):
-            assert poll_until(lambda path=path: cluster.send(1, "PUT", path, {"text": LARGE_TEXT}).status == 200, 5)

@@ -79,6 +79,7 @@ impl Driver {
             space: shared.disk_budget.get_status(),
             write_allowance_bytes: None,
             oversized_append: None,
+            throttled_write_time: Instant::default(),
             now,
             tick: 0,
             disturbance_tick: 0,

@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub write_allowance_bytes: Option<u64>,
     /// The bytes of the last append that exceeded the free space, and its tick.
     pub oversized_append: Option<(u64, u64)>,
+    /// The time until which the accepted single writes have used up their rate limit on disks without headroom.
+    pub throttled_write_time: Instant,
     pub now: Instant,
     pub tick: u64,
     /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.

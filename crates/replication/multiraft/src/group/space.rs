@@ -3,6 +3,7 @@
 //! The metadata group is exempt: its few entries use the reserve, so that the cluster can still be repaired.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use raftsearch_model::LogIndex;
 
@@ -19,6 +20,9 @@ use crate::{EntryClass, GroupId, Member, ProposeError, ReplicaId};
 const IN_FLIGHT_DIVISOR: u64 = 8;
 /// A smaller bulk write is an application's edit, which a minority of full disks does not stop.
 const MIN_LOAD_BYTES: usize = 4 << 10;
+/// While bulk writes wait for space, a node accepts one margin of single writes of at least [`MIN_LOAD_BYTES`] in this
+/// time. Faster ones would take the space of the builds and checkpoints that shorten the log.
+const THROTTLED_MARGIN_INTERVAL: Duration = Duration::from_secs(4);
 /// The last space of a disk, which only votes, drops and the metadata may take.
 const VOTE_RESERVE_BYTES: u64 = 64 << 10;
 /// The zeros that the WAL writes ahead cover this much, so it needs no reserve file.
@@ -88,6 +92,12 @@ impl Context {
         }
     }
 
+    fn charge_throttled_write(&mut self, byte_count: usize) {
+        let margin_share = (byte_count as f64 / self.space.margin_bytes as f64).min(1.0);
+        self.throttled_write_time =
+            self.throttled_write_time.max(self.now) + THROTTLED_MARGIN_INTERVAL.mul_f64(margin_share);
+    }
+
     fn is_write(&self, entry: &LogEntry) -> bool {
         entry.is_command() && self.shared.factory.classify_entry(&entry.data) != EntryClass::Maintenance
     }
@@ -109,7 +119,7 @@ impl Group {
     }
 
     /// Refuses the queued proposals that must not take space now.
-    pub(super) fn refuse_proposals_without_space(&mut self, context: &Context) {
+    pub(super) fn refuse_proposals_without_space(&mut self, context: &mut Context) {
         // Without a leader, full disks may be what keeps the group from electing one.
         let is_responsible = self.is_leader() || self.raft.leader_id == raft::INVALID_ID;
         if self.id == GroupId::METADATA || !is_responsible || !self.handle.has_quorum_contact() {
@@ -131,6 +141,7 @@ impl Group {
             let exhausts_log = context.exhausts_log(accepted_bytes + proposal.data.len() as u64, VOTE_RESERVE_BYTES);
             let class =
                 (refuses_loads || delays_bulk_writes).then(|| context.shared.factory.classify_entry(&proposal.data));
+            let is_throttled = has_backlog && class == Some(EntryClass::Write) && proposal.data.len() >= MIN_LOAD_BYTES;
             errors.push(match class {
                 Some(EntryClass::Write | EntryClass::BulkWrite) if refuses_writes => ProposeError::DiskFull,
                 Some(EntryClass::BulkWrite) if refuses_loads && proposal.data.len() >= MIN_LOAD_BYTES => {
@@ -140,11 +151,17 @@ impl Group {
                     ProposeError::DiskFull
                 }
                 Some(EntryClass::BulkWrite) if delays_bulk_writes => ProposeError::Overloaded,
+                _ if is_throttled && context.throttled_write_time > context.now + THROTTLED_MARGIN_INTERVAL / 2 => {
+                    ProposeError::Overloaded
+                }
                 _ if exhausts_log && !context.shared.factory.is_drop_entry(&proposal.data) => {
                     // The leadership moves to a replica with space, if there is one.
                     if refuses_writes { ProposeError::DiskFull } else { ProposeError::NotLeader { hint: None } }
                 }
                 _ => {
+                    if is_throttled {
+                        context.charge_throttled_write(proposal.data.len());
+                    }
                     accepted_bytes += proposal.data.len() as u64;
                     in_flight_bytes += proposal.data.len() as u64;
                     has_entries_in_flight = true;

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    CollectionRequest, ErrorCode, HealthCode, NodeId, RecoveryRequest, ReindexRequest, SettingsUpdate, WriteOptions,
+    Change, CollectionRequest, Content, ErrorCode, HealthCode, NodeId, Operation, RecoveryRequest, ReindexRequest,
+    SettingsUpdate, Text, WriteOptions,
 };
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
@@ -66,6 +67,43 @@ fn overwrites_that_fit_wait_for_a_follower_with_slow_builds() {
         harness.wait_for_health(&[]).await;
         assert!(harness.cluster.get_member(3).host.get_disk().count_used_bytes() > CAPACITY_BYTES / 3 * 2);
     });
+}
+
+fn assert_fast_overwrites_fill_no_disk(document_count: usize) {
+    run_scenario(0..2, (1, 3), async |harness| {
+        harness.cluster.list_hosts().iter().for_each(|host| host.get_disk().set_capacity(CAPACITY_BYTES));
+        create_load_collection(harness, 1).await;
+        // The nodes measure the new capacity.
+        harness.sleep_millis(500).await;
+        let latency = std::time::Duration::from_millis(200);
+        harness.cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(Pool::Background, latency..=latency));
+        let overwrite_documents = async |first_index: usize| {
+            for index in (first_index..400).step_by(8) {
+                let put_text = move |node: raftsearch_node::Node| async move {
+                    let text = Some(Text::Plain("!".repeat(32 << 10)));
+                    let change = Change::Put(Content { text, ..Content::default() });
+                    let operation = Operation { change, ..create_large_put(index % document_count) };
+                    node.write(COLLECTION, operation, WriteOptions::default()).await
+                };
+                while let Err(code) = call_node(harness, put_text).await {
+                    assert_eq!(code, ErrorCode::Overloaded, "write {index}");
+                    harness.sleep_millis(50).await;
+                }
+            }
+        };
+        join_all((0..8).map(overwrite_documents)).await;
+        harness.wait_for_health(&[]).await;
+    });
+}
+
+#[test]
+fn fast_overwrites_of_many_documents_do_not_fill_small_disks() {
+    assert_fast_overwrites_fill_no_disk(32);
+}
+
+#[test]
+fn fast_overwrites_of_one_document_do_not_fill_small_disks() {
+    assert_fast_overwrites_fill_no_disk(1);
 }
 
 #[test]
