@@ -29,6 +29,7 @@ its own reserve file while no majority has space, because the followers' files f
 which was an expected failure). That can refuse a deletion which they could have stored. It does not know how much of their reserve is left:
 `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion`. Resigning for a smaller deletion was considered and not tried: with many shards,
 those elections could use up the vote reserve, which would stop reads and drops too.
+Subtracting the accepted deletions from the leader's estimate was not tried either: followers truncate their logs meanwhile, so it would refuse bulk deletions that fit.
 
 **Independent test.** A model that wrote none of the fix confirmed that case with a bulk deletion of 4 MB. Bulk loads on disks of 256 MiB to 4 GiB got no 507 and caused no resignation.
 Seven runs that filled disks, killed and paused nodes under load, one of them with a node of the second release, lost no write.

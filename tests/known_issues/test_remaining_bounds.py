@@ -1,12 +1,13 @@
 """Open bugs of the bounds on memory and time."""
 
+import random
 import signal
 
 import pytest
 
 from support.cluster import Cluster
 from support.requests import encode_lines
-from support.system import poll_until, wait_until
+from support.system import poll_until, require_programs, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="edits coalesce only within an entry of 8 MiB")
@@ -46,3 +47,15 @@ def test_start_without_a_majority_stays_within_a_lowered_memory_limit():
         cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
         cluster.start_node(1)
         assert not poll_until(lambda: cluster.read_memory_mib(1, "VmHWM") >= 256, 180)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a build races with the writes for a small RLIMIT_DATA")
+def test_bulk_load_of_distinct_words_aborts_no_node_under_a_small_data_limit():
+    require_programs("prlimit")
+    generator = random.Random(1)
+    with Cluster(1, prefix=("prlimit", f"--data={320 << 20}")) as cluster:
+        collection = cluster.create_collection(shards=4)
+        for start in range(0, 8000, 400):
+            lines = ({"id": id, "text": generator.randbytes(4000).hex(" ", 4)} for id in range(start, start + 400))
+            cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=2000", encode_lines(lines))
+        assert not poll_until(cluster.get_exit_codes, 20)
