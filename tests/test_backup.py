@@ -591,3 +591,23 @@ def test_unfinished_restore_to_another_cluster_stops_no_backup_of_an_alias(clust
         back_up(source, tmp_path, "--collection=current")
         run_refused_restore(cluster, tmp_path)
         back_up(source, tmp_path, "--collection=current")
+
+
+@pytest.mark.parametrize(
+    "options", [(), ("--exclude-tenant=globex",), ("--collection=tickets", "--tenant=acme")], ids=str
+)
+def test_restore_without_a_tenant_finishes_no_restore_of_that_tenant(cluster, tmp_path, options):
+    collection, location = cluster.create_collection(multi_tenant=True), tmp_path / "first"
+    for tenant in ("acme", "globex"):
+        write_tickets(cluster, collection, tenant=tenant)
+    back_up(cluster, location)
+    cluster.send_checked(1, "DELETE", collection)
+    run_refused_restore(cluster, location, *options)
+    command = ("restore", location, "--url", cluster.get_url(), "--merge")
+    output = run_checked_command(*command, "--exclude-tenant=acme").stdout
+    for target in (location, tmp_path / "second"):
+        assert run_command("backup", target, "--url", cluster.get_url(), "--keep=1").returncode == 1
+    assert "has not finished" in output
+    run_checked_command(*command, *options)
+    assert len(cluster.scroll_documents(collection, tenant="acme")) == 20
+    back_up(cluster, location)

@@ -57,6 +57,9 @@ pub struct RestoreStatus {
     pub source: CollectionId,
     /// The only tenant of the restore, until it has finished.
     pub tenant: Option<String>,
+    /// The first 64 bits of the SHA-256 of each tenant that the command excludes, until the restore has finished.
+    #[serde(default)]
+    pub excluded_digests: Vec<u64>,
     /// Until it is true, backups leave the collection out.
     pub is_finished: bool,
 }

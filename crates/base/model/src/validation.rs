@@ -33,14 +33,20 @@ impl DocumentKey {
     }
 }
 
+/// Bounds the metadata of an unfinished restore.
+const MAX_EXCLUSIONS: usize = 16_384;
+
 impl CollectionRequest {
     /// Checks the settings that depend on neither the cluster's size nor the available analyzers.
     pub fn check(&self) -> Result<()> {
         let counts = [("dimensions", Some(self.dimensions)), ("shards", self.shards), ("replicas", self.replicas)];
         check_positive_counts(&counts)?;
         check_field_weights(&self.field_weights)?;
-        let restored_tenant = self.restore.as_ref().and_then(|restore| restore.tenant.as_ref());
-        check_limit("the byte length of `restore.tenant`", restored_tenant.map_or(0, String::len), MAX_TENANT_BYTES)?;
+        if let Some(restore) = &self.restore {
+            let tenant_length = restore.tenant.as_ref().map_or(0, String::len);
+            check_limit("the byte length of `restore.tenant`", tenant_length, MAX_TENANT_BYTES)?;
+            check_limit("the length of `restore.excluded_digests`", restore.excluded_digests.len(), MAX_EXCLUSIONS)?;
+        }
         check_limit("`first_epoch`", self.first_epoch as usize, crate::MAX_FIRST_EPOCH as usize)?;
         check_limit("`dimensions`", self.dimensions as usize, MAX_DIMENSIONS)?;
         check_limit("`shards`", self.shards.unwrap_or(1) as usize, MAX_SHARDS)

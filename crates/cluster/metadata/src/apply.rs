@@ -34,7 +34,7 @@ impl ClusterState {
                     return Ok(Outcome::Outdated);
                 };
                 if let Some(restore) = self.extension_3.restores.get_mut(&name) {
-                    (restore.tenant, restore.is_finished) = (None, true);
+                    (restore.tenant, restore.excluded_digests, restore.is_finished) = (None, Vec::new(), true);
                 }
             }
             Command::RecordFeedReader(id) => self.extension_3.read_feeds.extend(self.find_generation(id).map(|_| id)),

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use raftsearch_client::model::{
     Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, RestoreStatus, WriteOptions,
-    get_epoch, json,
+    compute_tenant_digest, get_epoch, json,
 };
 use raftsearch_client::{Client, ClientError};
 
@@ -29,8 +29,8 @@ pub struct RestoreOptions {
     pub backup_id: String,
     /// Whether the restore is limited to one collection of the backup.
     pub is_single_collection: bool,
-    /// Whether the command excludes tenants besides those of the repository.
-    pub has_exclusions: bool,
+    /// The sorted digests of the tenants that the command excludes besides those of the repository.
+    pub excluded_digests: Vec<u64>,
     /// The only tenant to restore.
     pub tenant: Option<String>,
     /// The tenants to leave out.
@@ -43,6 +43,18 @@ pub struct RestoreOptions {
     pub may_merge: bool,
     /// The shards of the backup that are read at once.
     pub concurrency: usize,
+}
+
+impl RestoreOptions {
+    /// Returns whether these options restore every tenant of `backup` that `tenant` and `excluded_digests` select.
+    pub fn covers_tenants(&self, backup: &CollectionBackup, tenant: Option<&str>, excluded_digests: &[u64]) -> bool {
+        match (self.tenant.as_deref(), tenant) {
+            _ if !backup.settings.multi_tenant => true,
+            (Some(own_tenant), _) => Some(own_tenant) == tenant,
+            (None, Some(tenant)) => !self.excluded_digests.contains(&compute_tenant_digest(tenant)),
+            (None, None) => self.excluded_digests.iter().all(|digest| excluded_digests.contains(digest)),
+        }
+    }
 }
 
 /// What the restore of a collection has done.
@@ -173,7 +185,7 @@ fn create_record(name: &str, options: &RestoreOptions) -> UnfinishedRestore {
         name: name.to_owned(),
         tenant: options.tenant.clone(),
         is_single_collection: options.is_single_collection,
-        has_exclusions: options.has_exclusions,
+        excluded_digests: options.excluded_digests.clone(),
         token: None,
         had_documents: false,
     }
@@ -219,7 +231,7 @@ async fn create_request(
         result => result?.len() as u32,
     };
     let last_epoch = backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0);
-    let is_partial = options.tenant.is_some() || options.has_exclusions;
+    let is_partial = options.tenant.is_some() || !options.excluded_digests.is_empty();
     Ok(CollectionRequest {
         dimensions,
         metric,
@@ -232,6 +244,7 @@ async fn create_request(
         restore: Some(RestoreStatus {
             source: if is_partial { rand::random() } else { backup.get_collection_id() },
             tenant: options.tenant.clone(),
+            excluded_digests: options.excluded_digests.clone(),
             is_finished: false,
         }),
     })

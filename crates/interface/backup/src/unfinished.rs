@@ -24,9 +24,9 @@ pub struct UnfinishedRestore {
     /// Whether the restore was limited to this collection.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_single_collection: bool,
-    /// Whether the command excluded tenants.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_exclusions: bool,
+    /// See [`crate::RestoreOptions::excluded_digests`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub excluded_digests: Vec<u64>,
     /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
     pub(crate) token: Option<Token>,
     /// Whether the collection had documents, so that its backups continue.

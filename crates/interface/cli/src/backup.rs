@@ -12,6 +12,7 @@ use raftsearch_backup::{
     restore_aliases, restore_collection,
 };
 use raftsearch_client::Client;
+use raftsearch_client::model::compute_tenant_digest;
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_table, print_line};
@@ -170,7 +171,8 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let repository = Repository::open(&source.transfer.repository.location, false).await?;
     let client = connection.create_client(RETRY_TIMEOUT)?;
     let target_name = new_name.as_deref().or(collection.as_deref());
-    let (mut selection, has_exclusions) = (source.backup, !exclude_tenant.is_empty());
+    let excluded_digests = BTreeSet::from_iter(exclude_tenant.iter().map(|tenant| compute_tenant_digest(tenant)));
+    let (mut selection, excluded_digests) = (source.backup, Vec::from_iter(excluded_digests));
     if may_merge && selection.is_none() {
         // An interrupted restore continues with its own backup, whichever were added since. A wider one is no continuation.
         for restore in repository.find_restores(&client, target_name).await? {
@@ -180,7 +182,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
                 // A merge into a collection in use may have been abandoned long ago.
                 let has_same_scope = restore.tenant == tenant
                     && restore.is_single_collection == collection.is_some()
-                    && restore.has_exclusions == has_exclusions;
+                    && restore.excluded_digests == excluded_digests;
                 ensure!(
                     has_same_scope || !restore.had_documents,
                     "a wider or narrower restore of backup {} to \"{}\" has not finished; select that or another backup with --backup",
@@ -203,7 +205,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let options = RestoreOptions {
         backup_id: manifest.id.clone(),
         is_single_collection: collection.is_some(),
-        has_exclusions,
+        excluded_digests,
         tenant,
         excluded_tenants,
         shards,
@@ -258,14 +260,21 @@ async fn restore_and_report(
             "A backup that ran meanwhile may be incomplete, since the location is not writable: {error}"
         ))?;
     }
-    let completes = |tenant: &Option<String>| options.tenant.is_none() || options.tenant == *tenant;
-    if status.is_some_and(|status| !status.is_finished && completes(&status.tenant)) {
-        client.finish_restore(name).await?;
+    let mut has_wider_restore = false;
+    if let Some(status) = status.filter(|status| !status.is_finished) {
+        match options.covers_tenants(backup, status.tenant.as_deref(), &status.excluded_digests) {
+            true => client.finish_restore(name).await?,
+            false => has_wider_restore = true,
+        }
     }
     for restore in repository.find_restores(client, Some(name)).await? {
-        if completes(&restore.tenant) {
-            repository.finish_restore(&restore).await?;
+        match options.covers_tenants(backup, restore.tenant.as_deref(), &restore.excluded_digests) {
+            true => repository.finish_restore(&restore).await?,
+            false => has_wider_restore = true,
         }
+    }
+    if has_wider_restore {
+        print_line(format_args!("An earlier restore of other tenants to \"{name}\" has not finished."))?;
     }
     Ok(())
 }
