@@ -611,3 +611,15 @@ def test_restore_without_a_tenant_finishes_no_restore_of_that_tenant(cluster, tm
     run_checked_command(*command, *options)
     assert len(cluster.scroll_documents(collection, tenant="acme")) == 20
     back_up(cluster, location)
+
+
+@pytest.mark.parametrize("is_reindexed", [False, True])
+def test_retention_spares_a_dropped_collection_whose_successor_has_a_first_epoch(cluster, tmp_path, is_reindexed):
+    collection = create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    cluster.send_checked(1, "DELETE", collection)
+    cluster.create_collection(first_epoch=1)
+    if is_reindexed:
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
+    back_up(cluster, tmp_path, "--keep=1")
+    assert "holds 20 documents" in run_command("check-backup", tmp_path, "--backup=1").stdout

@@ -10,12 +10,13 @@ use crate::{CollectionRoutes, Coordinator};
 impl Coordinator {
     /// Returns the page of `shard` at `cursor`, or else the first page of a new export, which reflects every write
     /// acknowledged so far. `since` is the position of an earlier export; it is ignored if it is of another collection,
-    /// shard or epoch.
+    /// shard or epoch. `is_never_restored` says that the metadata rules out that a restore created the collection.
     pub async fn export_shard(
         &self,
         routes: &CollectionRoutes,
         shard: ShardId,
         since: Option<Token>,
+        is_never_restored: bool,
         cursor: Option<&str>,
         deadline: Instant,
     ) -> Result<ExportPage> {
@@ -36,8 +37,9 @@ impl Coordinator {
                 (ExportStart::New { minimum_index }, nodes)
             }
         };
-        // Only a restored collection begins after epoch 0.
+        // A restored collection begins after epoch 0.
         let may_be_restored = match routes.generation.lineage.ancestors.first() {
+            _ if is_never_restored => false,
             Some(first) => !first.epochs.contains(&0),
             None => routes.get_group(shard).get_placement().first_epoch > 0,
         };

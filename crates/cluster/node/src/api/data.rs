@@ -71,7 +71,11 @@ impl Node {
         }
         RequestProgress::update_current(|progress| RequestProgress { may_have_effect: true, ..progress });
         let export = |entry: Arc<CollectionEntry>| async move {
-            member.coordinator.export_shard(&entry.routes, shard, since, cursor, deadline).await
+            let (state, name) = (member.catalog.get_state(), &entry.routes.name);
+            let initial_version = state.find_live_collection(name).map(|found| state.get_initial_version(found));
+            let is_never_restored =
+                initial_version >= Some(FormatVersion::V3) && !state.extension_3.restores.contains_key(name);
+            member.coordinator.export_shard(&entry.routes, shard, since, is_never_restored, cursor, deadline).await
         };
         context.run_on_collection(collection, |_| false, export).await
     }
