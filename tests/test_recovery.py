@@ -181,6 +181,31 @@ def test_recovered_restores_of_one_backup_share_no_version(tmp_path):
         assert not versions[0] & versions[1]
 
 
+def test_restore_notices_the_loss_of_its_writes(tmp_path):
+    is_recovered = False
+
+    def recover_after_bulk(request, forward):
+        nonlocal is_recovered
+        response = forward(request)
+        if "/bulk" in request.path and not is_recovered:
+            is_recovered = True
+            cluster.stop_node(3, signal.SIGTERM)
+            cluster.force_recovery(1, [3])
+        return response
+
+    with Cluster() as cluster:
+        collection, url = cluster.create_collection(shards=1), cluster.get_url()
+        cluster.write_bulk(collection, [{"id": str(index)} for index in range(100)])
+        run_checked_command("backup", tmp_path, "--url", url)
+        command = ("restore", tmp_path, "--collection=tickets", "--as=copy", "--shards=6", "--replicas=1")
+        with Proxy(cluster.get_port(1), recover_after_bulk) as proxy:
+            result = run_command(*command, "--url", proxy.url)
+        assert result.returncode == 1 and "forced recovery" in result.stderr
+        assert "has not finished" in run_command("backup", tmp_path, "--url", url, "--keep=1").stderr
+        run_checked_command(*command, "--url", url, "--merge")
+        assert len(cluster.scroll_documents("/v1/collections/copy")) == 100
+
+
 def test_session_reembedding_and_import_notice_the_loss_of_one_shard(tmp_path):
     def refuse_last_batch(request, forward):
         return ProxyResponse(403) if b'"id":"99"' in request.body else forward(request)

@@ -10,7 +10,7 @@ use raftsearch_client::model::{
     Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, RestoreStatus, WriteOptions,
     compute_tenant_digest, get_epoch, json,
 };
-use raftsearch_client::{Client, ClientError};
+use raftsearch_client::{Client, ClientError, Collection};
 
 use crate::deleted_versions::restore_deleted_versions;
 use crate::read::{read_collection, stores_tenant};
@@ -129,11 +129,12 @@ pub async fn restore_collection(
     }
     let versions_result = restore_deleted_versions(client, name, repository, backup, options).await;
     let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
+    let session = client.open_collection(name).start_session();
     let write = async |mut documents: Vec<Document>| {
         let excluded = options.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
         let removed = documents.extract_if(.., |document| excluded.contains(&document.key.tenant));
         excluded_count.fetch_add(removed.count() as u64, Ordering::Relaxed);
-        for refusal in write_documents(client, name, documents, progress).await? {
+        for refusal in write_documents(client, name, &session, documents, progress).await? {
             refused_count.fetch_add(1, Ordering::Relaxed);
             first_refusal.get_or_init(|| refusal);
         }
@@ -141,6 +142,7 @@ pub async fn restore_collection(
     };
     let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
     let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
+    confirm_writes(&session).await.context("the collection may be incomplete; repeat the command with --merge")?;
     if let Some(tenant) = tenant {
         require_tenant(repository, backup, tenant, document_count > 0).await?;
     }
@@ -152,6 +154,18 @@ pub async fn restore_collection(
     versions_result.context("the documents are complete, but not the external versions of deleted ones")?;
     let excluded = excluded_count.into_inner();
     Ok(RestoreResult { restored: document_count - excluded, excluded, omitted_synonym_count, record_error })
+}
+
+/// Fails if a write of `session` precedes a forced recovery or a rollback, or went to another collection.
+async fn confirm_writes(session: &Collection) -> Result<()> {
+    for tokens in session.get_tokens().chunk_by(|left, right| left.collection == right.collection) {
+        match session.resolve_tokens(tokens).await {
+            // Nodes of format version 1 lack that route.
+            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}
+            result => ensure!(!result?.is_empty(), "its alias has moved during the restore"),
+        }
+    }
+    Ok(())
 }
 
 async fn require_tenant(
@@ -250,10 +264,11 @@ async fn create_request(
     })
 }
 
-/// Returns a description of each document that the cluster refuses for good.
+/// Returns a description of each document that the cluster refuses for good. Adds the others' tokens to `session`.
 async fn write_documents(
     client: &Client,
     name: &str,
+    session: &Collection,
     documents: Vec<Document>,
     progress: Progress<'_>,
 ) -> Result<Vec<String>> {
@@ -280,6 +295,7 @@ async fn write_documents(
             }
         };
         progress(outcomes.len() as u64);
+        session.add_tokens(outcomes.iter().flatten().map(|result| result.token));
         for (outcome, key) in outcomes.into_iter().zip(keys.by_ref()) {
             refusals.extend(outcome.err().map(|error| format!("id {:?} of tenant {:?}: {error}", key.id, key.tenant)));
         }

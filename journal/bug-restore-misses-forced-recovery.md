@@ -1,0 +1,15 @@
+# `restore` reported success after a forced recovery had lost its writes
+
+**Found by** a model that tested the operator's tools, and wrote none of the code.
+
+**Symptom.** `recover` ran while a restore retried. The restore reported 120,000 documents, of which 80,062 existed, and `--keep 1` then deleted the complete backup.
+
+**Cause.** The restore discarded the tokens of its writes.
+
+**Fix.** It keeps them in a session, and has `resolve_tokens` check them after the last document. A refusal leaves the restore unfinished.
+Nodes of earlier releases do not compare the epochs. The external versions of deleted documents yield no token, so a recovery of a shard
+between their import and its first document is not noticed.
+
+**Test.** `test_restore_notices_the_loss_of_its_writes`, which failed before.
+
+**Cost.** One request for each collection.
