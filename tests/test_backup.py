@@ -623,3 +623,17 @@ def test_retention_spares_a_dropped_collection_whose_successor_has_a_first_epoch
         run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
     back_up(cluster, tmp_path, "--keep=1")
     assert "holds 20 documents" in run_command("check-backup", tmp_path, "--backup=1").stdout
+
+
+@pytest.mark.parametrize("options", [(), ("--collection=tickets",)], ids=str)
+def test_restore_without_a_record_in_the_location_continues_with_its_backup(cluster, tmp_path, options):
+    with Cluster(1) as source:
+        collection = create_tickets(source)
+        back_up(source, tmp_path)
+        run_refused_restore(cluster, tmp_path, *options)
+        # A read-only location has no record.
+        shutil.rmtree(tmp_path / "unfinished-restores")
+        write_tickets(source, collection, "new")
+        back_up(source, tmp_path)
+    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", *options)
+    assert cluster.scroll_documents(collection)["0"]["text"] == "refund"

@@ -55,6 +55,11 @@ pub struct RestoreStatus {
     /// The id of the collection that was backed up, or a random one if the restore left out tenants.
     #[schema(value_type = u64)]
     pub source: CollectionId,
+    /// The id of the backup, with which an interrupted restore continues.
+    pub backup: Option<String>,
+    /// Whether the restore was limited to this collection.
+    #[serde(default)]
+    pub is_single_collection: bool,
     /// The only tenant of the restore, until it has finished.
     pub tenant: Option<String>,
     /// The first 64 bits of the SHA-256 of each tenant that the command excludes, until the restore has finished.

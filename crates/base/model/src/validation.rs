@@ -35,6 +35,8 @@ impl DocumentKey {
 
 /// Bounds the metadata of an unfinished restore.
 const MAX_EXCLUSIONS: usize = 16_384;
+/// A backup's id is part of a file name.
+const MAX_BACKUP_ID_BYTES: usize = 255;
 
 impl CollectionRequest {
     /// Checks the settings that depend on neither the cluster's size nor the available analyzers.
@@ -45,6 +47,8 @@ impl CollectionRequest {
         if let Some(restore) = &self.restore {
             let tenant_length = restore.tenant.as_ref().map_or(0, String::len);
             check_limit("the byte length of `restore.tenant`", tenant_length, MAX_TENANT_BYTES)?;
+            let backup_length = restore.backup.as_ref().map_or(0, String::len);
+            check_limit("the byte length of `restore.backup`", backup_length, MAX_BACKUP_ID_BYTES)?;
             check_limit("the length of `restore.excluded_digests`", restore.excluded_digests.len(), MAX_EXCLUSIONS)?;
         }
         check_limit("`first_epoch`", self.first_epoch as usize, crate::MAX_FIRST_EPOCH as usize)?;

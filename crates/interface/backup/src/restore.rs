@@ -257,6 +257,8 @@ async fn create_request(
         first_epoch: last_epoch + 1,
         restore: Some(RestoreStatus {
             source: if is_partial { rand::random() } else { backup.get_collection_id() },
+            backup: Some(options.backup_id.clone()),
+            is_single_collection: options.is_single_collection,
             tenant: options.tenant.clone(),
             excluded_digests: options.excluded_digests.clone(),
             is_finished: false,

@@ -4,7 +4,9 @@ use anyhow::{Context, Result};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use raftsearch_client::Client;
-use raftsearch_client::model::{Change, CollectionId, DocumentKey, ErrorCode, Operation, Token, WriteOptions};
+use raftsearch_client::model::{
+    Change, CollectionId, CollectionInfo, DocumentKey, ErrorCode, Operation, Token, WriteOptions,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Repository;
@@ -34,6 +36,21 @@ pub struct UnfinishedRestore {
 }
 
 impl UnfinishedRestore {
+    /// Returns the cluster's record of the collection `name`. A restore from a read-only repository has no other.
+    pub async fn fetch_record(client: &Client, name: &str) -> Result<Option<Self>> {
+        let status = find_collection(client, name).await?.and_then(|info| info.restore);
+        let Some(status) = status.filter(|status| !status.is_finished) else { return Ok(None) };
+        Ok(status.backup.map(|backup| Self {
+            backup,
+            name: name.to_owned(),
+            tenant: status.tenant,
+            is_single_collection: status.is_single_collection,
+            excluded_digests: status.excluded_digests,
+            token: None,
+            had_documents: false,
+        }))
+    }
+
     /// Returns whether the restore wrote to the collection `name`, whose id since its last reindex is `id`, if known.
     pub(crate) async fn matches_collection(
         &self,
@@ -100,20 +117,23 @@ impl Repository {
             if name.is_some_and(|name| name != restore.name) {
                 continue;
             }
-            let info = match client.get_collection(&restore.name).await {
-                Err(error)
-                    if matches!(error.get_code(), Some(ErrorCode::CollectionNotFound | ErrorCode::Forbidden)) =>
-                {
-                    continue;
-                }
-                result => result?,
-            };
+            let Some(info) = find_collection(client, &restore.name).await? else { continue };
             let id = fetch_token(client, &restore.name, info.settings.multi_tenant).await?.collection;
             if restore.matches_collection(client, &restore.name, Some(id), info.document_count).await? {
                 found.push(restore);
             }
         }
         Ok(found)
+    }
+}
+
+/// Returns `None` if the collection `name` does not exist, or the API key does not allow it.
+async fn find_collection(client: &Client, name: &str) -> Result<Option<CollectionInfo>> {
+    match client.get_collection(name).await {
+        Err(error) if matches!(error.get_code(), Some(ErrorCode::CollectionNotFound | ErrorCode::Forbidden)) => {
+            Ok(None)
+        }
+        result => Ok(Some(result?)),
     }
 }
 

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use raftsearch_backup::{
-    BackupOptions, BackupResult, CollectionBackup, Manifest, Repository, RestoreOptions, check_backup, create_backup,
-    restore_aliases, restore_collection,
+    BackupOptions, BackupResult, CollectionBackup, Manifest, Repository, RestoreOptions, UnfinishedRestore,
+    check_backup, create_backup, restore_aliases, restore_collection,
 };
 use raftsearch_client::Client;
 use raftsearch_client::model::compute_tenant_digest;
@@ -174,8 +174,19 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     let excluded_digests = BTreeSet::from_iter(exclude_tenant.iter().map(|tenant| compute_tenant_digest(tenant)));
     let (mut selection, excluded_digests) = (source.backup, Vec::from_iter(excluded_digests));
     if may_merge && selection.is_none() {
+        let mut restores = repository.find_restores(&client, target_name).await?;
+        let names = match target_name {
+            Some(name) => vec![name.to_owned()],
+            None if restores.iter().any(|restore| !restore.is_single_collection) => Vec::new(),
+            None => repository.find_backup(None, None).await?.collections.into_keys().collect(),
+        };
+        for name in names {
+            if restores.iter().all(|restore| restore.name != name) {
+                restores.extend(UnfinishedRestore::fetch_record(&client, &name).await?);
+            }
+        }
         // An interrupted restore continues with its own backup, whichever were added since. A wider one is no continuation.
-        for restore in repository.find_restores(&client, target_name).await? {
+        for restore in restores {
             if (target_name.is_some() || !restore.is_single_collection)
                 && (restore.tenant.is_none() || restore.tenant == tenant)
             {
