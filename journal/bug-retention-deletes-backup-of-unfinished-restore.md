@@ -9,7 +9,8 @@ read. `--merge` could not continue.
 
 **Fix.** `--keep` spares the backup of each restore whose collection it left out. Sparing those of all records was
 rejected: an abandoned restore into another cluster would keep a backup, and its erased tenants, without any message. So
-a backup whose cluster or `--collection` lacks the restored collection still deletes as `--keep` says.
+a backup whose cluster or `--collection` lacks the restored collection still deleted as `--keep` says, until
+[a later fix](bug-retention-ignores-restore-to-other-cluster.md).
 
 **Test.** `test_retention_spares_the_backup_of_an_unfinished_restore`.
 

@@ -637,3 +637,19 @@ def test_restore_without_a_record_in_the_location_continues_with_its_backup(clus
         back_up(source, tmp_path)
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", *options)
     assert cluster.scroll_documents(collection)["0"]["text"] == "refund"
+
+
+@pytest.mark.parametrize("name", ["tickets", "old"])
+def test_retention_spares_the_backup_of_an_unfinished_restore_to_another_cluster(cluster, tmp_path, name):
+    options = ("--collection=tickets", f"--as={name}")
+    with Cluster(1) as source:
+        create_tickets(source)
+        back_up(source, tmp_path)
+        run_refused_restore(cluster, tmp_path, *options)
+        back_up(source, tmp_path, "--keep=1")
+        run_checked_command("reindex", "tickets", "--shards=2", "--url", source.get_url())
+        back_up(source, tmp_path, "--keep=1")
+        run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", *options)
+        assert len(cluster.scroll_documents(f"/v1/collections/{name}")) == 20
+        back_up(source, tmp_path, "--keep=1")
+    assert len(list(tmp_path.glob("manifests/*"))) == 1

@@ -103,9 +103,14 @@ pub async fn create_backup(
         }
         collections.insert(name, backup);
     }
-    // A restore under another name can need a backup of these collections.
+    // A restore to another cluster or under another name can need a backup of these collections.
     for restore in repository.read_restores().await?.0 {
-        if !collections.contains_key(&restore.name) && !omitted_collections.contains(&restore.name) {
+        let source_id = restore.source.as_ref().map(|(_, token)| token.collection);
+        if collections.values().any(|backup| Some(backup.get_collection_id()) == source_id)
+            || restore.is_from_cluster(client).await
+        {
+            unfinished_restores.push(restore);
+        } else if !collections.contains_key(&restore.name) && !omitted_collections.contains(&restore.name) {
             let may_continue = match client.get_collection(&restore.name).await {
                 Ok(info) => {
                     restore.matches_collection(client, &restore.name, None, info.document_count).await.unwrap_or(true)

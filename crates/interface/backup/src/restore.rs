@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use raftsearch_client::model::{
-    Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, RestoreStatus, WriteOptions,
-    compute_tenant_digest, get_epoch, json,
+    Change, CollectionRequest, CollectionSettings, Document, Error, ErrorCode, Operation, RestoreStatus, Token,
+    WriteOptions, compute_tenant_digest, get_epoch, json,
 };
 use raftsearch_client::{Client, ClientError, Collection};
 
@@ -75,7 +75,7 @@ pub struct RestoreResult {
 pub async fn restore_collection(
     client: &Client,
     repository: &Repository,
-    backup: &CollectionBackup,
+    (source_name, backup): (&str, &CollectionBackup),
     name: &str,
     options: &RestoreOptions,
     progress: Progress<'_>,
@@ -89,7 +89,10 @@ pub async fn restore_collection(
     if let Some(tenant) = tenant {
         require_tenant(repository, backup, tenant, stores_tenant(repository, backup, tenant).await?).await?;
     }
-    let mut record_error = None;
+    let may_have_source = source_name != name
+        && client.list_collections().await.is_ok_and(|names| names.iter().any(|listed| listed == source_name));
+    let source = (!may_have_source).then(|| (source_name.to_owned(), backup.shards[0].position));
+    let (record, mut record_error) = (create_record(name, source, options), None);
     match client.get_collection(name).await {
         Ok(_) if !options.may_merge => bail!("it exists; drop it, restore under another name, or pass --merge"),
         Ok(existing) => {
@@ -113,17 +116,14 @@ pub async fn restore_collection(
                 // An API key that is limited to tenants cannot identify the collection.
                 Err(error) if crate::get_error_code(&error) == Some(ErrorCode::Forbidden) => {}
                 token => {
-                    let record = UnfinishedRestore {
-                        token: Some(token?),
-                        had_documents: existing.document_count > 0,
-                        ..create_record(name, options)
-                    };
+                    let record =
+                        UnfinishedRestore { token: Some(token?), had_documents: existing.document_count > 0, ..record };
                     record_error = repository.record_restore(&record).await.err();
                 }
             }
         }
         Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
-            record_error = create_collection(client, repository, backup, name, options).await?;
+            record_error = create_collection(client, repository, backup, record, options).await?;
         }
         Err(error) => return Err(error.into()),
     }
@@ -193,7 +193,7 @@ pub async fn restore_aliases<'a>(client: &Client, backup: &'a CollectionBackup, 
     Ok(taken)
 }
 
-fn create_record(name: &str, options: &RestoreOptions) -> UnfinishedRestore {
+fn create_record(name: &str, source: Option<(String, Token)>, options: &RestoreOptions) -> UnfinishedRestore {
     UnfinishedRestore {
         backup: options.backup_id.clone(),
         name: name.to_owned(),
@@ -201,6 +201,7 @@ fn create_record(name: &str, options: &RestoreOptions) -> UnfinishedRestore {
         is_single_collection: options.is_single_collection,
         excluded_digests: options.excluded_digests.clone(),
         token: None,
+        source,
         had_documents: false,
     }
 }
@@ -210,11 +211,11 @@ async fn create_collection(
     client: &Client,
     repository: &Repository,
     backup: &CollectionBackup,
-    name: &str,
+    record: UnfinishedRestore,
     options: &RestoreOptions,
 ) -> Result<Option<anyhow::Error>> {
     let request = create_request(client, backup, options).await?;
-    let record = create_record(name, options);
+    let name = &record.name;
     let mut record_error = repository.record_restore(&record).await.err();
     let creation = match client.create_collection(name, &request).await {
         // Nodes of earlier releases refuse the field `restore`.

@@ -31,6 +31,10 @@ pub struct UnfinishedRestore {
     pub excluded_digests: Vec<u64>,
     /// Tells the collection from others of its name, in any cluster. It is known before the first document is written.
     pub(crate) token: Option<Token>,
+    /// The name and a token of the collection that was backed up, unless it may exist beside the restored one.
+    /// A cluster that has it cannot tell whether the restore was abandoned.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) source: Option<(String, Token)>,
     /// Whether the collection had documents, so that its backups continue.
     pub had_documents: bool,
 }
@@ -47,6 +51,7 @@ impl UnfinishedRestore {
             is_single_collection: status.is_single_collection,
             excluded_digests: status.excluded_digests,
             token: None,
+            source: None,
             had_documents: false,
         }))
     }
@@ -62,18 +67,19 @@ impl UnfinishedRestore {
         match self.token {
             None => Ok(self.name == name && document_count == 0),
             Some(token) if Some(token.collection) == id || self.name != name => Ok(Some(token.collection) == id),
-            Some(token) => match client.open_collection(name).resolve_tokens(&[token]).await {
-                // Nodes of format version 1 have neither that route nor reindexes.
-                Err(error) if matches!(error.get_code(), Some(ErrorCode::InvalidToken | ErrorCode::NotFound)) => {
-                    Ok(false)
-                }
-                // An alias leaves out another collection's token.
-                result => Ok(!result?.is_empty()),
-            },
+            Some(token) => has_issued_token(client, name, token).await,
         }
     }
 
-    fn get_path(&self) -> Result<Path> {
+    /// Returns whether the restore went from the cluster of `client` to another one, as far as that is known.
+    pub(crate) async fn is_from_cluster(&self, client: &Client) -> bool {
+        let Some((name, token)) = &self.source else { return false };
+        let result = has_issued_token(client, name, *token).await;
+        result.unwrap_or_else(|error| crate::get_error_code(&error) != Some(ErrorCode::CollectionNotFound))
+    }
+
+    /// Returns the path of the record in its repository.
+    pub fn get_path(&self) -> Result<Path> {
         Ok(Path::from_iter([RESTORES, &compute_checksum(&serde_json::to_vec(self)?)]))
     }
 }
@@ -124,6 +130,15 @@ impl Repository {
             }
         }
         Ok(found)
+    }
+}
+
+async fn has_issued_token(client: &Client, name: &str, token: Token) -> Result<bool> {
+    match client.open_collection(name).resolve_tokens(&[token]).await {
+        // Nodes of format version 1 have neither that route nor reindexes.
+        Err(error) if matches!(error.get_code(), Some(ErrorCode::InvalidToken | ErrorCode::NotFound)) => Ok(false),
+        // An alias leaves out another collection's token.
+        result => Ok(!result?.is_empty()),
     }
 }
 

@@ -113,10 +113,12 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
             create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
         drop(progress_bar);
         print_line(format_backups(&manifest))?;
-        for (name, id) in
-            BTreeSet::from_iter(unfinished_restores.iter().map(|restore| (&restore.name, &restore.backup)))
-        {
-            print_line(format_args!("Backup {id} is retained for an unfinished restore to \"{name}\"."))?;
+        let mut reported_paths = BTreeSet::new();
+        for restore @ UnfinishedRestore { name, backup: id, .. } in &unfinished_restores {
+            let path = restore.get_path()?;
+            if reported_paths.insert(path.clone()) {
+                print_line(format_args!("Backup {id} is retained for an unfinished restore to \"{name}\" ({path})."))?;
+            }
         }
         if let Some((manifest, kept_count)) = manifest.zip(keep) {
             let deleted_count =
@@ -225,9 +227,10 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         concurrency: source.transfer.concurrency.get(),
     };
     let mut errors = Vec::new();
-    for (name, backup) in &manifest.collections {
-        let (name, has_own_name) = (new_name.as_ref().unwrap_or(name), new_name.is_none());
-        let result = restore_and_report(&client, &repository, backup, name, has_own_name, &options).await;
+    for (source_name, backup) in &manifest.collections {
+        let (name, has_own_name) = (new_name.as_ref().unwrap_or(source_name), new_name.is_none());
+        let result =
+            restore_and_report(&client, &repository, (source_name, backup), name, has_own_name, &options).await;
         errors.extend(result.with_context(|| format!("cannot restore collection \"{name}\"")).err());
     }
     if !errors.is_empty() {
@@ -239,14 +242,15 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
 async fn restore_and_report(
     client: &Client,
     repository: &Repository,
-    backup: &CollectionBackup,
+    (source_name, backup): (&str, &CollectionBackup),
     name: &str,
     has_own_name: bool,
     options: &RestoreOptions,
 ) -> Result<()> {
     let progress_bar = create_progress_bar()?;
     let result =
-        restore_collection(client, repository, backup, name, options, &|count| progress_bar.inc(count)).await?;
+        restore_collection(client, repository, (source_name, backup), name, options, &|count| progress_bar.inc(count))
+            .await?;
     drop(progress_bar);
     print_line(format_args!("Restored {} documents of backup {} to \"{name}\".", result.restored, options.backup_id))?;
     if result.excluded > 0 {
