@@ -653,3 +653,25 @@ def test_retention_spares_the_backup_of_an_unfinished_restore_to_another_cluster
         assert len(cluster.scroll_documents(f"/v1/collections/{name}")) == 20
         back_up(source, tmp_path, "--keep=1")
     assert len(list(tmp_path.glob("manifests/*"))) == 1
+
+
+@pytest.mark.parametrize("names", [["tickets"], ["articles", "tickets"]], ids=str)
+def test_continued_restore_omits_no_refused_collection(cluster, tmp_path, names):
+    def refuse_creation(request, forward):
+        is_refused = request.method == "PUT" and "/tickets" in request.path
+        return create_error(413, "too_large") if is_refused else forward(request)
+
+    collections = [create_tickets(cluster, name) for name in names]
+    back_up(cluster, tmp_path)
+    for collection in collections:
+        cluster.send_checked(1, "DELETE", collection)
+    create_tickets(cluster, "other")
+    with Proxy(cluster.get_port(1), refuse_creation) as proxy:
+        assert run_command("restore", tmp_path, "--url", proxy.url).returncode == 1
+    back_up(cluster, tmp_path, "--keep=1")
+    command = ("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+    assert 'has not created the collections ["tickets"]' in run_command(*command).stderr
+    run_checked_command(*command, "--backup=1")
+    assert len(cluster.scroll_documents(collections[-1])) == 20
+    cluster.send_checked(1, "DELETE", collections[-1])
+    run_checked_command(*command)

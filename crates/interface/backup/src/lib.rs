@@ -10,6 +10,7 @@
 //! objects/<SHA-256>         gzipped JSON Lines of documents or deleted versions, sorted fingerprints, or synonyms
 //! excluded-tenants/<SHA-256> a tenant that restores leave out
 //! unfinished-restores/<SHA-256> a collection that a restore is filling
+//! unfinished-restores/backup-<id> a backup whose restore has not created every collection
 //! lock                      held by the running backup
 //! ```
 //!
@@ -34,6 +35,7 @@ mod restore;
 mod shard_writer;
 mod synonyms;
 mod unfinished;
+mod whole_restores;
 
 use std::collections::BTreeMap;
 

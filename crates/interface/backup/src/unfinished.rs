@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Repository;
 use crate::repository::compute_checksum;
 
-const RESTORES: &str = "unfinished-restores";
+pub(crate) const RESTORES: &str = "unfinished-restores";
 
 /// A collection that a restore has begun to write and not completed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,6 +107,7 @@ impl Repository {
         for name in self.list_directory(RESTORES).await? {
             let path = Path::from_iter([RESTORES, &name]);
             match self.read_file(&path).await?.filter(|content| !content.is_empty()) {
+                Some(_) if name.starts_with(crate::whole_restores::FILE_PREFIX) => {}
                 Some(content) => {
                     restores.push(serde_json::from_slice(&content).with_context(|| format!("{path} is damaged"))?)
                 }
@@ -143,7 +144,7 @@ async fn has_issued_token(client: &Client, name: &str, token: Token) -> Result<b
 }
 
 /// Returns `None` if the collection `name` does not exist, or the API key does not allow it.
-async fn find_collection(client: &Client, name: &str) -> Result<Option<CollectionInfo>> {
+pub(crate) async fn find_collection(client: &Client, name: &str) -> Result<Option<CollectionInfo>> {
     match client.get_collection(name).await {
         Err(error) if matches!(error.get_code(), Some(ErrorCode::CollectionNotFound | ErrorCode::Forbidden)) => {
             Ok(None)

@@ -212,6 +212,10 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         "backup {} holds no collection; select another with --backup",
         manifest.id
     );
+    let is_whole = collection.is_none();
+    if is_whole && may_merge && selection.is_none() {
+        repository.check_whole_restores(&client, &manifest).await?;
+    }
     manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
     let mut excluded_tenants = repository.read_excluded_tenants().await?;
     exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
@@ -226,6 +230,10 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         may_merge,
         concurrency: source.transfer.concurrency.get(),
     };
+    // Between two collections, neither has a record.
+    if manifest.collections.len() > 1 {
+        repository.record_whole_restore(&manifest).await;
+    }
     let mut errors = Vec::new();
     for (source_name, backup) in &manifest.collections {
         let (name, has_own_name) = (new_name.as_ref().unwrap_or(source_name), new_name.is_none());
@@ -233,6 +241,11 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
             restore_and_report(&client, &repository, (source_name, backup), name, has_own_name, &options).await;
         errors.extend(result.with_context(|| format!("cannot restore collection \"{name}\"")).err());
     }
+    if is_whole && manifest.collections.len() == 1 && !errors.is_empty() {
+        repository.record_whole_restore(&manifest).await;
+    }
+    // The location may be read-only. A record that stays only makes a later `--merge` ask for `--backup`.
+    repository.finish_whole_restores(&client, is_whole && errors.is_empty()).await.ok();
     if !errors.is_empty() {
         bail!(Vec::from_iter(errors.iter().map(crate::describe_error)).join("\n"));
     }
