@@ -7,9 +7,9 @@
 **Cause.** The restore discarded the tokens of its writes.
 
 **Fix.** It keeps them in a session, and has `resolve_tokens` check them after the last document. A refusal leaves the restore unfinished.
-Nodes of earlier releases do not compare the epochs. The external versions of deleted documents yield no token, so a recovery of a shard
-between their import and its first document is not noticed.
+Nodes of earlier releases do not compare the epochs. The external versions of deleted documents yield no token, so they are imported again
+before that check if the epoch of any token may be that of a recovery.
 
-**Test.** `test_restore_notices_the_loss_of_its_writes`, which failed before.
+**Test.** `test_restore_notices_the_loss_of_its_writes` and `test_restore_imports_the_deleted_versions_that_a_recovery_lost`, which failed before.
 
-**Cost.** One request for each collection.
+**Cost.** One request for each collection. A merge into a restored, reindexed or recovered collection imports those versions twice.

@@ -206,6 +206,30 @@ def test_restore_notices_the_loss_of_its_writes(tmp_path):
         assert len(cluster.scroll_documents("/v1/collections/copy")) == 100
 
 
+def test_restore_imports_the_deleted_versions_that_a_recovery_lost(tmp_path):
+    is_recovered = False
+
+    def recover_before_bulk(request, forward):
+        nonlocal is_recovered
+        if "/bulk" in request.path and not is_recovered:
+            is_recovered = True
+            cluster.stop_node(3, signal.SIGTERM)
+            cluster.force_recovery(1, [3])
+        return forward(request)
+
+    deletions = [{"op": "delete", "id": f"deleted-{index}", "external_version": 5} for index in range(100)]
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=1)
+        cluster.write_bulk(collection, [*deletions, *({"id": str(index)} for index in range(100))])
+        run_checked_command("backup", tmp_path, "--url", cluster.get_url())
+        options = ("--collection=tickets", "--as=copy", "--shards=6", "--replicas=1")
+        with Proxy(cluster.get_port(1), recover_before_bulk) as proxy:
+            run_checked_command("restore", tmp_path, *options, "--url", proxy.url)
+        path = "/v1/collections/copy/bulk?timeout_ms=30000"
+        items = cluster.send_checked(1, "POST", path, encode_lines(deletions))["items"]
+        assert {item.get("error", {}).get("code") for item in items} == {"version_conflict"}
+
+
 def test_session_reembedding_and_import_notice_the_loss_of_one_shard(tmp_path):
     def refuse_last_batch(request, forward):
         return ProxyResponse(403) if b'"id":"99"' in request.body else forward(request)

@@ -93,6 +93,7 @@ pub async fn restore_collection(
         && client.list_collections().await.is_ok_and(|names| names.iter().any(|listed| listed == source_name));
     let source = (!may_have_source).then(|| (source_name.to_owned(), backup.shards[0].position));
     let (record, mut record_error) = (create_record(name, source, options), None);
+    let mut unrecovered_epoch = 0;
     match client.get_collection(name).await {
         Ok(_) if !options.may_merge => bail!("it exists; drop it, restore under another name, or pass --merge"),
         Ok(existing) => {
@@ -124,10 +125,11 @@ pub async fn restore_collection(
         }
         Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => {
             record_error = create_collection(client, repository, backup, record, options).await?;
+            unrecovered_epoch = compute_first_epoch(backup);
         }
         Err(error) => return Err(error.into()),
     }
-    let versions_result = restore_deleted_versions(client, name, repository, backup, options).await;
+    let mut versions_result = restore_deleted_versions(client, name, repository, backup, options).await;
     let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
     let session = client.open_collection(name).start_session();
     let write = async |mut documents: Vec<Document>| {
@@ -142,6 +144,10 @@ pub async fn restore_collection(
     };
     let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
     let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
+    // The import of versions yields no token, and a forced recovery may have preceded a shard's first document.
+    if session.get_tokens().iter().any(|token| get_epoch(token.index) != unrecovered_epoch) {
+        versions_result = restore_deleted_versions(client, name, repository, backup, options).await;
+    }
     confirm_writes(&session).await.context("the collection may be incomplete; repeat the command with --merge")?;
     if let Some(tenant) = tenant {
         require_tenant(repository, backup, tenant, document_count > 0).await?;
@@ -234,6 +240,10 @@ async fn create_collection(
     Ok(creation.map(|_| record_error)?)
 }
 
+fn compute_first_epoch(backup: &CollectionBackup) -> u64 {
+    backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0) + 1
+}
+
 async fn create_request(
     client: &Client,
     backup: &CollectionBackup,
@@ -245,7 +255,6 @@ async fn create_request(
         Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => replicas,
         result => result?.len() as u32,
     };
-    let last_epoch = backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0);
     let is_partial = options.tenant.is_some() || !options.excluded_digests.is_empty();
     Ok(CollectionRequest {
         dimensions,
@@ -255,7 +264,7 @@ async fn create_request(
         multi_tenant,
         analyzer,
         field_weights,
-        first_epoch: last_epoch + 1,
+        first_epoch: compute_first_epoch(backup),
         restore: Some(RestoreStatus {
             source: if is_partial { rand::random() } else { backup.get_collection_id() },
             backup: Some(options.backup_id.clone()),
