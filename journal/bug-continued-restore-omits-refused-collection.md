@@ -1,4 +1,4 @@
-# A continued restore succeeded without a collection that its first attempt could not create
+# A continued restore succeeded without a collection that its first attempt could not create (partly open)
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -10,6 +10,6 @@
 missing, `--merge` of a newer backup names it and asks for `--backup`. Selecting the recorded backup was rejected: the record cannot identify its cluster,
 so an abandoned restore would write an old backup over another cluster's documents. A read-only location has no such record.
 
-**Test.** `test_continued_restore_omits_no_refused_collection`, which failed before.
+**Test.** `test_continued_restore_omits_no_refused_collection`, which failed before. The read-only case is an expected failure in `test_interrupted_restores.py`.
 
 **Cost.** Two uploads for each restore of several collections. After an abandoned restore, another cluster that lacks one of its collections needs `--backup` once.

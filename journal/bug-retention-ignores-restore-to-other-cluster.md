@@ -1,4 +1,4 @@
-# `--keep` deleted the backup of an unfinished restore to another cluster
+# `--keep` deleted the backup of an unfinished restore to another cluster (partly open)
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -10,6 +10,7 @@
 that has the identified collection spares the backup, and prints the record's file. Sparing the backups of all records was rejected: dropping a
 half-restored collection would keep its backup for good.
 
-**Test.** `test_retention_spares_the_backup_of_an_unfinished_restore_to_another_cluster`, which failed before.
+**Test.** `test_retention_spares_the_backup_of_an_unfinished_restore_to_another_cluster`, which failed before. The case of a collection
+of the original name is an expected failure in `test_interrupted_restores.py`.
 
 **Cost.** An abandoned restore to another cluster keeps one backup, with its erased tenants, until the record is deleted.

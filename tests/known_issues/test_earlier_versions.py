@@ -139,6 +139,17 @@ def test_filter_matches_a_wide_integer_of_the_first_release():
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no restore")
+def test_retention_spares_a_dropped_collection_whose_successor_has_a_first_epoch_at_version_2(tmp_path):
+    with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
+        collection, arguments = cluster.create_collection(), (tmp_path, "--url", cluster.get_url())
+        run_checked_command("backup", *arguments)
+        cluster.send_checked(1, "DELETE", collection)
+        cluster.create_collection(first_epoch=1)
+        run_checked_command("backup", *arguments, "--keep=1")
+        assert run_command("check-backup", tmp_path, "--backup=1").returncode == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the metadata of version 2 records no restore")
 def test_retention_spares_the_tenants_that_a_restore_left_out_at_version_2(tmp_path):
     with Cluster(1, environment=HELD_AT_VERSION_2) as cluster:
         collection, arguments = cluster.create_collection(multi_tenant=True), (tmp_path, "--url", cluster.get_url())
