@@ -391,6 +391,10 @@ impl ShardStateMachine {
             return Ok(earlier.into_output().unwrap_or(Output::Dropped));
         }
         if let Some(output) = earlier.find_final_output(&write.operations) {
+            // A fenced attempt may have lines that another collection has applied.
+            if output == Output::IdempotencyConflict && write.origin.is_fenced(&self.idempotency)? {
+                return Ok(Output::Dropped);
+            }
             self.deduplicated_writes.increment(1);
             write.record_name(&mut self.idempotency, earlier);
             return Ok(output);

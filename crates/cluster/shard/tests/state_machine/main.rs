@@ -1,5 +1,6 @@
 //! The semantics of writes, and their survival through checkpoints.
 
+mod aliases;
 mod appends;
 mod external_versions;
 mod feed;
