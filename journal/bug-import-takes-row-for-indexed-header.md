@@ -14,7 +14,8 @@ title.
 names, or two with a column of the mapping. `unnamed_inner_column_does_not_make_a_row_the_header` tests it. A title of that shape is refused too, if it is directly above a header of its width that has only one column of the mapping.
 
 **Still open.** `number,,,body` has the form of the title `Tickets,,,2024-01-01`, and so has a header whose last column is unnamed. A first row with the cell `text` then becomes the header,
-and the exit status is 0. Refusing such files would refuse ordinary titles. The same cell in a later row is refused. `test_import_takes_no_row_for_the_header_below_an_unnamed_column` is an expected failure.
+and the exit status is 0. Refusing such files would refuse ordinary titles. The same cell in a later row is refused.
+`lang,type,,text` has the form of the title `Format,Text,,2024-01-01`, so one of its first three rows replaces it if that is full and has the cells `id` and `text`. `test_import_takes_no_row_for_the_header_below_an_unnamed_column` is an expected failure.
 
 **Test.** `unnamed_index_column_does_not_make_a_row_the_header`.
 

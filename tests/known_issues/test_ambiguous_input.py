@@ -24,7 +24,8 @@ def test_import_reads_two_rows_or_refuses_the_file(tmp_path, content):
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a header with an unnamed column also reads as a title")
-def test_import_takes_no_row_for_the_header_below_an_unnamed_column(tmp_path):
-    (tmp_path / "rows.csv").write_text("number,,,body\n1,x,text,first\n2,y,mail,second\n3,z,mail,third\n")
+@pytest.mark.parametrize("first_lines", ["number,,,body\n1,x,text,first", "lang,type,,text\nid,text,x,first"])
+def test_import_takes_no_row_for_the_header_below_an_unnamed_column(tmp_path, first_lines):
+    (tmp_path / "rows.csv").write_text(f"{first_lines}\n2,y,mail,second\n3,z,mail,third\n")
     result = run_command("import", "tickets", tmp_path / "rows.csv", "--dry-run")
     assert len(result.stdout.splitlines()) == (3 if result.returncode == 0 else 0)
