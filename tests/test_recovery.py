@@ -14,7 +14,7 @@ from support.cluster import Cluster
 from support.disks import inject_fault
 from support.network import PartitionableCluster, list_cut_links
 from support.proxy import Proxy, ProxyResponse
-from support.requests import encode_lines
+from support.requests import encode_json, encode_lines
 from support.system import poll_until, run_checked_command, run_command, wait_until
 
 
@@ -27,6 +27,33 @@ def test_recreated_shards_begin_at_the_cluster_version():
         cluster.force_recovery(1, [3])
         nodes = wait_until(lambda: cluster.read_json("/v1/cluster/upgrade"))["nodes"]
         assert [node["versions"]["outdated_replicas"] for node in nodes[:2]] == [0, 0]
+
+
+def test_recovery_accepts_a_lost_node_whose_drain_it_completes():
+    with Cluster(4) as cluster:
+        cluster.create_collection(shards=4, replicas=1)
+        cluster.wait_until_green()
+        cluster.stop_node(4)
+        wait_until(lambda: cluster.send(1, "DELETE", "/v1/cluster/nodes/4").status == 200)
+        command = ("recover", "--lost-nodes=4", "--accept-data-loss", "--url", cluster.get_url())
+        wait_until(lambda: "tickets" in run_command(*command).stdout)
+        wait_until(lambda: len(cluster.read_json("/v1/cluster").get("nodes", [])) == 3)
+        run_checked_command(*command)
+
+
+def test_recover_prints_the_groups_of_an_attempt_that_failed():
+    message = (
+        "the recovery is incomplete: node 2 did not answer; repeat the request; "
+        "shard 0 of notes is recovered, and may have lost the versions above 7"
+    )
+    responses = [ProxyResponse(504, encode_json({"error": {"code": "outcome_unknown", "message": message}}))]
+
+    def fail_once(request, forward):
+        return responses.pop() if responses and request.method == "POST" else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), fail_once) as proxy:
+        result = run_command("recover", "--accept-data-loss", "--url", proxy.url)
+        assert (result.returncode, "notes is recovered" in result.stdout) == (0, True)
 
 
 def test_plan_omits_the_shards_that_a_reindex_is_creating():

@@ -93,6 +93,9 @@ impl Error {
     /// Ends the message of a write that does not fit an alias's current collection. Another attempt may fit another one.
     pub const ALIAS_REJECTION_SUFFIX: &str = " (in the alias's current collection)";
 
+    /// Follows each group that a failed recovery has recovered. The report of a repeated request omits that group.
+    pub const RECOVERED_GROUP_INFIX: &str = " is recovered, and may have lost the versions above ";
+
     /// The start of the message by which clients tell the `not_found` of a path from that of a document, in every release.
     pub const UNKNOWN_ROUTE_PREFIX: &str = "no route has the path";
 

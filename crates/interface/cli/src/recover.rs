@@ -27,8 +27,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let Arguments { lost_nodes, damaged_nodes, source_node, accept_data_loss, connection } = arguments;
     let client = connection.create_client(INTERACTIVE_RETRY_TIMEOUT)?;
-    let report =
-        client.force_recovery(&RecoveryRequest { lost_nodes, damaged_nodes, accept_data_loss, source_node }).await?;
+    let request = RecoveryRequest { lost_nodes, damaged_nodes, accept_data_loss, source_node };
+    let report = loop {
+        match client.force_recovery(&request).await {
+            Err(error) if error.has_recovered_groups() => print_line(format_args!("{error}\nRepeating the request."))?,
+            result => break result?,
+        }
+    };
     if !report.groups.is_empty() {
         print_groups(&report)?;
     } else if report.skipped.is_empty() {

@@ -174,6 +174,7 @@ impl Client {
     }
 
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.
+    /// An error that [has recovered groups](crate::ClientError::has_recovered_groups) is not retried.
     pub async fn force_recovery(&self, request: &RecoveryRequest) -> Result<RecoveryReport> {
         self.call(Method::POST, "/v1/cluster/recovery".to_owned(), json::encode(request)).await
     }

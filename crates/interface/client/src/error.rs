@@ -41,6 +41,11 @@ impl ClientError {
         }
     }
 
+    /// Returns whether this is a failed recovery that names recovered groups, which no later report does.
+    pub fn has_recovered_groups(&self) -> bool {
+        matches!(self, Self::Api(error) if error.message.contains(Error::RECOVERED_GROUP_INFIX))
+    }
+
     /// Returns whether the same request may succeed later or through another node.
     pub fn is_transient(&self) -> bool {
         use ErrorCode::*;

@@ -121,7 +121,7 @@ pub(crate) async fn send_mutation<T>(
             lost_attempt = Some(ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, message)));
         }
         was_unknown |= is_unknown(&error);
-        if !backoff.wait(&failure).await {
+        if error.has_recovered_groups() || !backoff.wait(&failure).await {
             return Err(if was_unknown && !is_unknown(&error) { create_unknown_error(&error) } else { error });
         }
     }

@@ -164,7 +164,7 @@ pub(crate) async fn recover_groups(
         // The report of the repeated request omits these groups.
         for group in &groups {
             let (name, index) = (plan::format_group(group), group.last_kept_index);
-            message += &format!("; {name} is recovered, and may have lost the versions above {index}");
+            message += &format!("; {name}{}{index}", Error::RECOVERED_GROUP_INFIX);
         }
         Error::new(ErrorCode::OutcomeUnknown, message)
     })

@@ -64,8 +64,9 @@ pub(super) fn plan_recovery(
         return Err(Error::invalid_request(format!("`source_node` is {node}, which is not a running node")));
     }
     let is_unfinished = get_epoch(state.next_group) < get_epoch(state.index);
-    // The metadata that this request has kept may lack a lost node.
-    if let Some(node) = request.lost_nodes.iter().find(|node| !is_unfinished && !state.nodes.contains_key(node)) {
+    // The metadata that this request has kept may lack a lost node, and a recovered group can complete its drain.
+    let is_known = |node: &NodeId| state.nodes.contains_key(node) || state.removed_nodes.contains_key(node);
+    if let Some(node) = request.lost_nodes.iter().find(|node| !is_unfinished && !is_known(node)) {
         return Err(Error::invalid_request(format!(
             "`lost_nodes` contains {node}, which is not a node of the cluster"
         )));
