@@ -10,7 +10,10 @@ cluster's fourth node. The original founders then quarantined their data at thei
 **Fix.** The mount identity also has the disk's sequence number from sysfs, which a kernel never reuses, and the file system's id, for snapshots
 without a block device of their own. Only ext4 on loop devices was tried.
 
-**Test.** `test_clones_under_the_device_number_of_their_originals_do_not_replace_them`. The fix has had no independent test.
+**Test.** `test_clones_under_the_device_number_of_their_originals_do_not_replace_them`.
 
 **Cost and limits.** Nodes that move together look like clones after their disks were attached again. There is no sequence number before Linux 5.15 or
 without `/sys`, and a virtual machine that was cloned with its memory has the same one. The test's case without `/sys` is an expected failure.
+
+**Independent test.** A model that wrote none of the fix started clones of three founders beside two joined nodes, after a kill and after a power loss. They did not
+join within 15 s, and the originals returned with all documents. Founders that only changed their addresses rejoined.

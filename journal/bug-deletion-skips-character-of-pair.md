@@ -1,6 +1,6 @@
 # A deletion of `3月` deleted `3个月`
 
-**Found by** a model that tested other testers' fixes, and wrote none of them. It wrote this fix, which has had no independent test.
+**Found by** a model that tested other testers' fixes, and wrote none of them. It wrote this fix.
 
 **Symptom.** `T恤` deleted `T 体恤`, and `[SPAM]*` deleted `[NOT SPAM]`.
 
@@ -14,3 +14,6 @@ kept its closing bracket, but not its opening one.
 **Cost.** None.
 
 Searches had [the same fault](bug-phrase-skips-character.md).
+
+**Independent test.** A model that wrote none of the fix ran 800 deletions of random Chinese, Thai and Latin words at cluster versions 2 and 3. None skipped a
+character or spared a text with its word. It tried no brackets.

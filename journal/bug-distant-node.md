@@ -11,9 +11,12 @@ before that one's first message arrives, and the next leader transfers the leade
 
 **Fix.** Health and `safe_to_stop` give that read 1 s. `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_300_ms` failed before.
 
-**Cost.** Without a metadata majority, `safe_to_stop` can take 1 s instead of 0.5 s. No other model has tested the fix.
+**Cost.** Without a metadata majority, `safe_to_stop` can take 1 s instead of 0.5 s.
 
 **Failed attempt.** Voters waited 350 ms after the vote of a transfer. The failovers ended, but the distant node then kept its leaderships: every write of its shards took 0.5 s,
 and a reindex that had ended within 5 s did not in 30 s. It was undone.
 
 **Still open.** `a_transfer_to_a_distant_voter_completes` and `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` are expected failures. The reindex has no test of its own.
+
+**Independent test.** A model that wrote none of the fix gave each of three idle nodes a round trip of 150, 250 and 350 ms in turn. All 207 health responses were
+green. Without a majority, health was red and `safe_to_stop` false after 1 s.

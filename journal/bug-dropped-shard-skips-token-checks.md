@@ -8,4 +8,7 @@
 
 **Test.** `test_token_beyond_the_log_does_not_resolve_when_its_shard_is_dropped`, which failed before. Without faults, all 5,732 requests during 20 reindexes succeeded.
 
-**Cost.** A refusal first asks the metadata group once more. No other model has tested the fix.
+**Cost.** A refusal first asks the metadata group once more.
+
+**Independent test.** A model that wrote none of the fix resolved tokens during 30 reindexes with kills and pauses. None of 5,233 valid ones was refused. Of 2,603
+beyond the end of their log, 25 resolved: once a reindex has replaced a token's shard, only its epoch is checked.

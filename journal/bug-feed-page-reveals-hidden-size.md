@@ -23,4 +23,7 @@ the page by visible bytes, asking again with a count if a reply goes beyond that
 
 **Cost.** Such a reader gets one more, empty page if its last one is full.
 
-**Test.** `test_end_of_a_filtered_feed_page_does_not_depend_on_the_size_of_hidden_fields`, which failed before. No other model has tested this fix.
+**Test.** `test_end_of_a_filtered_feed_page_does_not_depend_on_the_size_of_hidden_fields`, which failed before.
+
+**Independent test.** A model that wrote none of the fix compared about 1,000 pairs of filtered pages from collections that differed only in hidden bytes, between
+writes, 70 kills and 49 purges. Ids and `has_more` never differed, and no reader missed or repeated a version.

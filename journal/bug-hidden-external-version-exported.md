@@ -6,4 +6,6 @@
 
 **Fix and cost.** Such a key gets a 403 for a page with versions, so it cannot re-embed a collection that has them.
 
-**Test.** `test_hidden_external_version_is_not_exported_after_a_deletion`. No independent tester has tried the fix.
+**Test.** `test_hidden_external_version_is_not_exported_after_a_deletion`.
+
+**Independent test.** A model that wrote none of the fix sent seven kinds of read with such keys after deletions and an overwrite. No response had the version.

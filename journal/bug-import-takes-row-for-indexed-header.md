@@ -24,4 +24,7 @@ and the exit status is 0. Refusing such files would refuse ordinary titles. The 
 **Independent test.** A model that did not write the fix repeated the case, which is refused. Another compared the second fix with b27c869 on about 1,200 random files. It counted
 the blank cells of titles and rows in every comparison, so it refused 42 titled files that both earlier builds read, and took a title or a row for the header of 3 more. They now count only above a
 record with one mapped cell: `blank_cells_do_not_make_a_title_or_a_row_the_header`, whose files failed before. Of 2,331 files, that refuses 29 which were read before the second fix, and misreads no further one.
-No other model has tested this correction.
+
+A model that wrote none of this correction compared it with b27c869 on 1,500 random files with misleading titles and cells. It misread 14, and b27c869 misread 77;
+two of the 14 were new. One gap is open in both: an early row with the cells `id` and `text`, such as `id,text,x,halo`, replaces a header with an unnamed column,
+such as `lang,type,,text`.

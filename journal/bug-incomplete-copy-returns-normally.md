@@ -21,3 +21,6 @@
 **Fix.** It reads another page after such a line.
 
 **Test.** `test_fenced_copy_has_a_document_that_was_edited_during_its_last_page`. **Cost.** That page.
+
+**Independent test.** A model that wrote neither fix interrupted 25 copies, at each of five pages. A new target or a moved alias raised `cursor_expired`. After a
+reindex or a fence, the copy was complete.

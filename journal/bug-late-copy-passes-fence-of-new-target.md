@@ -13,3 +13,6 @@ those of an alias. The held request's `empty_at` is still not checked against th
 **Test.** The case `recreate` of `test_delayed_copy_restores_no_document_after_a_call_without_a_cursor`.
 
 **Cost.** `begin_copy` needs a majority of the metadata group, as the source's first page already did.
+
+**Independent test.** A model that wrote none of the fix delivered held puts after a new target, an alias move, a reindex, a purge, kills, a restore and a forced
+recovery. None created the deleted document. They did after a restore into a new cluster at the same address, whose generations start again.

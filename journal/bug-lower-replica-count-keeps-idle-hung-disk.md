@@ -18,3 +18,10 @@ beside crashes and nodes of the second release, and drains ended beside nodes of
 
 **Independent test.** A model that wrote none of the fix lowered three and five replicas beside kills, pauses, drains, slow, full and emptied disks and nodes of the
 second release. Each change ended, and no write was lost. It tried no hung disk.
+
+Another such model lowered three to five replicas beside a disk that hung while idle. All shards accepted writes in 24 runs at cluster versions 2 and 3. In a mixed
+cluster, shards that the second release led still stopped. It also made over 600 count changes, cancellations, drains and joins beside crashes, pauses, partitions
+and hung or full disks, also with both earlier releases. None of over 130,000 acknowledged writes was lost.
+
+It found one gap, which the second release has too. An idle node whose links drop large packets stores the small target, so a change to two replicas keeps it. Its
+shards then stop at the first large write.

@@ -38,3 +38,6 @@ That model measured two more costs. Among 60,000 Chinese paragraphs, a fifth of 
 build on a busy machine, against 5 to 11 ms in b27c869. That exceeds the default timeout, and a reindex removes it. Also, `"山田 花"` no longer found `山田花` under version 2.
 The check now accepts the last character of a run if the phrase's pair before it has the second last:
 `a_space_before_the_last_character_of_a_run_is_optional_under_analyzer_version_2`, which failed before.
+
+A model that wrote neither correction compared 1,596 random phrases on 5,000 texts with b27c869 and with version 3. None matched a text that b27c869 did not. 39 lost
+a match that both others have. In the 11 that it read, the phrase had a lone character before or after a space, as `"山 月"` for `山山月`.

@@ -9,6 +9,9 @@ learners, so the shards acknowledged writes with one copy.
 
 **Fix.** Such a group promotes its learners up to the target's count, and still removes no voter.
 
-**Test.** `a_group_below_its_target_gains_voters_beside_one_that_is_to_leave`. The fix has had no independent test.
+**Test.** `a_group_below_its_target_gains_voters_beside_one_that_is_to_leave`.
 
 **Cost.** One more configuration change for such a shard. The drain still waits until the down node returns or is replaced.
+
+**Independent test.** A model that wrote none of the fix recovered nine clusters on a draining node. Three new nodes were ready within 1 s each time. Most shards
+kept one replica until the lost nodes were drained. Each drain then ended, and no further document was lost.

@@ -16,3 +16,6 @@ With a round trip of 200 ms to the node that ran `recover`, the plan kept the ne
 power of all survivors between the attempts. Both failed before.
 
 **Cost.** That of the record. No other model has tested the fix.
+
+**Independent test of the first fix.** A model that wrote none of the fix ran seven recoveries after two missed reindexes, through each of the three survivors, six with a round trip
+of 200 ms. Each did what its plan said, and kept all 150 documents.

@@ -18,3 +18,6 @@ The error was `no_quorum` at first. The simulator rejected that in 1 of 400 seed
 
 **Cost.** A node serves only after that replay, or after 3 s. Requests with a `text` wait for the rest, also in a collection without synonyms or weights.
 No other model has tested the second fix.
+
+**Independent test of the first fix.** A model that wrote none of the fix changed synonyms before each of 519 kills, stops and power losses in clusters of one, three and five nodes.
+The first search after each start had the newest rules.

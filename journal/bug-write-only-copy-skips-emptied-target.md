@@ -11,3 +11,6 @@
 **Test.** `test_copy_with_a_write_only_key_skips_no_document_of_an_emptied_target`.
 
 **Cost.** With such a key, repeating a copy also fails if a writer has edited that document in the target. The first such conflict of any call takes one more request.
+
+**Independent test.** A model that wrote none of the fix repeated 24 copies with five kinds of key, also after a reindex of the target. Each call into an emptied
+target copied all documents or raised `VersionConflictError`, and no other call failed.
