@@ -39,6 +39,6 @@ pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body 
 async fn read_changes(state: &ServerState, caller: &Caller, collection: &str, request: ChangesRequest) -> ApiResult {
     let request = caller.restrict_changes(request, &state.node)?;
     let page = state.node.read_changes(collection, request).await?;
-    caller.confirm_key(&state).await?;
+    caller.confirm_key(state).await?;
     Ok(json::split_changes_page(page).into())
 }

@@ -66,7 +66,7 @@ async fn run_search(
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?, &state.node)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
     let result = state.node.search(collection, request).await;
-    caller.confirm_key(&state).await?;
+    caller.confirm_key(state).await?;
     let elapsed = start.elapsed();
     let mut response = match result {
         Ok(response) => JsonBody::from(json::split_search_response(response, elapsed)).into_response(),
