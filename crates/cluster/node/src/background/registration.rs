@@ -27,7 +27,7 @@ pub(super) async fn stay_registered(member: &Member) {
     loop {
         if must_register {
             match register_node(member).await {
-                Some(Outcome::NodeRemoved) => break,
+                Some(Outcome::NodeRemoved) if !has_recovered_group(member) => break,
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
@@ -44,6 +44,18 @@ pub(super) async fn stay_registered(member: &Member) {
     if let Err(error) = crate::removal_marker::write_marker(&member.runtime, &member.config).await {
         tracing::warn!("cannot record in the data directory that the node has left: {error}");
     }
+}
+
+/// Returns whether this node still votes in the metadata group, or leads a shard, after it has applied its own removal.
+/// Only a forced recovery that has kept its replica causes that, and the group then needs it until a member takes over.
+fn has_recovered_group(member: &Member) -> bool {
+    let multiraft = &member.multiraft;
+    let mut handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
+    member.catalog.get_state().removed_nodes.get(&member.config.id) == Some(&multiraft.get_recovery().get_disk_id())
+        && handles.any(|handle| match handle.get_group() {
+            GroupId::METADATA => handle.get_configuration().is_voter(handle.get_replica_id()),
+            _ => handle.is_leader(),
+        })
 }
 
 /// Proposes the registration to the metadata leader or, if this node cannot reach that, through a random peer.

@@ -167,6 +167,11 @@ impl Planner<'_> {
         lost_reservations.filter_map(|(_, epochs)| epochs.get(&group).copied()).max().unwrap_or(0)
     }
 
+    /// Returns whether `node` is being drained, or has been removed.
+    fn is_leaving(&self, node: NodeId) -> bool {
+        self.state.nodes.get(&node).is_none_or(|record| record.is_draining)
+    }
+
     fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
         self.progresses.get(&node)?.replicas.get(&group)
     }
@@ -262,8 +267,9 @@ impl Planner<'_> {
                 && initial.has_quorum(|voter| {
                     self.has_disk(voter.node, voter.disk) && self.can_create_replica(voter.node, group)
                 });
-            let mut nodes = placement.target.voters.iter().chain(self.inventories.keys());
-            let node = nodes.find(|&&node| self.can_create_replica(node, group)).filter(|_| !is_being_created);
+            let nodes = placement.target.voters.iter().chain(self.inventories.keys());
+            let nodes = nodes.filter(|&&node| self.can_create_replica(node, group));
+            let node = nodes.min_by_key(|&&node| self.is_leaving(node)).filter(|_| !is_being_created);
             let descriptor = create_descriptor(self.state, collection, shard);
             let call = Call::Recreate { group, epoch, descriptor, target: placement.target.clone() };
             return Ok(node.map(|&node| (describe(RecoveryCause::AllReplicasLost, node, 0), call)));
@@ -304,6 +310,7 @@ impl Planner<'_> {
                 get_epoch(replica.last_index),
                 replica.last_term,
                 replica.last_index,
+                !self.is_leaving(*node),
             )
         });
         let Some(&(node, replica)) = source.filter(|_| has_usable_replica) else {

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use raftsearch_metadata::MetadataReader;
 use raftsearch_model::{Consistency, NodeId};
-use raftsearch_node::Tuning;
+use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{Exit, Simulation};
 use raftsearch_simulator::{Cluster, Member};
 
+use crate::forced_recovery::recover_groups;
 use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(40);
@@ -130,6 +132,51 @@ fn lower_replica_count_keeps_a_majority_beside_a_disk_that_hung_while_idle() {
         hung.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
         hung.host.kill();
     });
+}
+
+/// Kills all nodes once a drained one has applied its removal, and recovers with that node and one member.
+fn recover_beside_removed_node(is_member_behind: bool) {
+    run_scenario_on(0..2, create_cluster(4, 600), (1, 3), async |harness| {
+        let cluster = harness.cluster;
+        let [leader, survivor, follower, removed] = [1, 2, 3, 4].map(|id| cluster.get_member(id));
+        let has_applied_removal = |member: &Member| {
+            let replica = get_metadata_replica(member);
+            let state = replica.get_reader().unwrap().downcast_ref::<MetadataReader>().unwrap().get_state();
+            state.removed_nodes.contains_key(&removed.id)
+        };
+        cluster.drain_member(&removed).await.unwrap();
+        if is_member_behind {
+            survivor.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
+        }
+        let get_log_end = |member: &Member| get_metadata_replica(member).get_last_term_and_index();
+        while !has_applied_removal(&removed) || (!is_member_behind && get_log_end(&survivor) != get_log_end(&removed)) {
+            cluster.simulation.sleep(Duration::from_micros(50)).await;
+        }
+        let recover = async {
+            harness.sleep_millis(100).await;
+            survivor.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+            [&survivor, &removed].iter().for_each(|member| member.start());
+            harness.sleep_millis(5_000).await;
+            let report = recover_groups(&survivor, &[leader.id, follower.id], true).await.unwrap();
+            assert_eq!(report.groups[0].node, if is_member_behind { removed.id } else { survivor.id });
+            harness.sleep_millis(5_000).await;
+            let list_keys = |node: Node| async move { node.list_keys().await };
+            survivor.call(TIMEOUT, list_keys).await.unwrap().expect("the metadata group has a majority");
+            [&leader, &follower].iter().for_each(|member| member.host.get_disk().wipe());
+        };
+        harness.kill_during([&leader, &follower], recover).await;
+        harness.wait_for_exit(&removed).await;
+    });
+}
+
+#[test]
+fn recovery_prefers_a_member_to_a_removed_node_with_the_same_log() {
+    recover_beside_removed_node(false);
+}
+
+#[test]
+fn removed_node_stays_while_it_has_the_recovered_metadata() {
+    recover_beside_removed_node(true);
 }
 
 #[test]
