@@ -1,4 +1,4 @@
-# `reembed_documents` accepted a cursor after its target was created again (partly open)
+# `reembed_documents` accepted a cursor after its target was created again
 
 **Found by** a model that tested the clients and searches, and wrote none of the code.
 
@@ -15,6 +15,8 @@
 **Independent test.** A model that did not write the fix reran the finder's script, resumed after a reindex and with keys that may only
 write, and found nothing.
 
-**Still open.** A model that read the code found that a cursor from before the first write has no token, so any target accepts it. In another target that has documents,
-the call omits the check for those that the source lacks, and a deleted one stays. Repeating that check on resumption would not bind the cursor's `empty_at` or its generation,
-and no fix was built. The expected failure is `test_cursor_from_before_the_first_write_keeps_no_deleted_document_in_another_target`.
+## A cursor from before the first write
+
+A model that read the code found that such a cursor had no token, so any target accepted it, and kept documents that the source had deleted.
+A call without a cursor now begins with a token that stands for no write, which costs one request. The test is
+`test_cursor_from_before_the_first_write_keeps_no_deleted_document_in_another_target`.

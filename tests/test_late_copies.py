@@ -249,7 +249,6 @@ def test_url_length_of_a_copy_is_independent_of_the_shard_count(has_earlier_copy
         assert target.count() == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the tokens of its writes bind a cursor to its target")
 def test_cursor_from_before_the_first_write_keeps_no_deleted_document_in_another_target():
     with Cluster(1) as cluster, Client(cluster.get_url()) as client:
         for name in ("source", "first", "second"):
@@ -260,6 +259,9 @@ def test_cursor_from_before_the_first_write_keeps_no_deleted_document_in_another
         source.delete("deleted")
         cursors = []
         reembed_documents(source, first, list, save_cursor=cursors.append)
-        with contextlib.suppress(ApiError):
+        with pytest.raises(ApiError, match="not from collection"):
             reembed_documents(source, second, list, cursor=cursors[0])
-            assert second.count() == 0
+        source.put("added")
+        client.reindex("first", shards=2)
+        reembed_documents(source, first, create_embedder([1, 0]), cursor=cursors[0])
+        assert first.count() == 1

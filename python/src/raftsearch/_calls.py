@@ -433,6 +433,12 @@ class CollectionCalls:
     def _send_token_resolution(self, tokens: list[str]) -> Call[Json]:
         return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens}))
 
+    def _send_initial_token_request(self) -> Call[str]:
+        """Return a token that stands for no write, and that any other collection refuses."""
+        body = encode_json({"tokens": []})
+        response = yield from self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, body, pin_collection=True)
+        return str(response["tokens"][0])
+
     def _send_version_export(self, cursor: str | None, tenant: Identifier | None) -> Call[Json]:
         body = encode_json({"cursor": cursor, "tenant": _format_tenant(tenant)})
         return self._send("POST", "export_deleted_versions", _DELETION_TIMEOUT_MS, body)

@@ -123,6 +123,7 @@ class Collection(CollectionCalls):
     purge = _make_blocking(CollectionCalls._purge)
     _begin_copy = _make_blocking(CollectionCalls._send_copy_start)
     _write_copies = _make_blocking(CollectionCalls._send_copies)
+    _fetch_initial_token = _make_blocking(CollectionCalls._send_initial_token_request)
     _resolve_tokens = _make_blocking(CollectionCalls._send_token_resolution)
     _export_deleted_versions = _make_blocking(CollectionCalls._send_version_export)
     _import_deleted_versions = _make_blocking(CollectionCalls._send_version_import)

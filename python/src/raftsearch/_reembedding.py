@@ -71,6 +71,7 @@ def reembed_documents(
         state = _Cursor(*cursor.split(":", 5))
     else:
         state = _Cursor(start=source.read_changes("now", tenant=tenant).cursor)
+        state.target_tokens = target._fetch_initial_token()
         state.generation = str(target._begin_copy(tenant)["copy_generation"])
         state.target_empty_at = _find_empty_position(target, tenant)
         if not state.target_empty_at:
