@@ -10,8 +10,20 @@
 
 **Tests.** `test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost` and `test_reembedding_does_not_resume_past_writes_that_a_return_to_a_copy_has_lost`.
 
-**What remains.** Once elections and other writes have made the log as long as before, the token passes: `test_import_notices_a_return_to_a_copy_after_later_writes` and `test_reembedding_notices_a_return_to_a_copy_after_later_writes` are expected failures.
-A token has no term. A feed cursor has one, but storing a cursor needs a request for each checkpoint, and a key that may read the feed. That was not tried.
-
 **Independent test.** A model that wrote none of the fix resolved the tokens of puts, patches, deletions and keyed retries 17,347 times under kills,
 pauses and reindexes. None was wrongly refused.
+
+## After later writes
+
+**Symptom.** Once elections and other writes had made the log as long as before, the token passed.
+
+**Fix.** `resolve_tokens` returns and checks `hashed_tokens`, which have [the feed's hash of the log](bug-feed-cursor-after-rollback.md). The checkpoint
+and the cursor store them. A feed cursor was rejected for this, because it needs the action `search` and expires in a reindex.
+
+**Tests.** The cases `longer log` of both tests, and `test_only_later_hashed_tokens_are_refused_after_a_return_to_a_copy`.
+
+**Cost.** One request for each batch with `--checkpoint`, and for each page with `save_cursor`.
+
+**What remains.** Hashes need cluster version 3, and a reindex after the return discards them:
+`test_hashed_token_is_refused_after_a_return_to_a_copy_and_a_reindex` is an expected failure. An import records a batch whose hashes fail
+or take 5 s without them, so only the log's length checks the batches since its last hashes.

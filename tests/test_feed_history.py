@@ -34,7 +34,14 @@ def test_only_later_feed_cursors_expire_after_all_directories_return_to_a_copy(t
         assert len(read_page(cursor=earlier_cursor).body["changes"]) == new_write_count
 
 
-def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_path):
+def return_to_copy(cluster, directory, later_write_count):
+    copy_stopped_directory(cluster, directory, cluster.get_data_directory(1))
+    for _ in range(later_write_count):
+        cluster.write_bulk("/v1/collections/tickets", [{"id": "later"}])
+
+
+@pytest.mark.parametrize("later_write_count", [0, 30], ids=["shorter log", "longer log"])
+def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_path, later_write_count):
     def refuse_last_batch(request, forward):
         return ProxyResponse(403) if b'"id":"99"' in request.body else forward(request)
 
@@ -45,11 +52,12 @@ def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_p
         copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
         with Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
             run_command(*command, "--concurrency=1", "--url", proxy.url)
-        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
+        return_to_copy(cluster, tmp_path / "copy", later_write_count)
         assert "rollback; delete it to start over" in run_command(*command, "--url", cluster.get_url(1)).stderr
 
 
-def test_reembedding_does_not_resume_past_writes_that_a_return_to_a_copy_has_lost(tmp_path):
+@pytest.mark.parametrize("later_write_count", [0, 30], ids=["shorter log", "longer log"])
+def test_reembedding_does_not_resume_past_writes_that_a_return_to_a_copy_has_lost(tmp_path, later_write_count):
     def embed_documents(documents):
         return [None] * len(documents)
 
@@ -64,6 +72,37 @@ def test_reembedding_does_not_resume_past_writes_that_a_return_to_a_copy_has_los
         copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
         source, target = source_client.open_collection("tickets"), client.open_collection("tickets")
         cursor = reembed_documents(source, target, embed_documents)
-        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
+        return_to_copy(cluster, tmp_path / "copy", later_write_count)
         with pytest.raises(CursorExpiredError):
             reembed_documents(source, target, embed_documents, cursor=cursor)
+
+
+def test_only_later_hashed_tokens_are_refused_after_a_return_to_a_copy(tmp_path):
+    def resolve_tokens(tokens, hashed_tokens):
+        body = {"tokens": tokens, "hashed_tokens": hashed_tokens}
+        return cluster.send(1, "POST", f"{collection}/resolve_tokens", body)
+
+    def write_and_hash():
+        token = cluster.send_checked(1, "PUT", f"{collection}/documents/1", {})["token"]
+        return resolve_tokens([token], []).body["hashed_tokens"]
+
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        earlier = write_and_hash()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        later = write_and_hash()
+        return_to_copy(cluster, tmp_path / "copy", 10)
+        assert resolve_tokens([], earlier).status == 200
+        assert [resolve_tokens([], tokens).code for tokens in (later, ["malformed"])] == ["invalid_token"] * 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a reindex discards the hashes of the old shards")
+def test_hashed_token_is_refused_after_a_return_to_a_copy_and_a_reindex(tmp_path):
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        collection = cluster.create_collection()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        body = {"tokens": [client.open_collection("tickets").put("1").token], "hashed_tokens": []}
+        body = cluster.send_checked(1, "POST", f"{collection}/resolve_tokens", body)
+        return_to_copy(cluster, tmp_path / "copy", 0)
+        client.reindex("tickets", shards=2)
+        assert cluster.send(1, "POST", f"{collection}/resolve_tokens", body).status == 400

@@ -1,16 +1,12 @@
 """Open bugs of copied, emptied and misplaced data directories."""
 
-import contextlib
 import signal
 
 import pytest
-from raftsearch import Client, CursorExpiredError, reembed_documents
 
 from support.cluster import Cluster
 from support.disks import copy_directory, copy_stopped_directory
-from support.proxy import Proxy, ProxyResponse
-from support.requests import encode_lines
-from support.system import poll_until, run_command, wait_until
+from support.system import poll_until, wait_until
 
 
 def grow_cluster(cluster, collection):
@@ -91,45 +87,3 @@ def test_feed_cursor_expires_after_all_directories_return_to_a_copy_at_version_2
         for index in range(10):
             cluster.write_bulk(collection, [{"id": str(index)}])
         assert cluster.send(1, "POST", f"{collection}/changes", {"cursor": cursor}).code == "cursor_expired"
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a token has no term, and the log has grown past its index")
-def test_import_notices_a_return_to_a_copy_after_later_writes(tmp_path):
-    (tmp_path / "rows.jsonl").write_bytes(encode_lines([{"id": "first"}, {"id": "last"}]))
-    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=1"]
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection()
-        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
-        with Proxy(
-            cluster.get_port(1),
-            lambda request, forward: ProxyResponse(403) if b'"id":"last"' in request.body else forward(request),
-        ) as proxy:
-            run_command(*command, "--concurrency=1", "--url", proxy.url)
-        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
-        for index in range(5):
-            cluster.write_bulk(collection, [{"id": str(index)}])
-        assert "rollback" in run_command(*command, "--url", cluster.get_url(1)).stderr
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a token has no term, and the log has grown past its index")
-def test_reembedding_notices_a_return_to_a_copy_after_later_writes(tmp_path):
-    def embed_documents(documents):
-        return [None] * len(documents)
-
-    with (
-        Cluster(1) as source_cluster,
-        Cluster(1) as cluster,
-        Client(source_cluster.list_urls()) as source_client,
-        Client(cluster.list_urls()) as client,
-    ):
-        source_cluster.write_bulk(source_cluster.create_collection(), [{"id": "copied"}])
-        collection = cluster.create_collection()
-        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
-        source, target = source_client.open_collection("tickets"), client.open_collection("tickets")
-        cursor = reembed_documents(source, target, embed_documents)
-        copy_stopped_directory(cluster, tmp_path / "copy", cluster.get_data_directory(1))
-        for index in range(20):
-            cluster.write_bulk(collection, [{"id": str(index)}])
-        with contextlib.suppress(CursorExpiredError):
-            reembed_documents(source, target, embed_documents, cursor=cursor)
-            assert "copied" in cluster.scroll_documents(collection)

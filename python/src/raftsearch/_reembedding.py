@@ -25,6 +25,7 @@ class _Cursor:
     target_empty_at: str = ""
     generation: str = ""
     target_tokens: str = ""
+    hashed_target_tokens: str = ""
 
     def __str__(self) -> str:
         return ":".join(astuple(self))
@@ -68,7 +69,7 @@ def reembed_documents(
     # A feed from the beginning has no deletion of a document that an earlier call wrote. So a new copy fences the puts
     # of earlier calls, checks what they have written, and also applies the changes since before the fence.
     if cursor:
-        state = _Cursor(*cursor.split(":", 5))
+        state = _Cursor(*cursor.split(":", 6))
     else:
         state = _Cursor(start=source.read_changes("now", tenant=tenant).cursor)
         state.target_tokens = target._fetch_initial_token()
@@ -80,7 +81,7 @@ def reembed_documents(
             save_cursor(str(state))
     target_tokens = SessionTokens()
     target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
-    _check_target_writes(target, target_tokens)
+    _check_target_writes(target, target_tokens, state)
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
     is_target_readable = cache(partial(_is_readable, target, tenant))
     has_more = True
@@ -175,25 +176,37 @@ def reembed_documents(
         state.changes, state.start = page.cursor, ""
         if not has_more:
             copy_deleted_versions()
-            _check_target_writes(target, target_tokens)
+        if save_cursor or not has_more:
+            _check_target_writes(target, target_tokens, state)
         if save_cursor:
             save_cursor(str(state))
     return str(state)
 
 
-def _check_target_writes(target: Collection, tokens: SessionTokens) -> None:
-    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost."""
-    if any(_has_lost_writes(target, group) for group in tokens.group_by_collection()):
-        raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
+def _check_target_writes(target: Collection, tokens: SessionTokens, state: _Cursor) -> None:
+    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost.
+
+    It stores their hashes in `state`, by which the next check detects a rollback.
+    """
+    expected = list(filter(None, state.hashed_target_tokens.split(",")))
+    hashed_tokens = None
+    for group in tokens.group_by_collection():
+        hashed_tokens = _hash_tokens(target, group, expected)
+        if hashed_tokens is None:
+            raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
+    # The last group is that of the newest shards.
+    state.hashed_target_tokens = ",".join(hashed_tokens or ())
 
 
-def _has_lost_writes(target: Collection, tokens: list[str]) -> bool:
+def _hash_tokens(target: Collection, tokens: list[str], expected: list[str]) -> list[str] | None:
+    """Return the hashed tokens for `tokens`, or None if `target` lacks their writes or those of `expected`."""
     try:
-        return not target._resolve_tokens(tokens)["tokens"]
+        response = target._resolve_tokens(tokens, hashed_tokens=expected)
     except ApiError as error:
         if error.code == "invalid_token" and "forced recovery" in error.message:
-            return True
+            return None
         raise
+    return response["hashed_tokens"] if response["tokens"] else None
 
 
 def _is_readable(collection: Collection, tenant: Identifier | None) -> bool:

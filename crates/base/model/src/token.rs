@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Error, ErrorCode, LogIndex, ShardId};
+use crate::{CollectionId, Error, ErrorCode, HistoryHash, LogIndex, ShardId};
 
 /// The low bits of a log index that count entries. The bits above them are the recovery epoch, so a forced recovery,
 /// which continues at the first index of the next epoch, never reuses a version.
@@ -60,4 +60,37 @@ fn decode_token(text: &str) -> Option<Token> {
     let (body, checksum) = bytes[..length].split_last_chunk::<CHECKSUM_BYTES>()?;
     let ((version, token), rest) = postcard::take_from_bytes::<(u8, Token)>(body).ok()?;
     (crc32fast::hash(body).to_le_bytes() == *checksum && version == FORMAT_VERSION && rest.is_empty()).then_some(token)
+}
+
+/// A token with the hash of its shard's log through its index. Indexes repeat after a rollback, but hashes do not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashedToken {
+    /// The token.
+    pub token: Token,
+    /// The hash.
+    pub hash: HistoryHash,
+}
+
+impl fmt::Display for HashedToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let hash = postcard::to_stdvec(&self.hash).map_err(|_| fmt::Error)?;
+        write!(formatter, "{}.{}", self.token, URL_SAFE_NO_PAD.encode(hash))
+    }
+}
+
+impl FromStr for HashedToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        decode_hashed_token(text).ok_or_else(|| {
+            let message = format!("`hashed_tokens` contains \"{text:.64}\", which `resolve_tokens` did not return");
+            Error::new(ErrorCode::InvalidToken, message)
+        })
+    }
+}
+
+fn decode_hashed_token(text: &str) -> Option<HashedToken> {
+    let (token, hash) = text.split_once('.')?;
+    let hash = postcard::from_bytes(&URL_SAFE_NO_PAD.decode(hash).ok()?).ok()?;
+    Some(HashedToken { token: decode_token(token)?, hash })
 }

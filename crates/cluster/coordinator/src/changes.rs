@@ -218,7 +218,7 @@ impl Coordinator {
         Ok(indexes.into_iter().map(|(_, index)| index).collect())
     }
 
-    async fn require_read_indexes(
+    pub(crate) async fn require_read_indexes(
         &self,
         routes: &CollectionRoutes,
         shards: Vec<ShardId>,

@@ -1,10 +1,16 @@
-//! Expires a feed cursor whose changes came from log entries that the shards no longer have.
+//! Refuses a feed cursor or a hashed token that came from log entries that the shards no longer have.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use raftsearch_model::{ChangeQuery, FeedCursor, FeedHistory, HistoryHash, LogIndex, Result, ShardChanges, ShardId};
+use raftsearch_model::{
+    ChangeQuery, FeedCursor, FeedHistory, FeedPosition, FormatVersion, HashedToken, HistoryHash, LogIndex, Result,
+    ShardChanges, ShardId, Token,
+};
 use raftsearch_runtime::Instant;
 
 use crate::changes::{MAX_CONCURRENT_CALLS, create_empty_query, create_expiry_error};
+use crate::generation::create_recovery_error;
 use crate::protocol::{ChangesCall, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
 
@@ -64,6 +70,45 @@ impl Coordinator {
             }
         }
         Ok(())
+    }
+
+    /// Returns `tokens` with their hashes, unless a shard's log contradicts one of `expected`. In both lists, it skips
+    /// the tokens of other shards than those of `routes`, and below cluster version 3 all.
+    pub async fn hash_tokens(
+        &self,
+        routes: &CollectionRoutes,
+        tokens: &[Token],
+        expected: &[HashedToken],
+        deadline: Instant,
+    ) -> Result<Vec<HashedToken>> {
+        if self.get_cluster_version() < FormatVersion::V3 {
+            return Ok(Vec::new());
+        }
+        let is_current = |token: &Token| token.collection == routes.id && token.shard < routes.settings.shards;
+        let tokens = Vec::from_iter(tokens.iter().copied().filter(is_current));
+        let unknown = tokens.iter().map(|&token| HashedToken { token, hash: HistoryHash::default() });
+        let requested = Vec::from_iter(unknown.chain(expected.iter().copied().filter(|it| is_current(&it.token))));
+        let shards = Vec::from_iter(BTreeSet::from_iter(requested.iter().map(|it| it.token.shard)));
+        let read_indexes = BTreeMap::from_iter(self.require_read_indexes(routes, shards, deadline).await?);
+        let check_hash = async |HashedToken { token, hash: expected_hash }| -> Result<HashedToken> {
+            let (shard, minimum_index) = (token.shard, read_indexes[&token.shard]);
+            if token.index > minimum_index {
+                return Err(create_recovery_error(&token));
+            }
+            let query = create_empty_query(FeedPosition::after_version(minimum_index));
+            let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
+            let (_, hash, _) = self.read_history(routes, call, token.index, deadline).await?;
+            match expected_hash.contradicts(hash) {
+                true => Err(create_recovery_error(&token)),
+                false => Ok(HashedToken { token, hash }),
+            }
+        };
+        let mut hashed_tokens = Vec::new();
+        for chunk in requested.chunks(MAX_CONCURRENT_CALLS) {
+            hashed_tokens.extend(try_join_all(chunk.iter().map(|&item| check_hash(item))).await?);
+        }
+        hashed_tokens.truncate(tokens.len());
+        Ok(hashed_tokens)
     }
 
     async fn read_history(

@@ -47,7 +47,7 @@ pub fn is_fenced<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::CollectionNotFound)
 }
 
-fn create_recovery_error(token: &Token) -> Error {
+pub(crate) fn create_recovery_error(token: &Token) -> Error {
     Error::new(
         ErrorCode::InvalidToken,
         format!("`tokens` contains \"{token}\", which is from before a forced recovery or a rollback of its shard"),

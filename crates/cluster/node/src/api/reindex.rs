@@ -7,8 +7,8 @@ use raftsearch_metadata::{
     ClusterState, Collection, Command, Outcome, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
 use raftsearch_model::{
-    CollectionId, CollectionSettings, Error, ErrorCode, FormatVersion, ReindexRequest, ReindexStatus, Result,
-    SettingsUpdate, Token, get_epoch,
+    CollectionId, CollectionSettings, Error, ErrorCode, FormatVersion, HashedToken, ReindexRequest, ReindexStatus,
+    Result, SettingsUpdate, Token, get_epoch,
 };
 
 use super::capacity::{check_copy_space, check_replica_memory};
@@ -131,6 +131,21 @@ impl Node {
             Ok(tokens)
         };
         context.run_on_collection(name, |_| false, resolve).await
+    }
+
+    /// Checks and returns hashes, as [`raftsearch_coordinator::Coordinator::hash_tokens`] describes.
+    pub async fn hash_tokens(
+        &self,
+        name: &str,
+        tokens: &[Token],
+        expected: &[HashedToken],
+    ) -> Result<Vec<HashedToken>> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let hash = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.hash_tokens(&entry.routes, tokens, expected, deadline).await
+        };
+        context.run_on_collection(name, |_| false, hash).await
     }
 
     /// Returns a token that stands for no write, and that only the collection with the name or alias `name` accepts.

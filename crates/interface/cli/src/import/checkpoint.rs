@@ -1,5 +1,6 @@
 //! The file from which an import resumes.
 
+use std::cmp::{Reverse, max_by_key};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
@@ -8,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Collection;
-use raftsearch_model::{CollectionId, ErrorCode, ShardId, Token, get_epoch};
+use raftsearch_model::{CollectionId, ErrorCode, HashedToken, ShardId, Token, get_epoch};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -16,6 +17,8 @@ use xxhash_rust::xxh3::Xxh3;
 const CHECKPOINT_VERSION: u64 = 2;
 /// How long a cluster remembers an idempotency key at least.
 pub const KEY_RETENTION: Duration = Duration::from_secs(10 * 60);
+/// How long a written batch waits for its hashes. They need the metadata group, without which writes continue.
+const HASH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The outcomes of a prefix of the file's rows.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -37,6 +40,9 @@ pub struct Checkpoint {
     /// The last token of each shard's first epoch, which a forced recovery or a rollback of that shard invalidates.
     #[serde(default)]
     pub shard_tokens: BTreeMap<ShardId, Token>,
+    /// The last hashed token of each shard, which a rollback invalidates even once the log has grown past its index.
+    #[serde(default)]
+    hashed_tokens: BTreeMap<ShardId, HashedToken>,
     /// A token of each collection id that has received rows. A reindex changes the id, and so does the move of an alias.
     #[serde(default)]
     pub generation_tokens: BTreeMap<CollectionId, Token>,
@@ -65,6 +71,26 @@ async fn has_writes(collection: &Collection, tokens: &[Token]) -> Result<bool> {
         }
         result => Ok(!result?.is_empty()),
     }
+}
+
+/// Returns whether a rollback has lost the write of one of `hashed_tokens`.
+async fn is_rolled_back(collection: &Collection, hashed_tokens: &[HashedToken]) -> Result<bool> {
+    if hashed_tokens.is_empty() {
+        return Ok(false);
+    }
+    match collection.hash_tokens(&[], hashed_tokens).await {
+        Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Ok(true),
+        result => Ok(result.map(|_| false)?),
+    }
+}
+
+/// Returns the last of each shard's `tokens` with its hash. After a failure it returns none, because earlier releases
+/// refuse the request, and the batch of `tokens` must be recorded in any case.
+pub async fn fetch_hashed_tokens(collection: &Collection, mut tokens: Vec<Token>) -> Vec<HashedToken> {
+    tokens.sort_unstable_by_key(|token| (token.shard, Reverse(token.index)));
+    tokens.dedup_by_key(|token| token.shard);
+    let result = tokio::time::timeout(HASH_TIMEOUT, collection.hash_tokens(&tokens, &[])).await;
+    result.ok().and_then(Result::ok).unwrap_or_default()
 }
 
 /// Returns false if `generation_tokens` has several tokens, and the write of one is not in `collection`.
@@ -111,14 +137,16 @@ impl Checkpoint {
         }
         // `shard_tokens` may be of several collections of an alias, so `token` must resolve by itself.
         let token_lists = [Vec::from_iter(stored.token), Vec::from_iter(stored.shard_tokens.values().copied())];
+        let mut has_rows = true;
         for tokens in token_lists.iter().filter(|tokens| !tokens.is_empty()) {
-            if !has_writes(collection, tokens).await? {
-                ensure!(
-                    !has_progress,
-                    "its rows went to another collection of that name, or precede a forced recovery or a rollback; delete it to start over"
-                );
-                return Ok(empty);
-            }
+            has_rows = has_rows && has_writes(collection, tokens).await?;
+        }
+        if !has_rows || is_rolled_back(collection, &Vec::from_iter(stored.hashed_tokens.values().copied())).await? {
+            ensure!(
+                !has_progress,
+                "its rows went to another collection of that name, or precede a forced recovery or a rollback; delete it to start over"
+            );
+            return Ok(empty);
         }
         Ok(stored)
     }
@@ -140,6 +168,14 @@ impl Checkpoint {
         let stored = self.shard_tokens.entry(token.shard).or_insert(token);
         if (stored.collection, get_epoch(stored.index)) == (token.collection, get_epoch(token.index)) {
             stored.index = stored.index.max(token.index);
+        }
+    }
+
+    /// Records the result of [`fetch_hashed_tokens`]. A reindex continues at higher indexes.
+    pub fn record_hashed_tokens(&mut self, hashed_tokens: Vec<HashedToken>) {
+        for hashed_token in hashed_tokens {
+            let stored = self.hashed_tokens.entry(hashed_token.token.shard).or_insert(hashed_token);
+            *stored = max_by_key(*stored, hashed_token, |it| it.token.index);
         }
     }
 

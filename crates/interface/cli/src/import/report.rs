@@ -68,6 +68,10 @@ impl Report {
         Ok(report)
     }
 
+    pub fn has_checkpoint_file(&self) -> bool {
+        self.arguments.checkpoint.is_some()
+    }
+
     /// Records that `batch` is about to be sent.
     pub fn begin_batch(&mut self, batch: &Batch) -> Result<()> {
         if !batch.has_append {
@@ -127,7 +131,7 @@ impl Report {
         let path = &self.arguments.rejects;
         let mut file = File::options().create(true).append(true).open(path)?;
         file.write_all(rejections.as_bytes())?;
-        if self.arguments.checkpoint.is_some() && file.metadata()?.is_file() {
+        if self.has_checkpoint_file() && file.metadata()?.is_file() {
             file.sync_all()?;
             File::open(path.canonicalize()?.with_file_name("."))?.sync_all()?;
         }

@@ -94,10 +94,14 @@ pub(super) async fn resolve_tokens(
     mut body: RequestBody,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Search, Action::Write, Action::Backup], &collection)?;
-    let tokens = body.parse(&state.bodies, json::decode_tokens).await?;
+    let (tokens, hashed_tokens) = body.parse(&state.bodies, json::decode_token_lists).await?;
     let mut tokens = state.node.resolve_tokens(&collection, tokens).await?;
     if tokens.is_empty() && query.pin_collection {
         tokens.push(state.node.create_initial_token(&collection).await?);
     }
-    Ok(JsonBody::encode(TokenListJson::new(&tokens)))
+    let mut response = TokenListJson::new(&tokens);
+    if let Some(expected) = hashed_tokens {
+        response = response.with_hashed_tokens(&state.node.hash_tokens(&collection, &tokens, &expected).await?);
+    }
+    Ok(JsonBody::encode(response))
 }
