@@ -1,4 +1,4 @@
-# `export` omitted tenants if its alias moved and returned (partly open)
+# `export` omitted tenants if its alias moved and returned
 
 **Found by** a model that tested the clients and commands, and wrote none of the code.
 
@@ -12,8 +12,12 @@
 
 **Cost.** One request for the aliases, and through an alias one for the token.
 
-**What remains.** A key with `collections` [cannot learn that name](bug-reindex-wait-misreports.md): `test_export_with_a_limited_key_omits_no_tenant_if_its_alias_moves_and_returns` is an expected failure.
-
 **Independent test.** A model that wrote none of the fix ran 375 exports with each kind of key against nodes of both earlier releases and all three
 cluster versions, with the same documents and exit status as b27c869's command. Of 280 exports whose alias moved and returned, each was complete or
 failed. About 4,000 under reindexes, kills, pauses and a rolling upgrade were all complete.
+
+## With a key that has `collections`
+
+Such a key cannot learn that name. The requests for the settings and the tenants now carry the export's token in
+[`Raftsearch-Pin`](bug-reindex-wait-misreports.md#with-a-key-that-has-collections), so the export fails. The test is
+`test_export_fails_if_its_alias_moves_and_returns_around_the_list_of_tenants`.

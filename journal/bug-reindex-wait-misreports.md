@@ -1,4 +1,4 @@
-# The wait for a reindex reported it as refused, cancelled or finished while it ran (partly open)
+# The wait for a reindex reported it as refused, cancelled or finished while it ran
 
 **Found by** a model that tested the clients and commands, and wrote none of the code.
 
@@ -13,9 +13,17 @@ An outage during the wait raised `no_quorum`, which means that nothing was appli
 
 **Cost.** One request for the aliases.
 
-**What remains.** A key with `collections` may not list aliases, and no response names the collection behind one, so its wait still follows the alias. Comparing the `name` of
-each poll was tried, but that repeats the alias. `test_wait_for_a_reindex_with_a_limited_key_stays_with_its_collection` is an expected failure.
-
 **Independent test.** A model that wrote none of the fix reindexed through an alias with four kinds of key, from the command and from Python. Python's
 `reindex` had begun to fail behind a proxy that answers 404 for `/v1/aliases`, and now ignores any lasting error there, as the command does:
 `test_reindex_works_behind_a_proxy_that_has_no_route_for_aliases`.
+
+## With a key that has `collections`
+
+Such a key may not list aliases, so its wait still followed the alias. Comparing the `name` of each poll was tried, but that repeats the alias.
+
+**Fix.** The request and each poll carry a token of the collection in the header `Raftsearch-Pin`, and any other collection refuses them. The wait then
+ends with an unknown outcome. It does not continue, because the key may no longer read the collection that its alias has left. Nodes of earlier releases ignore the header.
+
+**Tests.** `tests/test_pinned_collections.py`.
+
+**Cost.** One request for the token, and one read of the metadata for each pinned request. Keys with `admin` or `monitor` may call `resolve_tokens` with `pin_collection`.

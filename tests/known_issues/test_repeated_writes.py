@@ -1,12 +1,11 @@
 """Open bugs of retried and concurrent writes."""
 
 import pytest
-from raftsearch import ApiError, Client, RaftsearchError
+from raftsearch import ApiError, Client
 
 from support.cluster import Cluster
-from support.proxy import Proxy, ProxyResponse
+from support.proxy import Proxy
 from support.requests import encode_lines
-from support.system import run_command
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
 APPEND = encode_lines([{"op": "patch", "id": "1", "tenant": "acme", "append": "comment"}])
@@ -71,36 +70,6 @@ def test_deletion_with_two_negated_keys_continues_after_a_partly_applied_last_wr
         # This leaves the state of an attempt whose last write applied in only one of two shards.
         cluster.send_checked(1, "DELETE", f"{collection}/documents/hold")
         assert cluster.send(1, "POST", path, request).status == 200
-
-
-@pytest.mark.xfail(raises=RaftsearchError, reason="no response names the collection behind an alias")
-def test_wait_for_a_reindex_with_a_limited_key_stays_with_its_collection():
-    def move_after_start(request, forward):
-        response = ProxyResponse(403) if request.path == "/v1/aliases" else forward(request)
-        if request.path.endswith("/reindex"):
-            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
-        return response
-
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_after_start) as proxy, Client(proxy.url) as client:
-        cluster.create_collection("new", shards=2)
-        cluster.write_bulk(cluster.create_collection("old"), [{"id": str(index)} for index in range(200)])
-        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
-        assert client.reindex("current", shards=3, max_documents_per_second=100).shards == 3
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="no response names the collection behind an alias")
-def test_export_with_a_limited_key_omits_no_tenant_if_its_alias_moves_and_returns():
-    def move_during_request(request, forward):
-        name = "new" if "/tenants" in request.path else "old"
-        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": name})
-        return ProxyResponse(403) if request.path == "/v1/aliases" else forward(request)
-
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_during_request) as proxy:
-        for name, tenants in (("old", "ab"), ("new", "a")):
-            lines = [{"id": "1", "tenant": tenant} for tenant in tenants]
-            cluster.write_bulk(cluster.create_collection(name, multi_tenant=True), lines)
-        result = run_command("export", "current", "--url", proxy.url)
-        assert result.returncode != 0 or len(result.stdout.splitlines()) == 2
 
 
 @pytest.mark.xfail(raises=ApiError, reason="the client stops after a resolution that changed no token")

@@ -78,6 +78,13 @@ def _parse_collection(body: Json) -> CollectionInfo:
     return parse_result(CollectionInfo, body | {"reindex": reindex and parse_result(ReindexStatus, reindex)})
 
 
+def _fetch_initial_token(cluster: Cluster, collection_path: str) -> Call[str]:
+    """Return a token that stands for no write, and that any other collection refuses."""
+    path, body = f"{collection_path}/resolve_tokens", encode_json({"tokens": []})
+    request = Request("POST", path, _ADMINISTRATION_TIMEOUT, body, {"pin_collection": True})
+    return str((yield from cluster.send_idempotent(request))["tokens"][0])
+
+
 class ClusterCalls:
     """Calls that concern the cluster and whole collections."""
 
@@ -127,21 +134,26 @@ class ClusterCalls:
         With `wait`, returns once the collection has the new settings. Otherwise `get_collection` shows the progress.
 
         Raises:
-            OutcomeUnknownError: If the cluster did not answer during the wait. The reindex continues.
+            OutcomeUnknownError: If the cluster did not answer during the wait, or `name` is an alias that has moved
+                and the API key may not list aliases. The reindex continues.
             RaftsearchError: If the reindex was cancelled meanwhile.
         """
         body = encode_json(
             {"shards": shards, "analyzer": analyzer, "max_documents_per_second": max_documents_per_second}
         )
         # An alias may move during the wait.
-        own_name = (yield from self._resolve_alias(name)) if wait else name
-        info = _parse_collection((yield from self._send("POST", f"{_format_collection_path(own_name)}/reindex", body)))
+        path = _format_collection_path((yield from self._resolve_alias(name)) if wait else name)
+        pin = (yield from self._fetch_pin(path)) if wait else None
+        start_request = Request("POST", f"{path}/reindex", _ADMINISTRATION_TIMEOUT, body, pin=pin)
+        poll_request = Request("GET", path, _ADMINISTRATION_TIMEOUT, pin=pin)
+        info = _parse_collection((yield from self._cluster.send_mutation(start_request)))
         while wait and (status := info.reindex):
             yield _REINDEX_POLL_INTERVAL
+            expected = (status.shards, status.analyzer)
             try:
-                info, expected = (yield from self._get_collection(own_name)), (status.shards, status.analyzer)
+                info = _parse_collection((yield from self._cluster.send_idempotent(poll_request)))
             except (ApiError, UnavailableError) as error:
-                if not error.is_transient:
+                if not (error.is_transient or (isinstance(error, ApiError) and error.code == "invalid_token")):
                     raise
                 message = f"the reindex of collection {name!r} has begun, but its status is unknown: {error}"
                 raise OutcomeUnknownError("outcome_unknown", message) from error
@@ -152,6 +164,15 @@ class ClusterCalls:
                 raise RaftsearchError(f"the reindex of collection {name!r} was cancelled{cause}")
             break
         return dataclasses.replace(info, name=name)
+
+    def _fetch_pin(self, collection_path: str) -> Call[str | None]:
+        """Return a token that identifies the collection, or None if a node of an earlier release refuses."""
+        try:
+            return (yield from _fetch_initial_token(self._cluster, collection_path))
+        except ApiError as error:
+            if error.is_transient:
+                raise
+            return None
 
     def _resolve_alias(self, name: str) -> Call[str]:
         """Return the collection of the alias `name`, or `name` if it is none or the API key may not list aliases."""
@@ -434,10 +455,7 @@ class CollectionCalls:
         return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens, **fields}))
 
     def _send_initial_token_request(self) -> Call[str]:
-        """Return a token that stands for no write, and that any other collection refuses."""
-        body = encode_json({"tokens": []})
-        response = yield from self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, body, pin_collection=True)
-        return str(response["tokens"][0])
+        return _fetch_initial_token(self._cluster, self._path)
 
     def _send_version_export(self, cursor: str | None, tenant: Identifier | None) -> Call[Json]:
         body = encode_json({"cursor": cursor, "tenant": _format_tenant(tenant)})

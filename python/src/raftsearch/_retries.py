@@ -50,6 +50,7 @@ class Request:
     """A request that any node can answer. `timeout` is how many seconds the node may work on it.
 
     `resource` is the kind of thing that a DELETE removes. A node refuses the request if its path names another kind.
+    `pin` is a token that the collection must have issued.
     """
 
     method: str
@@ -59,6 +60,7 @@ class Request:
     parameters: Mapping[str, Any] = field(default_factory=dict)
     idempotency_key: str | None = None
     resource: str | None = None
+    pin: str | None = None
 
 
 @dataclass
@@ -80,7 +82,11 @@ class Attempt:
         if time.time() >= self.expiry_time:
             raise httpx.PoolTimeout("the idempotency key expired while the retry waited for a connection")
         request = self.request
-        headers = {"Idempotency-Key": request.idempotency_key, "Raftsearch-Resource": request.resource}
+        headers = {
+            "Idempotency-Key": request.idempotency_key,
+            "Raftsearch-Resource": request.resource,
+            "Raftsearch-Pin": request.pin,
+        }
         return http.build_request(
             request.method,
             self.get_url() + request.path,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use raftsearch_client::{Client, ClientError, ClientOptions};
+use raftsearch_model::Token;
 
 /// How long an interactive command retries before it reports an error.
 pub const INTERACTIVE_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,5 +63,13 @@ pub async fn resolve_alias(client: &Client, name: &str) -> raftsearch_client::Re
     match client.list_aliases().await {
         Err(error) if error.is_transient() => Err(error),
         aliases => Ok(aliases.unwrap_or_default().remove(name).unwrap_or_else(|| name.to_owned())),
+    }
+}
+
+/// Returns a token that identifies the collection of `name`. A node of an earlier release refuses the request.
+pub async fn fetch_initial_token(client: &Client, name: &str) -> raftsearch_client::Result<Option<Token>> {
+    match client.open_collection(name).fetch_initial_tokens().await {
+        Err(error) if error.is_transient() => Err(error),
+        tokens => Ok(tokens.unwrap_or_default().pop()),
     }
 }

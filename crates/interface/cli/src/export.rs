@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use futures::future::join_all;
@@ -16,7 +16,7 @@ use raftsearch_client::{Client, Collection};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{Change, ChangesRequest, ErrorCode, FeedStart, Operation, SearchRequest, Token, json};
 
-use crate::connection::{ConnectionArguments, resolve_alias};
+use crate::connection::{ConnectionArguments, fetch_initial_token, resolve_alias};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -63,10 +63,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let name = &arguments.collection;
     let pin = async |client: &Client| pin_collection(client, name, &arguments.tenants).await;
     let (name, tokens) = arguments.connection.send_first_request(RETRY_TIMEOUT, pin).await?;
-    let client = arguments.connection.create_client(RETRY_TIMEOUT)?;
-    // The list of tenants takes no token, and an alias could move and return around that request.
+    let client = arguments.connection.create_client(RETRY_TIMEOUT)?.pin_collection(tokens.first().copied());
+    // Earlier releases ignore the pin, and an alias could move and return around the request for the tenants.
     let own_name = if arguments.tenants.is_empty() { resolve_alias(&client, &name).await? } else { name.clone() };
-    let tenants = list_tenants(&client, &own_name, arguments.tenants).await?;
+    let tenants =
+        list_tenants(&client, &own_name, arguments.tenants).await.map_err(|error| match error.get_code() {
+            Some(ErrorCode::InvalidToken) => anyhow!(COLLECTION_CHANGED),
+            _ => error.into(),
+        })?;
     if (tenants.is_empty() || own_name != name) && !tokens.is_empty() {
         // No page will check that the list is of the pinned collection.
         let resolved = client.open_collection(&own_name).resolve_tokens(&tokens).await;
@@ -144,14 +148,15 @@ async fn pin_collection(
         }
     }
     let name = resolve_alias(client, name).await?;
-    match client.open_collection(&name).fetch_initial_tokens().await {
-        Err(error) if error.is_transient() => Err(error),
-        // A node of an earlier release refuses the request.
-        tokens => Ok((name, tokens.unwrap_or_default())),
-    }
+    let token = fetch_initial_token(client, &name).await?;
+    Ok((name, Vec::from_iter(token)))
 }
 
-async fn list_tenants(client: &Client, name: &str, selected_tenants: Vec<String>) -> Result<Vec<String>> {
+async fn list_tenants(
+    client: &Client,
+    name: &str,
+    selected_tenants: Vec<String>,
+) -> raftsearch_client::Result<Vec<String>> {
     if !selected_tenants.is_empty() {
         return Ok(Vec::from_iter(BTreeSet::from_iter(selected_tenants)));
     }

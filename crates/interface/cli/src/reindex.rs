@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::Client;
 use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus};
 
-use crate::connection::{ConnectionArguments, resolve_alias};
+use crate::connection::{ConnectionArguments, fetch_initial_token, resolve_alias};
 use crate::output::print_line;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,6 +48,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     // An alias may move during the wait.
     let own_name = resolve_alias(&client, &name).await?;
+    let client = client.pin_collection(fetch_initial_token(&client, &own_name).await?);
     let status = match shards.is_some() || analyzer.is_some() {
         true => client.begin_reindex(&own_name, &ReindexRequest { shards, analyzer, max_documents_per_second }).await?,
         false => client.get_collection(&own_name).await?.reindex,

@@ -12,7 +12,7 @@ use raftsearch_model::json::{
 };
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
-    ReindexRequest, ReindexStatus, SettingsUpdate, ShardStatus, UpgradeStatus,
+    ReindexRequest, ReindexStatus, SettingsUpdate, ShardStatus, Token, UpgradeStatus,
 };
 use serde::de::DeserializeOwned;
 
@@ -51,6 +51,7 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     transport: Arc<Transport>,
+    pin: Option<Token>,
 }
 
 impl Client {
@@ -61,12 +62,18 @@ impl Client {
 
     /// Creates a client with `options`.
     pub fn with_options(urls: impl IntoIterator<Item = impl AsRef<str>>, options: ClientOptions) -> Result<Self> {
-        Ok(Self { transport: Arc::new(Transport::new(urls.into_iter(), options)?) })
+        Ok(Self { transport: Arc::new(Transport::new(urls.into_iter(), options)?), pin: None })
+    }
+
+    /// Returns a client whose [`Client::get_collection`], [`Client::begin_reindex`] and [`Collection::list_tenants`]
+    /// give `invalid_token` for a collection that has not issued `token`. Nodes of earlier releases ignore it.
+    pub fn pin_collection(&self, token: Option<Token>) -> Self {
+        Self { pin: token, ..self.clone() }
     }
 
     /// Returns a client without retries for each node.
     pub fn split_by_node(&self) -> impl Iterator<Item = Self> {
-        self.transport.split_by_node().map(|transport| Self { transport: Arc::new(transport) })
+        self.transport.split_by_node().map(|transport| Self { transport: Arc::new(transport), pin: self.pin })
     }
 
     /// Runs `calls` with the client of one node, and after a transient error with that of the next.
@@ -87,7 +94,7 @@ impl Client {
 
     /// Returns a handle for the documents of the collection `name`, without checking that it exists.
     pub fn open_collection(&self, name: &str) -> Collection {
-        Collection::new(self.transport.clone(), format_collection_path(name))
+        Collection::new(self.transport.clone(), self.pin, format_collection_path(name))
     }
 
     /// Creates a collection and returns once every shard accepts writes. Repeating it with equal settings succeeds.
@@ -201,7 +208,8 @@ impl Client {
         // A recovery or an upgrade runs while the metadata group cannot record results.
         let has_key = method != Method::GET && !["/v1/cluster/recovery", "/v1/cluster/upgrade"].contains(&&*target);
         let idempotency_key = has_key.then(generate_idempotency_key);
-        let request = Request { idempotency_key, ..Request::new(method, target, body, ADMINISTRATION_TIMEOUT) };
+        let request =
+            Request { idempotency_key, pin: self.pin, ..Request::new(method, target, body, ADMINISTRATION_TIMEOUT) };
         match request.method {
             Method::GET => send_idempotent(&self.transport, &request, |body| json::decode(body)).await,
             _ => send_mutation(&self.transport, &request, |body| json::decode(body)).await,

@@ -25,6 +25,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Collection {
     pub(crate) transport: Arc<Transport>,
+    pub(crate) pin: Option<Token>,
     pub(crate) path: String,
     /// Only a session has them.
     pub(crate) session_tokens: Option<Arc<Mutex<SessionTokens>>>,
@@ -32,8 +33,8 @@ pub struct Collection {
 }
 
 impl Collection {
-    pub(crate) fn new(transport: Arc<Transport>, path: String) -> Self {
-        Self { transport, path, session_tokens: None, allows_dot_segments: false }
+    pub(crate) fn new(transport: Arc<Transport>, pin: Option<Token>, path: String) -> Self {
+        Self { transport, pin, path, session_tokens: None, allows_dot_segments: false }
     }
 
     /// Returns a new session: a handle whose searches reflect all writes that were made through it.

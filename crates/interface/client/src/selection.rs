@@ -207,6 +207,7 @@ impl Collection {
     }
 
     async fn send_request<T>(&self, mut request: Request, is_mutation: bool, decode_body: DecodeBody<T>) -> Result<T> {
+        request.pin = self.pin;
         request.idempotency_key = is_mutation.then(generate_idempotency_key);
         match is_mutation {
             true => send_mutation(&self.transport, &request, decode_body).await,

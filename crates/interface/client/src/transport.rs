@@ -12,7 +12,7 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
-use raftsearch_model::{Error, ErrorCode, get_resource_kind};
+use raftsearch_model::{Error, ErrorCode, Token, get_resource_kind};
 
 use crate::connector::{Connector, create_connector};
 use crate::path::check_target;
@@ -32,13 +32,15 @@ pub(crate) struct Request {
     pub target: String,
     pub body: Bytes,
     pub idempotency_key: Option<String>,
+    /// A token that the collection must have issued.
+    pub pin: Option<Token>,
     /// How long the node may work on the request.
     pub timeout: Duration,
 }
 
 impl Request {
     pub fn new(method: Method, target: String, body: impl Into<Bytes>, timeout: Duration) -> Self {
-        Self { method, target, body: body.into(), idempotency_key: None, timeout }
+        Self { method, target, body: body.into(), idempotency_key: None, pin: None, timeout }
     }
 }
 
@@ -169,6 +171,9 @@ impl Transport {
         }
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("idempotency-key", key);
+        }
+        if let Some(token) = request.pin {
+            builder = builder.header("raftsearch-pin", token.to_string());
         }
         if request.method == Method::DELETE {
             builder = builder.header("raftsearch-resource", get_resource_kind(&request.target));

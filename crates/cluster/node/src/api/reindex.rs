@@ -150,10 +150,23 @@ impl Node {
 
     /// Returns a token that stands for no write, and that only the collection with the name or alias `name` accepts.
     pub async fn create_initial_token(&self, name: &str) -> Result<Token> {
+        Ok(self.find_current_entry(name).await?.routes.create_initial_token())
+    }
+
+    /// Returns the own name of the collection with the name or alias `name`, if it has issued `token`.
+    pub async fn resolve_pinned_name(&self, name: &str, token: &Token) -> Result<String> {
+        let entry = self.find_current_entry(name).await?;
+        if !entry.routes.has_issued(token) {
+            let message = format!("\"{name}\" now names another collection than that of the token \"{token}\"");
+            return Err(Error::new(ErrorCode::InvalidToken, message));
+        }
+        Ok(entry.routes.name.clone())
+    }
+
+    async fn find_current_entry(&self, name: &str) -> Result<Arc<CollectionEntry>> {
         let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
-        let entry = context.member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
-        Ok(entry.routes.create_initial_token())
+        context.member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))
     }
 }
 

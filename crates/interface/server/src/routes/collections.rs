@@ -1,12 +1,14 @@
 //! Routes of whole collections.
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use raftsearch_model::json::{self, CollectionJson, CollectionListJson, ShardListJson, SuccessJson};
 use raftsearch_model::{Action, CollectionInfo, CollectionRequest, check_collection_name};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::idempotency::{IdempotencyHeader, Mutation};
+use super::pin_header::{PinHeader, resolve_pinned_name};
 use crate::authorization::{Caller, DESCRIPTION, INSPECTION};
 use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
@@ -62,16 +64,18 @@ pub(super) async fn create_collection(
 }
 
 /// Returns a collection's settings, its document count and the progress of a reindex.
-#[utoipa::path(get, path = "/v1/collections/{collection}", tag = "collections", params(CollectionPath),
+#[utoipa::path(get, path = "/v1/collections/{collection}", tag = "collections", params(CollectionPath, PinHeader),
     responses((status = 200, description = "The collection.", body = CollectionJson)))]
 pub(super) async fn get_collection(
     State(state): SharedState,
     caller: Caller,
+    headers: HeaderMap,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
     caller.authorize_collection(DESCRIPTION, &collection)?;
+    let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
     let CollectionInfo { settings, document_count, reindex, reindex_error, restore } =
-        state.node.get_collection(&collection).await?;
+        state.node.get_collection(&name).await?;
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use raftsearch_model::json::{
     self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, DeletionJson, DeletionRequestJson,
     MultiGetRequestJson, MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson,
@@ -15,6 +16,7 @@ use utoipa::IntoParams;
 use super::access::ReadCall;
 use super::collections::CollectionPath;
 use super::idempotency::{IdempotencyHeader, Mutation};
+use super::pin_header::{PinHeader, resolve_pinned_name};
 use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, check_empty_body, describe_path_segment};
@@ -130,11 +132,12 @@ pub(super) async fn delete_by_query(
 
 /// Lists the tenants that have documents, with their sizes. It is linearizable.
 #[utoipa::path(get, path = "/v1/collections/{collection}/tenants", tag = "tenants",
-    params(CollectionPath, TenantListQuery),
+    params(CollectionPath, PinHeader, TenantListQuery),
     responses((status = 200, description = "One page of tenants.", body = TenantListJson)))]
 pub(super) async fn list_tenants(
     State(state): SharedState,
     caller: Caller,
+    headers: HeaderMap,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<TenantListQuery>,
 ) -> ApiResult {
@@ -144,7 +147,8 @@ pub(super) async fn list_tenants(
         return Err(Error::invalid_request("`limit` is 0, but it must be at least 1").into());
     }
     let timeout = query.timeout_ms.map_or(Ok(DEFAULT_SCAN_TIMEOUT), json::parse_timeout)?;
-    let tenants = state.node.list_tenants(&collection, &query.after.unwrap_or_default(), limit, timeout).await?;
+    let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
+    let tenants = state.node.list_tenants(&name, &query.after.unwrap_or_default(), limit, timeout).await?;
     let next = tenants.get(limit - 1).map(|(tenant, _)| tenant.clone());
     let tenants = tenants.into_iter().map(|(tenant, document_count)| TenantJson { tenant, document_count }).collect();
     Ok(JsonBody::encode(TenantListJson { tenants, next }))

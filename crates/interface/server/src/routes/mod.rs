@@ -13,6 +13,7 @@ mod documents;
 mod export;
 mod idempotency;
 mod keys;
+mod pin_header;
 mod reindex;
 mod resource_header;
 mod search;

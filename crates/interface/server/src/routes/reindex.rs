@@ -1,6 +1,7 @@
 //! Routes that change a collection while it serves.
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson, TokenListJson};
 use raftsearch_model::{Action, CollectionSettings, ReindexRequest, ReindexStatus, SettingsUpdate};
 use serde::Deserialize;
@@ -8,7 +9,8 @@ use utoipa::IntoParams;
 
 use super::collections::CollectionPath;
 use super::idempotency::{IdempotencyHeader, Mutation};
-use crate::authorization::Caller;
+use super::pin_header::{PinHeader, resolve_pinned_name};
+use crate::authorization::{Caller, INSPECTION};
 use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
@@ -27,18 +29,20 @@ fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<R
 
 /// Begins to change the shard count or the analyzer online. Repeating it succeeds, and may change the rate limit.
 #[utoipa::path(post, path = "/v1/collections/{collection}/reindex", tag = "collections",
-    params(CollectionPath, IdempotencyHeader), request_body = ReindexRequest,
+    params(CollectionPath, PinHeader, IdempotencyHeader), request_body = ReindexRequest,
     responses((status = 200, body = CollectionJson,
         description = "The current settings and the progress, which is omitted if the settings are as requested.")))]
 pub(super) async fn begin_reindex(
     State(state): SharedState,
     caller: Caller,
+    headers: HeaderMap,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Admin], &collection)?;
     let request: ReindexRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
-    let (settings, reindex) = node.begin_reindex(&collection, request).await?;
+    let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
+    let (settings, reindex) = node.begin_reindex(&name, request).await?;
     Ok(encode_settings(collection, settings, reindex))
 }
 
@@ -93,7 +97,9 @@ pub(super) async fn resolve_tokens(
     QueryParameters(query): QueryParameters<TokenResolutionQuery>,
     mut body: RequestBody,
 ) -> ApiResult {
-    caller.authorize_collection(&[Action::Search, Action::Write, Action::Backup], &collection)?;
+    let pin_actions = if query.pin_collection { INSPECTION } else { &[] };
+    caller
+        .authorize_collection(&[&[Action::Search, Action::Write, Action::Backup], pin_actions].concat(), &collection)?;
     let (tokens, hashed_tokens) = body.parse(&state.bodies, json::decode_token_lists).await?;
     let mut tokens = state.node.resolve_tokens(&collection, tokens).await?;
     if tokens.is_empty() && query.pin_collection {
