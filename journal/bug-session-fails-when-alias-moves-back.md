@@ -1,4 +1,4 @@
-# A session's search failed if its alias moved twice during the call (partly open)
+# A session's search failed if its alias moved twice during the call
 
 **Found by** a model that recorded histories of requests, and wrote none of the code.
 
@@ -15,6 +15,9 @@
 **Independent test.** A model that wrote none of the fix reran the finder's script, in which all 2,759 searches passed. With the alias set about 20
 times a second under kills and pauses, no read was stale, but 26 of 7,971 calls failed.
 
-**What remains.** The call still fails if the alias returns before a resolution, which then changes nothing, and leaves again before the repeated
-search. Repeating without a bound would never end for a caller's own invalid token, and searching without the tokens would hide a write that a forced
-recovery has lost. Neither was implemented. `test_session_searches_while_its_alias_returns_and_leaves_again` is an expected failure.
+## If the alias returns and leaves again
+
+The call still failed if the alias returned before a resolution, which then changed nothing, and left again before the repeated search.
+Both clients now also resolve again if the refusal names one of the session's tokens as that of another collection. They stop after 16 such
+resolutions, which take 32 moves in step with the call's requests. Searching without the tokens was rejected, because it would hide a write that a forced recovery has lost.
+The tests are `test_session_searches_while_its_alias_returns_and_leaves_again` and `session_resolves_16_times_while_its_unchanged_token_is_foreign`.

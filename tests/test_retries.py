@@ -428,3 +428,20 @@ def test_outage_during_the_wait_for_a_reindex_leaves_its_outcome_unknown():
         cluster.write_bulk(cluster.create_collection(), [{"id": str(index)} for index in range(1000)])
         with Client(proxy.url, retry_timeout=0) as client, pytest.raises(OutcomeUnknownError, match="has begun"):
             client.reindex("tickets", shards=3, max_documents_per_second=1)
+
+
+def test_session_searches_while_its_alias_returns_and_leaves_again():
+    targets = ["new", "old", "new"]
+
+    def move_alias(request, forward):
+        if request.method == "POST" and targets:
+            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": targets.pop()})
+        return forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_alias) as proxy, Client(proxy.url) as client:
+        for name in ("new", "old"):
+            cluster.create_collection(name)
+        client.set_alias("current", "old")
+        session = client.open_collection("current").start_session()
+        session.put("1", text="refund")
+        assert session.count() == 0

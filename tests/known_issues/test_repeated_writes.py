@@ -1,10 +1,8 @@
 """Open bugs of retried and concurrent writes."""
 
 import pytest
-from raftsearch import ApiError, Client
 
 from support.cluster import Cluster
-from support.proxy import Proxy
 from support.requests import encode_lines
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
@@ -70,21 +68,3 @@ def test_deletion_with_two_negated_keys_continues_after_a_partly_applied_last_wr
         # This leaves the state of an attempt whose last write applied in only one of two shards.
         cluster.send_checked(1, "DELETE", f"{collection}/documents/hold")
         assert cluster.send(1, "POST", path, request).status == 200
-
-
-@pytest.mark.xfail(raises=ApiError, reason="the client stops after a resolution that changed no token")
-def test_session_searches_while_its_alias_returns_and_leaves_again():
-    targets = ["new", "old", "new"]
-
-    def move_alias(request, forward):
-        if request.method == "POST" and targets:
-            cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": targets.pop()})
-        return forward(request)
-
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), move_alias) as proxy, Client(proxy.url) as client:
-        for name in ("new", "old"):
-            cluster.create_collection(name)
-        client.set_alias("current", "old")
-        session = client.open_collection("current").start_session()
-        session.put("1", text="refund")
-        assert session.count() == 0

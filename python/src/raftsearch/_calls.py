@@ -50,6 +50,7 @@ _MAX_IDS_PER_REQUEST = 10_000
 _MAX_IMPORTED_VERSIONS = 1024
 _BULK_TIMEOUT_MS = 30_000
 _MAX_TOKENS = 4096
+_MAX_UNCHANGED_RESOLUTIONS = 16
 _REINDEX_POLL_INTERVAL = 0.25
 _BULK_REQUEST_BYTES = 4 << 20
 _UNKNOWN_ROUTE_PREFIX = "no route has the path"
@@ -504,14 +505,20 @@ class CollectionCalls:
             )
 
         # The alias may move again after a resolution, so another follows as long as the last one changed the tokens.
-        previous_tokens = None
+        # One that changed none has met the alias back at their collection, if the repeated query finds them foreign.
+        previous_tokens, unchanged_count = None, 0
         while True:
             try:
                 return (yield from send_query(tokens))
             except ApiError as error:
                 is_refused = error.code == "invalid_token" or len(tokens) > _MAX_TOKENS
-                if not (self._session and tokens and is_refused) or tokens == previous_tokens:
+                if not (self._session and tokens and is_refused):
                     raise
+                if tokens == previous_tokens:
+                    unchanged_count += 1
+                    is_foreign = any(f'"{token}", which is not from collection' in error.message for token in tokens)
+                    if not is_foreign or unchanged_count == _MAX_UNCHANGED_RESOLUTIONS:
+                        raise
                 resolved: list[str] = []
                 try:
                     for start in range(0, len(tokens), _MAX_TOKENS):

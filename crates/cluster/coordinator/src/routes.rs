@@ -94,7 +94,7 @@ impl CollectionRoutes {
         Ok(Self { shards: self.shards.clone(), last_feed_read: Mutex::new(self.get_last_feed_read()), ..routes })
     }
 
-    /// Creates the error for a token that the collection has not issued.
+    /// Creates the error for a token that the collection has not issued. Clients match its message.
     pub fn create_foreign_token_error(&self, token: &Token) -> Error {
         let message = format!("`tokens` contains \"{token}\", which is not from collection \"{}\"", self.name);
         Error::new(ErrorCode::InvalidToken, message)

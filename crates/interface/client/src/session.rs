@@ -12,6 +12,8 @@ use crate::retry::send_idempotent;
 use crate::transport::Request;
 use crate::{Collection, Result};
 
+const MAX_UNCHANGED_RESOLUTIONS: usize = 16;
+
 #[derive(Default)]
 pub(crate) struct SessionTokens {
     /// The newest token of each shard. A reindex and the move of an alias give a name the shards of another id.
@@ -48,14 +50,23 @@ impl Collection {
             send(request)
         };
         // The alias may move again after a resolution, so another follows as long as the last one changed the tokens.
-        let mut previous_tokens = Vec::new();
+        // One that changed none has met the alias back at their collection, if the repeated request finds them foreign.
+        let (mut previous_tokens, mut unchanged_count) = (Vec::new(), 0);
         loop {
             let result = send(&mut request).await;
             let is_refused = |error: &crate::ClientError| {
                 error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS
             };
-            if tokens.is_empty() || tokens == previous_tokens || !result.as_ref().is_err_and(is_refused) {
+            if tokens.is_empty() || !result.as_ref().is_err_and(is_refused) {
                 return result;
+            }
+            if tokens == previous_tokens {
+                unchanged_count += 1;
+                let message = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
+                let is_foreign = |token| message.contains(&format!("\"{token}\", which is not from collection"));
+                if !tokens.iter().any(is_foreign) || unchanged_count == MAX_UNCHANGED_RESOLUTIONS {
+                    return result;
+                }
             }
             let resolved = match self.resolve_tokens(&tokens).await {
                 Err(error) if !error.is_transient() => return result,

@@ -231,6 +231,20 @@ async fn session_resolves_again_while_that_changes_its_tokens() {
 }
 
 #[tokio::test]
+async fn session_resolves_16_times_while_its_unchanged_token_is_foreign() {
+    let token = create_result(0, 5).token;
+    let resolution = (StatusCode::OK, json::encode(&json::TokenListJson::new(&[token])));
+    let message = format!("`tokens` contains \"{token}\", which is not from collection \"new\"");
+    let body = format!(r#"{{"error": {{"code": "invalid_token", "message": {message:?}}}}}"#);
+    let responses = [(StatusCode::BAD_REQUEST, body.into_bytes()), resolution];
+    let node = start_mock_node(responses.into_iter().cycle().take(40).collect()).await;
+    let session = open_collection(&[&node], Duration::ZERO).start_session();
+    session.add_tokens([token]);
+    assert_eq!(session.search(SearchRequest::default()).await.unwrap_err().get_code(), Some(ErrorCode::InvalidToken));
+    assert_eq!(node.requests.lock().len(), 33);
+}
+
+#[tokio::test]
 async fn tokens_beyond_the_limit_of_one_request_are_resolved_in_batches() {
     let resolved = vec![create_result(0, 5).token];
     let node = start_mock_node(vec![(StatusCode::OK, json::encode(&json::TokenListJson::new(&resolved)))]).await;
