@@ -111,9 +111,7 @@ impl<'a> Parser<'a> {
     fn add_item(&mut self, source: Item<'_>) -> Result<()> {
         let item = self.analyze_item(source);
         let tokens = item.list.tokens.as_slice();
-        if matches!(item.role, Role::Excluded | Role::Mandatory)
-            || (self.options.syntax == Syntax::Simple && is_code(source.text))
-        {
+        if matches!(item.role, Role::Excluded | Role::Mandatory) || is_code(source.text, self.options.syntax) {
             let literal = source
                 .text_with_field
                 .and_then(|text| self.add_literal(text, &item).or_else(|| self.add_literal_group(text, source)));
@@ -337,7 +335,8 @@ fn find_phrase_token(forms: &[QueryToken], is_one_word: bool) -> Option<&QueryTo
     unaccented.or(forms.iter().find(|token| token.is_word()))
 }
 
-/// Returns whether `word` looks like an e-mail address, a ticket number or an error code, whose parts belong together.
-fn is_code(word: &str) -> bool {
-    word.is_ascii() && word.bytes().any(|byte| byte.is_ascii_digit() || byte == b'@')
+/// Returns whether `word` looks like an e-mail address, a ticket number or an error code, whose parts belong together
+/// in `syntax`.
+pub(crate) fn is_code(word: &str, syntax: Syntax) -> bool {
+    syntax == Syntax::Simple && word.is_ascii() && word.bytes().any(|byte| byte.is_ascii_digit() || byte == b'@')
 }

@@ -18,6 +18,8 @@ pub(crate) struct WordForms {
     pub joined: Option<(String, usize)>,
     /// All terms that start here.
     pub terms: Vec<String>,
+    /// Whether the word is in one identifier with the previous word.
+    pub continues_identifier: bool,
 }
 
 impl WordForms {
@@ -45,7 +47,10 @@ pub(crate) fn list_word_forms(analyzer: Analyzer, text: &str, scratch: &mut Scra
     });
     let (mut words, mut identifier_end) = (Vec::<WordForms>::new(), 0);
     analyzer.tokenize(text, scratch, |token| {
-        let mut forms = words.pop_if(|forms| forms.position == token.position).unwrap_or_default();
+        let mut forms = words.pop_if(|forms| forms.position == token.position).unwrap_or_else(|| WordForms {
+            continues_identifier: token.position < identifier_end,
+            ..WordForms::default()
+        });
         let term = token.term.to_owned();
         forms.position = token.position;
         forms.terms.push(term.clone());

@@ -8,10 +8,11 @@ use std::ops::Bound;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{Error, Result, SynonymSet, Syntax};
+use raftsearch_model::{Error, Operator, Result, SynonymSet, TextOptions};
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
+use crate::parse::is_code;
 use crate::spellings::{WordForms, list_word_forms};
 use crate::syntax::iterate_items;
 use crate::{Clause, Role, TermPattern, TextQuery};
@@ -120,28 +121,40 @@ impl SynonymMap {
         Ok(())
     }
 
-    /// Returns the word count of the longest source that `words` start with, and its rules.
-    fn find_longest_source(&self, words: &[String]) -> Option<(usize, &[usize])> {
+    /// Returns the word count of the longest source that `words` start with, and its rules. It must not end inside an
+    /// identifier of `forms`, which has an item for each of `words`.
+    fn find_longest_source(&self, words: &[String], forms: &[WordForms]) -> Option<(usize, &[usize])> {
         let find_next = |length: usize| {
             let mut later = self.sources.range::<[String], _>((Bound::Included(&words[..length]), Bound::Unbounded));
             later.next().filter(|(source, _)| source.starts_with(&words[..length])).map(|entry| (length, entry))
         };
         let entries = (1..=words.len()).take_while(|length| !should_stop(100 * length)).map_while(find_next);
         entries
-            .filter(|(length, (source, _))| source.len() == *length)
+            .filter(|(length, (source, _))| source.len() == *length && is_boundary(forms, *length))
             .last()
             .map(|(_, (source, rules))| (source.len(), &rules[..]))
     }
 }
 
-/// Returns each run of words that are not quoted, excluded or restricted to a field.
-fn list_bare_runs(analyzer: Analyzer, text: &str, syntax: Syntax) -> Vec<Vec<WordForms>> {
+/// Returns whether no identifier has both the word at `index` and the previous one.
+fn is_boundary(words: &[WordForms], index: usize) -> bool {
+    words.get(index).is_none_or(|word| !word.continues_identifier)
+}
+
+/// Returns each run of words that are not quoted, excluded or restricted to a field. Only identifiers whose parts must
+/// match together are marked.
+fn list_bare_runs(analyzer: Analyzer, text: &str, options: &TextOptions) -> Vec<Vec<WordForms>> {
     let mut scratch = Scratch::default();
     let mut runs = vec![Vec::new()];
-    for item in iterate_items(analyzer, text, syntax) {
+    for item in iterate_items(analyzer, text, options.syntax) {
         match runs.last_mut() {
             Some(run) if !item.is_quoted && !item.is_excluded && item.field.is_none() => {
-                run.extend(list_word_forms(analyzer, item.text, &mut scratch))
+                let is_code = is_code(item.text, options.syntax);
+                for (index, mut word) in list_word_forms(analyzer, item.text, &mut scratch).into_iter().enumerate() {
+                    word.continues_identifier &= options.operator != Operator::Or;
+                    word.continues_identifier |= is_code && index > 0;
+                    run.push(word);
+                }
             }
             _ => runs.push(Vec::new()),
         }
@@ -150,21 +163,29 @@ fn list_bare_runs(analyzer: Analyzer, text: &str, syntax: Syntax) -> Vec<Vec<Wor
 }
 
 impl TextQuery {
-    /// Adds the groups of `text`, from which the query was parsed with `analyzer` and `syntax`. From left to right, the
+    /// Adds the groups of `text`, from which the query was parsed with `analyzer` and `options`. From left to right, the
     /// longest phrase with synonyms wins.
-    pub fn add_synonyms(&mut self, analyzer: Analyzer, text: &str, syntax: Syntax, map: &SynonymMap) -> Result<()> {
+    pub fn add_synonyms(
+        &mut self,
+        analyzer: Analyzer,
+        text: &str,
+        options: &TextOptions,
+        map: &SynonymMap,
+    ) -> Result<()> {
         // Two words of one rule share their group.
         let mut groups = BTreeMap::<&[usize], BTreeSet<String>>::new();
-        for run in list_bare_runs(analyzer, text, syntax) {
+        for run in list_bare_runs(analyzer, text, options) {
             let spellings = [WordForms::get_unaccented, WordForms::get_word, WordForms::get_with_symbols];
             let (spellings, mut start) = (spellings.map(|get_term| collect_terms(&run, get_term)), 0);
             while start < run.len() && !should_stop(300) {
-                let joined = run[start].joined.iter().filter_map(|(term, word_count)| {
+                let forms = &run[start..];
+                let joined = run[start].joined.iter().filter(|(_, word_count)| is_boundary(forms, *word_count));
+                let joined = joined.filter_map(|(term, word_count)| {
                     Some((*word_count, &map.sources.get(std::slice::from_ref(term))?[..]))
                 });
                 let sources =
-                    joined.chain(spellings.iter().filter_map(|terms| map.find_longest_source(&terms[start..])));
-                let found = sources.max_by_key(|&(word_count, _)| word_count);
+                    joined.chain(spellings.iter().filter_map(|terms| map.find_longest_source(&terms[start..], forms)));
+                let found = sources.max_by_key(|&(word_count, _)| word_count).filter(|_| is_boundary(forms, 0));
                 if let Some((word_count, rules)) = found {
                     let words = run[start..].iter().take(word_count);
                     groups.entry(rules).or_default().extend(words.flat_map(|word| word.terms.clone()));

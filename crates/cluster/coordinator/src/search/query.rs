@@ -65,7 +65,7 @@ pub(super) fn parse_text(
         needs_parsing.then(|| TextQuery::parse(analyzer, text, &request.text_options, default_weights)).transpose()?;
     if let Some(query) = &mut query {
         query.hide_fields(request.hidden_fields.iterate_text_fields());
-        synonyms.map_or(Ok(()), |map| query.add_synonyms(analyzer, text, request.text_options.syntax, map))?;
+        synonyms.map_or(Ok(()), |map| query.add_synonyms(analyzer, text, &request.text_options, map))?;
     }
     let terms: Vec<_> = match &query {
         Some(query) => query.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
