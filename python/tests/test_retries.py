@@ -191,7 +191,7 @@ def test_reindex_that_another_replaced_is_reported_as_cancelled() -> None:
     status |= {"aborted_switches": 0, "max_documents_per_second": None}
     script = [*(settings | {"reindex": status | {"shards": shards}} for shards in (8, 2)), settings | {"shards": 2}]
     with pytest.raises(RaftsearchError, match="was cancelled"):
-        get_client(open_collection([{"aliases": {}}, *script], 0)[0]).reindex("tickets", shards=8)
+        get_client(open_collection([{"aliases": {}}, {"tokens": ["pin"]}, *script], 0)[0]).reindex("tickets", shards=8)
 
 
 def test_repeated_search_sends_only_resolved_tokens() -> None:

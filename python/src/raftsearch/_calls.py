@@ -452,7 +452,7 @@ class CollectionCalls:
     def _send_copy_start(self, tenant: Identifier | None) -> Call[Json]:
         return self._send("POST", "begin_copy", _DELETION_TIMEOUT_MS, encode_json({"tenant": _format_tenant(tenant)}))
 
-    def _send_token_resolution(self, tokens: list[str], **fields: object) -> Call[Json]:
+    def _send_token_resolution(self, tokens: list[str], /, **fields: object) -> Call[Json]:
         return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens, **fields}))
 
     def _send_initial_token_request(self) -> Call[str]:
