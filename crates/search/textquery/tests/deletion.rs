@@ -71,3 +71,29 @@ fn a_text_whose_words_would_not_match_it_is_refused() {
     let error = parse_selection(analyzer, "offer <img src='a.png'>", Syntax::Simple).err().unwrap();
     assert!(error.to_string().contains("would not match an identical document"), "{error}");
 }
+
+#[test]
+fn a_document_must_have_the_signs_of_the_text() {
+    let cases = [
+        ("{{name}}", "Dear {{Name}}, thanks", "my name"),
+        ("★SPAM★", "Re:★SPAM★ offer", "my spam folder"),
+        ("<SPAM>", "<p>&lt;SPAM&gt; offer</p>", "my spam folder"),
+        ("★ review", "★ review", "★★★★★ review"),
+        ("✓ exported", "exported: ✓.", "✗ exported"),
+        (">90 days", "idle (>90 days)", "idle <90 days"),
+        ("<10000", "<10000", ">10000"),
+        ("A→B", "a→b", "B→A"),
+        ("Jo <jo@example.com>", "jo@example.com (Jo)", "Jo <al@example.com>"),
+        ("open|late", "late, open", "open"),
+    ];
+    for analyzer in (1..=3).map(|version| Analyzer::new("standard", version).unwrap()) {
+        for syntax in [Syntax::Plain, Syntax::Simple] {
+            for (text, selected, spared) in cases {
+                let selection = parse_selection(analyzer, text, syntax).unwrap();
+                assert_eq!([selected, spared].map(|it| is_selected(analyzer, &selection, it)), [true, false], "{text}");
+            }
+        }
+        let selection = parse_selection(analyzer, "★SPA*", Syntax::Simple).unwrap();
+        assert_eq!(["★SPAM★", "spam"].map(|it| is_selected(analyzer, &selection, it)), [true, false]);
+    }
+}

@@ -79,6 +79,14 @@ impl CharacterClass {
         }
     }
 
+    /// Returns whether `character` is of the class [`Self::Punctuation`], but not that of a sentence or a list, as `≥`,
+    /// `★` and `{` are.
+    pub fn is_sign(character: char) -> bool {
+        let is_symbol =
+            matches!(character.general_category(), GeneralCategory::MathSymbol | GeneralCategory::OtherSymbol);
+        (is_symbol || "{}".contains(character)) && character != '|' && Self::new(character) == Self::Punctuation
+    }
+
     /// Returns whether such characters form words.
     pub fn is_word(self) -> bool {
         matches!(self, Self::Alphanumeric | Self::Unspaced)

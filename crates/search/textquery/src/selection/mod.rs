@@ -9,6 +9,7 @@ mod boundaries;
 mod candidates;
 mod literal;
 mod numbers;
+mod signs;
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,7 @@ use raftsearch_runtime::should_stop;
 use self::boundaries::FieldText;
 use self::candidates::list_necessary_patterns;
 use self::literal::{Literal, find_literals, has_identifier};
+use self::signs::{SignedWord, list_signed_words};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
 use crate::tokens::TokenList;
@@ -51,6 +53,8 @@ pub struct TextSelection {
     conditions: BTreeSet<Condition>,
     /// The parts of the text that the analyzer omits as HTML, in lowercase. A document must have each.
     markup: BTreeSet<String>,
+    /// A document must have each of them too.
+    signed_words: BTreeSet<SignedWord>,
     /// Every selected document matches it in the index. Without one, any document may be selected.
     pub candidate_query: Option<TextQuery>,
 }
@@ -87,18 +91,21 @@ impl TextSelection {
         let items: Vec<_> = items.map(remove_wildcard).map(|item| (item, FieldText::new(item.text))).collect();
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
         let (mut word_items, mut candidate_items, mut conditions) = (Vec::new(), Vec::new(), BTreeSet::new());
-        let (mut markup, mut scratch) = (BTreeSet::new(), Scratch::default());
+        let (mut markup, mut signed_words, mut scratch) = (BTreeSet::new(), BTreeSet::new(), Scratch::default());
         for (item, item_text) in &items {
             let (pieces, literals) = split_literals(analyzer, *item, item_text, options);
             // The spelling has decoded character references, which can form further markup.
             let sources = [item.text, &item_text.spelling.text].into_iter().filter(|_| !item.is_excluded);
             markup.extend(sources.flat_map(list_markup).map(str::to_lowercase));
+            if !item.is_excluded {
+                signed_words.extend(list_signed_words(analyzer, &item_text.spelling.text, has_prefix(item, options)));
+            }
             let is_identifier = |found: &Condition| has_identifier(analyzer, &found.literal.text, &mut scratch);
             if item.is_excluded && pieces.is_empty() && literals.is_empty() {
                 return refuse("has an exclusion without a searchable word");
             } else if operator == Operator::Or
                 && !item.is_excluded
-                && (literals.iter().any(is_identifier) || !markup.is_empty())
+                && (literals.iter().any(is_identifier) || !markup.is_empty() || !signed_words.is_empty())
             {
                 return refuse(
                     "has an identifier, a symbol or markup, whose parts would each match under the `operator` \"or\"; send one deletion for each",
@@ -117,6 +124,7 @@ impl TextSelection {
                 conditions.extend(literals);
             }
         }
+        check_limit("the term count of `text`", signed_words.len(), MAX_QUERY_TERMS)?;
 
         if operator == Operator::Or && conditions.iter().any(|condition| condition.role != Role::Excluded) {
             // Stop words count only in a text without another word, and the parser does not see the literals.
@@ -149,7 +157,7 @@ impl TextSelection {
         has_all_terms = has_all_terms && has_all_clauses(index_analyzer, &candidates, &own_text);
         let candidate_query = (has_all_terms && !candidates.clauses.is_empty()).then_some(candidates);
         let words = TextQuery { field_weights: hidden_weights, ..parse(analyzer, &word_items)? };
-        let selection = Self { analyzer, words, weights, conditions, markup, candidate_query };
+        let selection = Self { analyzer, words, weights, conditions, markup, signed_words, candidate_query };
         if !selection.remove_restrictions().matches(&Content { text: Some(own_text), ..Content::default() }) {
             return refuse(
                 "would not match an identical document, because its words join into a longer number or into markup, or have invisible characters; quote such a part, send it by itself with the `syntax` \"plain\", or delete by id",
@@ -163,8 +171,8 @@ impl TextSelection {
         let mut words = TextQuery { field_weights: FieldWeights::new(), ..self.words.clone() };
         words.clauses.retain(|clause| clause.role != Role::Excluded);
         let conditions = self.conditions.iter().filter(|condition| condition.role != Role::Excluded).cloned().collect();
-        let (weights, markup) = (FieldWeights::new(), self.markup.clone());
-        Self { analyzer: self.analyzer, words, weights, conditions, markup, candidate_query: None }
+        let (weights, markup, signed_words) = (FieldWeights::new(), self.markup.clone(), self.signed_words.clone());
+        Self { analyzer: self.analyzer, words, weights, conditions, markup, signed_words, candidate_query: None }
     }
 
     /// Returns whether the document with `content` is selected. It reads the text and the language.
@@ -181,6 +189,7 @@ impl TextSelection {
             self.conditions.iter().partition(|condition| condition.role == Role::Excluded);
         let positive_count = missing_clauses.len() + missing_literals.len();
         let mut missing_markup = Vec::from_iter(&self.markup);
+        let mut missing_signed_words = Vec::from_iter(&self.signed_words);
         let fields = content.text.iter().flat_map(list_fields);
         for (name, text) in fields.filter(|(name, _)| self.words.field_weights.get(*name) != Some(&0.0)) {
             if !exclusions.is_empty() {
@@ -201,14 +210,16 @@ impl TextSelection {
                 }
                 missing_literals.retain(|condition| !(is_searched && condition.occurs_in(name, &text)));
             }
-            if is_searched && !missing_markup.is_empty() {
+            if is_searched && !(missing_markup.is_empty() && missing_signed_words.is_empty()) {
                 for text in [text.to_lowercase(), Spelling::new(text).text] {
                     missing_markup.retain(|markup| should_stop(text.len()) || !text.contains(*markup));
+                    missing_signed_words.retain(|word| !word.occurs_in(&text));
                 }
             }
         }
         missing_literals.iter().all(|condition| condition.role == Role::Optional)
             && missing_markup.is_empty()
+            && missing_signed_words.is_empty()
             && missing_clauses.iter().all(|clause| clause.role == Role::Optional)
             && (positive_count == 0 || missing_clauses.len() + missing_literals.len() < positive_count)
     }
@@ -242,6 +253,10 @@ fn remove_wildcard(item: Item<'_>) -> Item<'_> {
     Item { text, has_wildcard, ..item }
 }
 
+fn has_prefix(item: &Item<'_>, options: &TextOptions) -> bool {
+    item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded)
+}
+
 /// Splits `item`, whose text is `item_text`, into its literals and the pieces with words between them.
 fn split_literals<'a>(
     analyzer: Analyzer,
@@ -250,7 +265,7 @@ fn split_literals<'a>(
     options: &TextOptions,
 ) -> (Vec<Item<'a>>, Vec<Condition>) {
     let has_words = |text| !analyzer.analyze_query(text).is_empty();
-    let has_prefix = item.has_wildcard || (options.prefix && item.is_unfinished && !item.is_excluded);
+    let has_prefix = has_prefix(&item, options);
     let (mut pieces, mut conditions, mut start) = (Vec::new(), Vec::new(), 0);
     let spelling = item_text.spelling.text.as_str();
     let mut ranges = find_literals(analyzer, item_text, has_prefix).into_iter().peekable();
