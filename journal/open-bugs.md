@@ -20,6 +20,7 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 | At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
 | At cluster version 2: a survivor that is lost during `recover` | `known_issue_recovery_begins_new_epochs_after_a_lost_survivor_and_a_restart_at_version_2` |
+| Under analyzer version 2: CDATA | `known_issue_cdata_is_text_under_analyzer_version_2` |
 | At cluster version 2: a crafted path | A case of `test_path_with_the_hash_of_a_hidden_key_reads_nothing` |
 | At cluster version 2: the causes of a stalled and of a quadratic reindex | `known_issue_a_repeated_import_indexes_its_document_once_at_version_2`, `known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2` |
 

@@ -97,3 +97,30 @@ fn a_document_must_have_the_signs_of_the_text() {
         assert_eq!(["★SPAM★", "spam"].map(|it| is_selected(analyzer, &selection, it)), [true, false]);
     }
 }
+
+fn check_cdata_selection(version: u32) {
+    let analyzer = Analyzer::new("standard", version).unwrap();
+    let [address, markup] =
+        ["jo@example.com", "cdata"].map(|text| parse_selection(analyzer, text, Syntax::Plain).unwrap());
+    for content in [
+        "for jo@example.com]]>",
+        "Jo <jo@example.com>]]>",
+        "<a href='mailto:jo@example.com'>é</a>]]>",
+        "jo@example.com é",
+    ] {
+        let text = format!("<p>Log:</p><![CDATA[{content}");
+        assert!(is_selected(analyzer, &address, &text), "the section is not indexed: {text}");
+        assert!(!is_selected(analyzer, &markup, &text), "{text}");
+    }
+}
+
+#[test]
+fn cdata_is_text() {
+    check_cdata_selection(3);
+}
+
+#[test]
+#[should_panic(expected = "the section is not indexed")]
+fn known_issue_cdata_is_text_under_analyzer_version_2() {
+    check_cdata_selection(2);
+}

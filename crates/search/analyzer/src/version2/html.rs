@@ -27,6 +27,7 @@ const LATER_OTHER_ELEMENTS: &str = "audio basefont canvas circle clippath datali
 const XML_ELEMENTS: &str = "data dir line menu object output param search slot stop template track use var";
 /// The length of `&CounterClockwiseContourIntegral;`.
 const MAX_REFERENCE_BYTES: usize = 33;
+const CDATA_START: &str = "<![CDATA[";
 
 /// The text of an HTML document, followed by the targets of its links.
 #[derive(Default)]
@@ -206,6 +207,20 @@ fn find_markup(source: &str, version: u8) -> Markup {
 }
 
 impl Markup {
+    /// The tokenizer reports a CDATA section up to its first `>` as the comment `range`. Only its start is markup, and
+    /// a tag that ends at that `>`.
+    fn add_cdata_markup(&mut self, range: Range<usize>, source: &str, version: u8) {
+        let content_start = range.start + CDATA_START.len();
+        self.ranges.push((range.start..content_start, false));
+        let Some(tag_start) = source[content_start..range.end].rfind('<').map(|offset| content_start + offset) else {
+            return;
+        };
+        let markup = find_markup(&source[tag_start..range.end], version);
+        let shift_range = |range: Range<usize>| tag_start + range.start..tag_start + range.end;
+        self.ranges.extend(markup.ranges.into_iter().map(|(range, is_inline)| (shift_range(range), is_inline)));
+        self.link_targets.extend(markup.link_targets.into_iter().map(shift_range));
+    }
+
     fn handle_event(&mut self, event: &CallbackEvent<'_>, range: Range<usize>, source: &str, version: u8) {
         let tag = &mut self.tag;
         match *event {
@@ -246,6 +261,11 @@ impl Markup {
                     && range.end >= source.len()
                     && !source.ends_with("-->")
                     && source.get(range.start..).is_some_and(|rest| rest.starts_with("<!--")) => {}
+            CallbackEvent::Comment { .. }
+                if version >= 3 && source.get(range.clone()).is_some_and(|text| text.starts_with(CDATA_START)) =>
+            {
+                self.add_cdata_markup(range, source, version);
+            }
             CallbackEvent::Comment { .. } => self.ranges.push((range, false)),
             CallbackEvent::Doctype { name: b"html", .. } => {
                 self.is_html = true;

@@ -1,0 +1,16 @@
+# The text of a CDATA section was neither found nor deleted (partly open)
+
+**Found by** a model that tested the clients and searches, and wrote none of the code.
+
+**Symptom.** A search and a deletion of `jo@example.com` missed `<body><![CDATA[Refund for jo@example.com]]></body>`.
+
+**Cause.** The HTML tokenizer reports a section up to its first `>` as a comment.
+
+**Fix.** Analyzer version 3 omits only `<![CDATA[`, and an element's tag that ends at that `>`.
+
+**Test.** `cdata_is_text`.
+
+**Cost.** None.
+
+**What remains.** The output of analyzer version 2 cannot change, so its collections need a reindex. Its deletions could only find such documents by
+reading all, which was not implemented. `known_issue_cdata_is_text_under_analyzer_version_2` is an expected failure.
