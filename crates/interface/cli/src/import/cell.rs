@@ -138,6 +138,8 @@ impl ColumnType {
                 return Ok(Some(value.to_owned()));
             }
             text if text.starts_with('"') => serde_json::from_str(text)?,
+            // A JSON number has a decimal point in every locale.
+            _ if *self == Self::Number(',') => return Self::Number('.').convert_scalar(value),
             text => text.to_owned(),
         };
         let mut json = Vec::new();
@@ -190,6 +192,7 @@ mod tests {
             ("number", r#""$007.50""#, Some("7.50")),
             ("number", r#""1,5""#, None),
             ("number", r#""89014103211118510721""#, None),
+            ("decimal-comma", "1.125", Some("1.125")),
             ("decimal-comma", r#""1.234,5""#, Some("1234.5")),
             ("date:%d.%m.%Y %H:%M", r#""01.02.2024 10:30""#, Some(r#""2024-02-01T10:30:00Z""#)),
             ("date:mdy", r#"["1/2/24", ""]"#, Some(r#"["2024-01-02"]"#)),
