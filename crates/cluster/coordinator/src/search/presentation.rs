@@ -1,7 +1,9 @@
 //! Highlights hits, and removes the fields that a search did not ask for.
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{Content, HighlightOptions, Hit, JsonTree, Metadata, Result, SearchRequest, Text};
+use raftsearch_model::{
+    Content, HighlightOptions, Hit, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result, SearchRequest, Text,
+};
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
 
@@ -70,6 +72,7 @@ fn retain_fields(content: &mut Content, paths: &[String]) {
                 fields.retain(|(name, _)| names.contains(&name.as_str()));
                 Some(Text::Fields(fields))
             }
+            text @ Some(Text::Plain(_)) if names.contains(&PLAIN_TEXT_FIELD) => text,
             _ => None,
         };
     }
