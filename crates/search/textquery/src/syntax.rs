@@ -107,7 +107,9 @@ fn continues_resource_name(rest: &str) -> bool {
 fn find_number_end(analyzer: Analyzer, input: &str) -> Option<usize> {
     let is_in_number = |byte: &u8| byte.is_ascii_digit() || b" +()-./".contains(byte);
     let length = input.bytes().take(MAX_NUMBER_BYTES).take_while(is_in_number).count();
-    let words = if length == input.len() { input } else { input[..length].rsplit_once(' ')?.0 };
+    let ending = input[length..].trim_start_matches([',', ';', '?', '!']);
+    let ends_word = ending.is_empty() || ending.starts_with(' ');
+    let words = if ends_word { &input[..length] } else { input[..length].rsplit_once(' ')?.0 };
     let number = words.split(" -").next().map(str::trim_end).filter(|number| number.contains(' '))?;
     let mut is_one_number = false;
     analyzer.tokenize(number, &mut Default::default(), |token| {

@@ -86,16 +86,42 @@ fn a_document_must_have_the_signs_of_the_text() {
         ("Jo <jo@example.com>", "jo@example.com (Jo)", "Jo <al@example.com>"),
         ("open|late", "late, open", "open"),
     ];
+    check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
+    check_cases(&[Syntax::Simple], &[("★SPA*", "★SPAM★", "spam")]);
+}
+
+/// Each of `cases` has a text, a document that it selects, and one that it spares.
+fn check_cases(syntaxes: &[Syntax], cases: &[(&str, &str, &str)]) {
     for analyzer in (1..=3).map(|version| Analyzer::new("standard", version).unwrap()) {
-        for syntax in [Syntax::Plain, Syntax::Simple] {
-            for (text, selected, spared) in cases {
+        for &syntax in syntaxes {
+            for &(text, selected, spared) in cases {
                 let selection = parse_selection(analyzer, text, syntax).unwrap();
-                assert_eq!([selected, spared].map(|it| is_selected(analyzer, &selection, it)), [true, false], "{text}");
+                assert!(is_selected(analyzer, &selection, selected), "{text} spares {selected}");
+                assert!(!is_selected(analyzer, &selection, spared), "{text} selects {spared}");
             }
         }
-        let selection = parse_selection(analyzer, "★SPA*", Syntax::Simple).unwrap();
-        assert_eq!(["★SPAM★", "spam"].map(|it| is_selected(analyzer, &selection, it)), [true, false]);
     }
+}
+
+#[test]
+fn phone_numbers_codes_and_short_host_names_stay_whole() {
+    let cases = [
+        ("11 98765-4321", "call (11) 98765-4321", "call 21 98765-4321 on 11 May"),
+        ("98765 43210", "call 9876543210", "43210 98765"),
+        ("8 (912) 345-67-89", "call 89123456789", "8 calls from (912) 345-67-89"),
+        ("8123 4567", "call 8123 4567", "card 8123, PIN 4567"),
+        ("020 7946 0958, Jo", "Jo: 02079460958", "Jo: 020 7946 1111, PIN 0958"),
+        ("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠ ١٢٣ ٤٥٦٧", "٠٥٠ ٩٩٩ ٤٥٦٧ about ١٢٣"),
+        ("ORD-٤٨٢١٣", "ord-٤٨٢١٣", "ORD-٤٨٢١٣-٢"),
+        ("hp.de", "see hp.de.", "impresora hp de la oficina"),
+    ];
+    check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
+}
+
+#[test]
+#[should_panic(expected = "selects Jo")]
+fn known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word() {
+    check_cases(&[Syntax::Plain], &[("Jo 98765 43210", "Jo 98765 43210", "Jo: order 98765 to OH 43210")]);
 }
 
 fn check_cdata_selection(version: u32) {

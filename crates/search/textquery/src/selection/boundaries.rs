@@ -5,8 +5,8 @@ use std::ops::Range;
 use raftsearch_analyzer::{CharacterClass, Spelling, is_mark};
 
 use super::numbers::{
-    MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, is_grouped_number,
-    list_numbers, starts_extension,
+    MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, find_sole_number, is_digit,
+    is_grouped_number, list_numbers, starts_extension,
 };
 use crate::tokens::is_unspaced;
 
@@ -79,6 +79,12 @@ impl FieldText {
     pub fn new(source: &str) -> Self {
         let spelling = Spelling::new(source);
         Self { numbers: list_numbers(&spelling.text), spelling }
+    }
+
+    /// Like [`Self::new`], for a part of a deletion's text.
+    pub fn from_query(source: &str) -> Self {
+        let Self { spelling, numbers } = Self::new(source);
+        Self { numbers: find_sole_number(&spelling.text).map_or(numbers, |number| vec![number]), spelling }
     }
 
     /// Returns the one of the text's long numbers that has digits on both sides of `offset`.

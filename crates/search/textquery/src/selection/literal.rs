@@ -209,7 +209,14 @@ pub(super) fn has_identifier(analyzer: Analyzer, word: &str, scratch: &mut Scrat
             part.contains(|next| CharacterClass::new(next) == CharacterClass::Symbol)
                 || (range.start == 0 && part.starts_with(|next| !is_word_character(next)))
                 || tokens.iter().any(|token| token.is_identifier)
-                || (part.contains(is_digit) && tokens.iter().any(|token| token.position > 0))
+                || (part.contains(char::is_numeric) && tokens.iter().any(|token| token.position > 0))
+                || is_short_host_name(part)
         },
     )
+}
+
+/// Returns whether `word` is like `hp.de` or `t.co`, which the analyzer does not count as identifiers.
+fn is_short_host_name(word: &str) -> bool {
+    word.bytes().all(|byte| byte.is_ascii_alphabetic() || byte == b'.')
+        && word.split_once('.').is_some_and(|(name, domain)| !name.is_empty() && domain.len() == 2)
 }

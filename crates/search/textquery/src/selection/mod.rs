@@ -15,12 +15,13 @@ use std::collections::BTreeSet;
 
 use raftsearch_analyzer::{Analyzer, Scratch, Spelling, list_markup};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{Content, Error, FieldWeights, Operator, PLAIN_TEXT_FIELD, Result, Text, TextOptions};
+use raftsearch_model::{Content, Error, FieldWeights, Operator, PLAIN_TEXT_FIELD, Result, Syntax, Text, TextOptions};
 use raftsearch_runtime::should_stop;
 
 use self::boundaries::FieldText;
 use self::candidates::list_necessary_patterns;
 use self::literal::{Literal, find_literals, has_identifier};
+use self::numbers::find_sole_number;
 use self::signs::{SignedWord, list_signed_words};
 use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, iterate_items};
@@ -87,8 +88,9 @@ impl TextSelection {
             return refuse("only excludes words; to delete all other documents, add the `filter` {}");
         }
 
-        let items = iterate_items(analyzer, text, options.syntax).take(MAX_QUERY_TERMS + 1);
-        let items: Vec<_> = items.map(remove_wildcard).map(|item| (item, FieldText::new(item.text))).collect();
+        let syntax = if find_sole_number(text).is_some() { Syntax::Plain } else { options.syntax };
+        let items = iterate_items(analyzer, text, syntax).take(MAX_QUERY_TERMS + 1);
+        let items: Vec<_> = items.map(remove_wildcard).map(|item| (item, FieldText::from_query(item.text))).collect();
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
         let (mut word_items, mut candidate_items, mut conditions) = (Vec::new(), Vec::new(), BTreeSet::new());
         let (mut markup, mut signed_words, mut scratch) = (BTreeSet::new(), BTreeSet::new(), Scratch::default());

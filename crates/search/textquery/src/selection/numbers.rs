@@ -90,6 +90,25 @@ pub(super) fn list_numbers(text: &str) -> Vec<Number> {
     numbers
 }
 
+/// Returns all of `text` as one number, if it is only a phone number in the digits of any script, and punctuation that
+/// ends a sentence. [`list_numbers`] would divide `98765 43210`, which in a document may be two ids.
+pub(super) fn find_sole_number(text: &str) -> Option<Number> {
+    let end = text.trim_end_matches(|next: char| next.is_whitespace() || ".,;?!".contains(next)).len();
+    let start = end - text[..end].trim_start().trim_start_matches(['(', '+']).len();
+    let is_international = text[..start].ends_with('+');
+    let replace_digit = |next: char| if next.is_numeric() && !next.is_ascii() { '9' } else { next };
+    let shape = String::from_iter(text[start - usize::from(is_international)..end].chars().map(replace_digit));
+    let digit_count = count_digits(&shape);
+    let is_number = PHONE_DIGITS.contains(&digit_count) && shape.ends_with(is_digit) && is_grouped_number(&shape);
+    // A slash may separate the numbers of a list, and ` -` begins an exclusion.
+    (is_number && shape.contains(' ') && !shape.contains('/') && !shape.contains(" -")).then_some(Number {
+        range: start..end,
+        digit_count,
+        has_prefix: true,
+        is_closed: true,
+    })
+}
+
 /// Returns the one of `numbers` that has digits on both sides of `offset`.
 pub(super) fn find_enclosing_number(numbers: &[Number], offset: usize) -> Option<&Number> {
     let number = numbers.get(numbers.partition_point(|number| number.range.end <= offset));
