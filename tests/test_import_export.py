@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import threading
 import time
 
@@ -410,3 +411,19 @@ def test_last_row_wins_if_only_the_key_of_an_earlier_part_has_expired(cluster, t
         is_resumed = True
         run_command("import", "expired-part", "rows", *options, cwd=tmp_path).check_returncode()
         assert cluster.scroll_documents(path)["1"]["text"] == "b" * 1000
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_export_retries_its_first_request_beside_a_node_that_is_down(cluster, order):
+    def fail_twice(request, forward):
+        return responses.pop() if responses else forward(request)
+
+    responses = [ProxyResponse(502)] * 2
+    cluster.create_collection()
+    with (
+        socket.socket() as closed_socket,
+        Proxy(cluster.get_port(1), fail_twice) as proxy,
+    ):
+        closed_socket.bind(("127.0.0.1", 0))
+        urls = [proxy.url, f"http://127.0.0.1:{closed_socket.getsockname()[1]}"][::order]
+        assert run_command("export", "tickets", "--url", ",".join(urls)).returncode == 0

@@ -37,7 +37,15 @@ impl ConnectionArguments {
         retry_timeout: Duration,
         request: impl AsyncFn(&Client) -> raftsearch_client::Result<T>,
     ) -> Result<T> {
-        match request(&self.create_client(Duration::ZERO)?).await {
+        let client = self.create_client(Duration::ZERO)?;
+        let mut result = request(&client).await;
+        // The error is that of the last node, and another may have accepted its connection.
+        for node in client.split_by_node().filter(|_| self.urls.len() > 1) {
+            if matches!(result, Err(ClientError::Connection { .. })) {
+                result = request(&node).await;
+            }
+        }
+        match result {
             Err(error) if error.is_transient() && !matches!(error, ClientError::Connection { .. }) => {
                 Ok(request(&self.create_client(retry_timeout)?).await?)
             }

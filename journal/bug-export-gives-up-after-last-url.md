@@ -1,0 +1,13 @@
+# `export` did not retry if the last node that it tried was down
+
+**Found by** a model that tested the clients and searches, and wrote none of the code.
+
+**Symptom.** With one node of `--url` paused and the other down, 4 of 8 exports failed with `cannot connect`.
+
+**Cause.** The first request is retried unless no node accepts a connection, but only the last node's error was examined.
+
+**Fix.** After a connection error, each node is asked by itself until one accepts.
+
+**Test.** `test_export_retries_its_first_request_beside_a_node_that_is_down`.
+
+**Cost.** If all of several URLs are wrong, each is tried twice.
