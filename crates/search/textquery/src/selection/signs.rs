@@ -14,14 +14,22 @@ pub(super) struct SignedWord {
 }
 
 impl SignedWord {
-    /// Returns whether the case-folded `text` has the word, and no further sign, letter or digit beside it.
+    /// Returns whether the case-folded `text` has the word, and nothing that continues it.
     pub fn occurs_in(&self, text: &str) -> bool {
         let is_whole = |(start, word): (usize, &str)| {
-            !text[..start].ends_with(is_in_word)
-                && (self.is_prefix || !text[start + word.len()..].starts_with(is_in_word))
+            let (before, after) = (&text[..start], &text[start + word.len()..]);
+            !continues_word(word.chars().next(), before.chars().next_back())
+                && (self.is_prefix || !continues_word(word.chars().next_back(), after.chars().next()))
         };
         !should_stop(text.len()) && text.match_indices(&self.text).take_while(|_| !should_stop(100)).any(is_whole)
     }
+}
+
+/// Returns whether `neighbor` continues a word whose nearest character is `edge`. A sign continues only a sign.
+fn continues_word(edge: Option<char>, neighbor: Option<char>) -> bool {
+    neighbor.is_some_and(|next| {
+        is_in_word(next) && (!CharacterClass::is_sign(next) || edge.is_some_and(CharacterClass::is_sign))
+    })
 }
 
 fn is_in_word(character: char) -> bool {
