@@ -17,3 +17,5 @@ With the `simple` syntax, a search for `020 7946 0958?` found `PIN 0958`.
 
 **What remains.** Beside other words, such groups are still separate words, since they may be ids or quantities. No rule for that was tried.
 `known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word` is an expected failure.
+A number in digits other than 0 to 9 matches only with its own punctuation, because the comparison of groups works on bytes. Changing that was not tried:
+`known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation` is an expected failure.

@@ -124,6 +124,12 @@ fn known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word() {
     check_cases(&[Syntax::Plain], &[("Jo 98765 43210", "Jo 98765 43210", "Jo: order 98765 to OH 43210")]);
 }
 
+#[test]
+#[should_panic(expected = "spares call")]
+fn known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation() {
+    check_cases(&[Syntax::Plain], &[("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧", "other")]);
+}
+
 fn check_cdata_selection(version: u32) {
     let analyzer = Analyzer::new("standard", version).unwrap();
     let [address, markup] =
