@@ -10,4 +10,6 @@
 
 **Test.** `test_open_search_returns_nothing_after_the_rotation_of_the_admin_key`, which got 200 before. The check of a new key's secret has no test.
 
+**Second fix.** A model that tested this fix found that a dry run of `delete_by_query` had no such check for any key. It now has, and is a case of that test.
+
 **Cost.** One more comparison of hashes for each read with an admin key. It was not measured.

@@ -107,7 +107,8 @@ def test_open_reads_return_nothing_after_the_revocation():
             assert not (response.body.get("document_count") or response.body.get("tenants")), response
 
 
-def test_open_search_returns_nothing_after_the_rotation_of_the_admin_key():
+@pytest.mark.parametrize(("route", "options"), [("search", {}), ("delete_by_query", {"dry_run": True})])
+def test_open_search_returns_nothing_after_the_rotation_of_the_admin_key(route, options):
     with Cluster(1, use_tls=True) as cluster, ThreadPoolExecutor(1) as pool:
         collection = cluster.create_collection(shards=1)
         token = cluster.send_checked(1, "PUT", f"{collection}/documents/1", {})["token"]
@@ -115,8 +116,8 @@ def test_open_search_returns_nothing_after_the_rotation_of_the_admin_key():
         content = bytearray(base64.urlsafe_b64decode(token + "==")[:-4])
         content[-1] += 10
         token = base64.urlsafe_b64encode(content + zlib.crc32(content).to_bytes(4, "little")).decode().rstrip("=")
-        body = {"text": "ticket", "tokens": [token], "timeout_ms": 60_000}
-        search = pool.submit(cluster.send, 1, "POST", f"{collection}/search", body, api_key=cluster.admin_key)
+        body = {"text": "ticket", "tokens": [token], "timeout_ms": 60_000, **options}
+        search = pool.submit(cluster.send, 1, "POST", f"{collection}/{route}", body, api_key=cluster.admin_key)
         run_checked_command("rotate-admin-key", cluster.credentials)
         run_checked_command("rotate-admin-key", cluster.credentials, "--finish")
         wait_until(lambda: cluster.send(1, "GET", collection).status == 401)

@@ -127,7 +127,12 @@ pub(super) async fn delete_by_query(
     let mut request = body.parse(&state.bodies, json::decode_deletion_request).await?;
     caller.authorize_tenant(&request.selection.tenant)?;
     request.selection = caller.restrict_search(request.selection, &state.node)?;
-    Ok(JsonBody::encode(DeletionJson::from(node.delete_by_query(&collection, request).await?)))
+    let is_dry_run = request.is_dry_run;
+    let result = node.delete_by_query(&collection, request).await?;
+    if is_dry_run {
+        caller.confirm_key(&state).await?;
+    }
+    Ok(JsonBody::encode(DeletionJson::from(result)))
 }
 
 /// Lists the tenants that have documents, with their sizes. It is linearizable.
