@@ -11,4 +11,11 @@ With an idempotency key, that line also overwrote its document.
 
 **Test.** `lagging_node_rejects_no_bulk_line_by_the_settings_of_a_dropped_collection`, which fails without the fix. The finder's script passes 10 of 10 rounds.
 
+**Second fix.** Models that wrote none of the first found two gaps, if the old shards had evaluated some lines before the drop. Both tests failed before.
+
+| Gap | Fix | Test |
+|---|---|---|
+| Caused by the first fix: without a key, a rejected put applied in the new collection, and its later delete only in the old | An evaluated line confirms the rejections | `rejected_bulk_line_does_not_pass_a_later_line_that_a_dropped_collection_applied` |
+| With a key, all lines applied in the new collection, but kept the old one's conflicts and tokens | A success replaces any earlier result | `keyed_bulk_request_reports_the_lines_that_it_applied_after_a_drop` |
+
 **Cost.** If the repetition fails, an invalid line gets that error instead of its 400.

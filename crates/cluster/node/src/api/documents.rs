@@ -89,19 +89,22 @@ impl Node {
                 results = outcomes;
             } else {
                 for (line, outcome) in lines.into_iter().zip(outcomes) {
-                    if results[line].as_ref().is_err_and(is_refusal) {
+                    // After a drop, no shard remembers the key, so a line that has a result may apply again.
+                    if outcome.is_ok() || results[line].as_ref().is_err_and(is_refusal) {
                         results[line] = outcome;
                     }
                 }
             }
             match results.iter().find(|result| is_fenced(result)).cloned() {
                 Some(fenced) => {
-                    // The successor of `entry` may have other settings, so it checks the rejected lines again.
+                    // The successor of `entry` may have other settings, so it checks the rejected lines again. After an
+                    // evaluated line, that could change the order of a document's lines.
+                    let is_confirmed = results.iter().any(is_evaluated);
                     for (result, &line) in results.iter_mut().zip(line_numbers) {
                         let is_rejection = |error: &Error| {
                             routes.settings.check_operation(&operations[line]).is_err_and(|it| it.code == error.code)
                         };
-                        if result.as_ref().is_err_and(is_rejection) {
+                        if !is_confirmed && result.as_ref().is_err_and(is_rejection) {
                             *result = fenced.clone();
                         }
                     }
@@ -164,9 +167,6 @@ fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation)
 /// If no shard has evaluated a line and some have timed out, nothing confirms the settings by which the others are invalid.
 fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Result<WriteResult>> {
     let is_unknown = |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
-    let is_evaluated = |result: &Result<_>| {
-        result.as_ref().err().is_none_or(|error| matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound))
-    };
     if !results.iter().any(is_evaluated) && results.iter().any(is_unknown) {
         let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
         for error in errors.filter(|error| error.code == ErrorCode::InvalidRequest) {
@@ -175,6 +175,10 @@ fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Res
         }
     }
     results
+}
+
+fn is_evaluated(result: &Result<WriteResult>) -> bool {
+    result.as_ref().err().is_none_or(|error| matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound))
 }
 
 /// Returns whether `error` says that no shard has evaluated the write.

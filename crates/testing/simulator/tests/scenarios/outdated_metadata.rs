@@ -3,9 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_model::json::decode_content;
 use raftsearch_model::{
-    Change, CollectionRequest, Consistency, ErrorCode, ReindexRequest, SearchRequest, WriteOptions,
+    Change, CollectionRequest, Consistency, ErrorCode, Operation, ReindexRequest, Result, SearchRequest, WriteOptions,
+    WriteResult,
 };
 use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_simulation::LinkConditions;
@@ -67,6 +69,65 @@ fn lagging_node_rejects_no_bulk_line_by_the_settings_of_a_dropped_collection() {
             assert!(results[0].is_ok(), "{results:?}");
         });
     }
+}
+
+/// Replaces a collection with `dimensions` by one with 2, after two of its three shards have evaluated their `lines`.
+/// Returns each line's result, and whether the new collection has its document.
+async fn write_across_drop(
+    harness: &Harness<'_>,
+    dimensions: u32,
+    lines: Vec<Operation>,
+    idempotency_key: Option<String>,
+) -> Vec<(Result<WriteResult>, bool)> {
+    let [leader, coordinator, distant] = harness.list_metadata_roles();
+    let create_collection = async |dimensions| {
+        let request = CollectionRequest { shards: Some(3), replicas: Some(1), ..CollectionRequest::new(dimensions) };
+        leader.call(TIMEOUT, async |node| node.create_collection("other", request).await).await.unwrap().unwrap();
+    };
+    create_collection(dimensions).await;
+    harness.sleep_millis(1000).await;
+    let latency = Duration::from_millis(200);
+    let conditions = LinkConditions { latency: latency..=latency, ..LinkConditions::default() };
+    harness.cluster.simulation.get_network().set_link_conditions(&coordinator.host, &distant.host, conditions);
+    if dimensions == 2 {
+        let write = async |node: Node| {
+            node.write_bulk("other", (0..20).map(|id| create_put(id, "open")).collect(), Default::default()).await
+        };
+        leader.call(TIMEOUT, write).await.unwrap().unwrap();
+    }
+    let replace_collection = async {
+        harness.sleep_millis(20).await;
+        drop_other_collection(&leader).await;
+        create_collection(2).await;
+    };
+    let keys = Vec::from_iter(lines.iter().map(|line| line.key.clone()));
+    let options = WriteOptions { idempotency_key, timeout: TIMEOUT };
+    let write = coordinator.call(TIMEOUT, async |node| node.write_bulk("other", lines, options).await);
+    let (results, ()) = futures::join!(write, replace_collection);
+    harness.cluster.simulation.get_network().heal();
+    let read = async |node: Node| join_all(keys.into_iter().map(|key| node.get_document("other", key, TIMEOUT))).await;
+    let documents = leader.call(TIMEOUT, read).await.unwrap();
+    results.unwrap().unwrap().into_iter().zip(documents.iter().map(Result::is_ok)).collect()
+}
+
+#[test]
+fn keyed_bulk_request_reports_the_lines_that_it_applied_after_a_drop() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let lines = (0..20).map(|id| Operation { if_version: Some(0), ..create_put(id, "open") }).collect();
+        for (result, is_stored) in write_across_drop(harness, 2, lines, Some("key".into())).await {
+            assert_eq!(is_stored, result.is_ok(), "{result:?}");
+        }
+    });
+}
+
+#[test]
+fn rejected_bulk_line_does_not_pass_a_later_line_that_a_dropped_collection_applied() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let lines = (0..20).flat_map(|id| [create_put(id, "open"), create_delete(id)]).collect();
+        for (result, is_stored) in write_across_drop(harness, 3, lines, None).await {
+            assert!(!is_stored, "{result:?}");
+        }
+    });
 }
 
 #[test]
