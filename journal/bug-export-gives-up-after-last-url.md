@@ -11,3 +11,6 @@
 **Test.** `test_export_retries_its_first_request_beside_a_node_that_is_down`.
 
 **Cost.** If all of several URLs are wrong, each is tried twice.
+
+**Independent test.** A model that wrote none of the fix paused one node for 45 s and stopped the other. With the URLs in either order, all 8 exports
+and 8 imports succeeded, and 4 of 8 exports before the fix. Two closed ports still failed at once.

@@ -21,3 +21,6 @@ failed. About 4,000 under reindexes, kills, pauses and a rolling upgrade were al
 Such a key cannot learn that name. The requests for the settings and the tenants now carry the export's token in
 [`Raftsearch-Pin`](bug-reindex-wait-misreports.md#with-a-key-that-has-collections), so the export fails. The test is
 `test_export_fails_if_its_alias_moves_and_returns_around_the_list_of_tenants`.
+
+**Independent test.** A model that wrote none of the fix ran 597 exports with such a key while the alias kept moving. Each was complete or failed,
+whereas 31 of 597 omitted tenants before the fix. Another 1,260 under kills, pauses and reindexes were all complete.

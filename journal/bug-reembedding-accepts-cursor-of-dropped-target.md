@@ -20,3 +20,6 @@ write, and found nothing.
 A model that read the code found that such a cursor had no token, so any target accepted it, and kept documents that the source had deleted.
 A call without a cursor now begins with a token that stands for no write, which costs one request. The test is
 `test_cursor_from_before_the_first_write_keeps_no_deleted_document_in_another_target`.
+
+**Independent test.** A model that wrote none of the fix resumed from such cursors after a kill, with targets that were reindexed, restored,
+recovered by force, or created with `first_epoch` or 1,024 shards. None was refused, nor was a cursor that b27c869's client had stored.

@@ -40,20 +40,39 @@ def return_to_copy(cluster, directory, later_write_count):
         cluster.write_bulk("/v1/collections/tickets", [{"id": "later"}])
 
 
-@pytest.mark.parametrize("later_write_count", [0, 30], ids=["shorter log", "longer log"])
-def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_path, later_write_count):
+def interrupt_import(cluster, directory, *options):
+    """Import the ids 0 to 89 of 100, and return the command that resumes."""
+
     def refuse_last_batch(request, forward):
         return ProxyResponse(403) if b'"id":"99"' in request.body else forward(request)
 
-    (tmp_path / "rows.jsonl").write_bytes(encode_lines([{"id": str(index)} for index in range(100)]))
-    command = ["import", "tickets", tmp_path / "rows.jsonl", "--checkpoint", tmp_path / "checkpoint", "--batch-size=10"]
+    path = directory / "rows.jsonl"
+    path.write_bytes(encode_lines([{"id": str(index)} for index in range(100)]))
+    command = ["import", "tickets", path, "--checkpoint", directory / "checkpoint", "--batch-size=10", *options]
+    with Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
+        run_command(*command, "--concurrency=1", "--url", proxy.url)
+    return [*command, "--url", cluster.get_url(1)]
+
+
+@pytest.mark.parametrize("later_write_count", [0, 30], ids=["shorter log", "longer log"])
+def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_path, later_write_count):
     with Cluster(1) as cluster:
         cluster.create_collection()
         copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
-        with Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
-            run_command(*command, "--concurrency=1", "--url", proxy.url)
+        command = interrupt_import(cluster, tmp_path)
         return_to_copy(cluster, tmp_path / "copy", later_write_count)
-        assert "rollback; delete it to start over" in run_command(*command, "--url", cluster.get_url(1)).stderr
+        assert "rollback; delete it to start over" in run_command(*command).stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a skipped row has no token")
+def test_import_does_not_resume_past_skipped_rows_whose_documents_are_lost(tmp_path):
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        cluster.write_bulk(collection, [{"id": str(index)} for index in range(90)])
+        command = interrupt_import(cluster, tmp_path, "--no-overwrite")
+        return_to_copy(cluster, tmp_path / "copy", 0)
+        assert "rollback" in run_command(*command).stderr or len(cluster.scroll_documents(collection)) == 100
 
 
 @pytest.mark.parametrize("later_write_count", [0, 30], ids=["shorter log", "longer log"])
@@ -106,3 +125,15 @@ def test_hashed_token_is_refused_after_a_return_to_a_copy_and_a_reindex(tmp_path
         return_to_copy(cluster, tmp_path / "copy", 0)
         client.reindex("tickets", shards=2)
         assert cluster.send(1, "POST", f"{collection}/resolve_tokens", body).status == 400
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the hashed tokens of unknown shards are skipped")
+def test_hashed_token_is_refused_after_a_reindex_and_a_return_to_an_earlier_copy(tmp_path):
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        path = f"{cluster.create_collection()}/resolve_tokens"
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        body = {"tokens": [client.open_collection("tickets").put("1").token], "hashed_tokens": []}
+        client.reindex("tickets", shards=2)
+        body["hashed_tokens"] = cluster.send_checked(1, "POST", path, body)["hashed_tokens"]
+        return_to_copy(cluster, tmp_path / "copy", 30)
+        assert cluster.send(1, "POST", path, body).code == "invalid_token"
