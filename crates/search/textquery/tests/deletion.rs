@@ -90,6 +90,22 @@ fn a_document_must_have_the_signs_of_the_text() {
     check_cases(&[Syntax::Simple], &[("★SPA*", "★SPAM★", "spam")]);
 }
 
+#[test]
+fn adjacent_markup_neither_continues_nor_supplies_a_sign() {
+    let cases = [
+        ("<id>48213</id>", "<order><id>48213</id></order>", "id 48213"),
+        ("<password>", "<password>secret</password>", "password"),
+        ("{{name}}", "<subject>{{title}}{{name}}</subject>", "<subject>name</subject>"),
+        ("★SPAM★", "<subject>★SPAM★</subject>", "★★SPAM★★"),
+        ("{id=48213}", "{order={id=48213}}", "id=48213"),
+        ("{name}", "{name}", "{{name}}"),
+        ("{{name}", "{{name}", "{{name}}"),
+        (">90 days", "<td class='age'>&gt;90 days</td>", "<td class='age'>90 days</td>"),
+        ("< 90 days", "<p>&lt; 90 days.</p>", "<p>&gt; 90 days.</p>"),
+    ];
+    check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
+}
+
 /// Each of `cases` has a text, a document that it selects, and one that it spares.
 fn check_cases(syntaxes: &[Syntax], cases: &[(&str, &str, &str)]) {
     for analyzer in (1..=3).map(|version| Analyzer::new("standard", version).unwrap()) {

@@ -213,9 +213,10 @@ impl TextSelection {
                 missing_literals.retain(|condition| !(is_searched && condition.occurs_in(name, &text)));
             }
             if is_searched && !(missing_markup.is_empty() && missing_signed_words.is_empty()) {
-                for text in [text.to_lowercase(), Spelling::new(text).text] {
+                let spelling = Spelling::new(text).text;
+                missing_signed_words.retain(|word| !word.occurs_in(&spelling));
+                for text in [text.to_lowercase(), spelling] {
                     missing_markup.retain(|markup| should_stop(text.len()) || !text.contains(*markup));
-                    missing_signed_words.retain(|word| !word.occurs_in(&text));
                 }
             }
         }

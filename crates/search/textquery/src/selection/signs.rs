@@ -5,6 +5,9 @@ use raftsearch_runtime::should_stop;
 
 use super::literal::has_identifier;
 
+const OPENING_SIGNS: [char; 2] = ['<', '{'];
+const CLOSING_SIGNS: [char; 2] = ['>', '}'];
+
 /// A case-folded run of signs, letters and digits that a document must have.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SignedWord {
@@ -17,18 +20,27 @@ impl SignedWord {
     /// Returns whether the case-folded `text` has the word, and nothing that continues it.
     pub fn occurs_in(&self, text: &str) -> bool {
         let is_whole = |(start, word): (usize, &str)| {
-            let (before, after) = (&text[..start], &text[start + word.len()..]);
-            !continues_word(word.chars().next(), before.chars().next_back())
-                && (self.is_prefix || !continues_word(word.chars().next_back(), after.chars().next()))
+            let (before, after) = (text[..start].chars().next_back(), text[start + word.len()..].chars().next());
+            let (first, last) = (word.chars().next(), word.chars().next_back());
+            ((word.starts_with(OPENING_SIGNS) && before != first) || !continues_word(first, before))
+                && (self.is_prefix || is_closed(word) || !continues_word(last, after))
         };
         !should_stop(text.len()) && text.match_indices(&self.text).take_while(|_| !should_stop(100)).any(is_whole)
     }
 }
 
-/// Returns whether `neighbor` continues a word whose nearest character is `edge`. A sign continues only a sign.
+/// Returns whether `word` ends with a closing bracket and leaves none open.
+fn is_closed(word: &str) -> bool {
+    word.ends_with(CLOSING_SIGNS) && word.matches(OPENING_SIGNS).count() <= word.matches(CLOSING_SIGNS).count()
+}
+
+/// Returns whether `neighbor` continues a word whose nearest character is `edge`. A sign continues only a sign, and a
+/// bracket only the same bracket.
 fn continues_word(edge: Option<char>, neighbor: Option<char>) -> bool {
-    neighbor.is_some_and(|next| {
-        is_in_word(next) && (!CharacterClass::is_sign(next) || edge.is_some_and(CharacterClass::is_sign))
+    neighbor.is_some_and(|next| match next {
+        _ if OPENING_SIGNS.contains(&next) || CLOSING_SIGNS.contains(&next) => edge == neighbor,
+        _ if CharacterClass::is_sign(next) => edge.is_some_and(CharacterClass::is_sign),
+        _ => is_in_word(next),
     })
 }
 
