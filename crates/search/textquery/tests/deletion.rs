@@ -146,6 +146,18 @@ fn known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation()
     check_cases(&[Syntax::Plain], &[("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧", "other")]);
 }
 
+#[test]
+#[should_panic(expected = "spares call")]
+fn known_issue_a_phone_number_may_have_a_line_break() {
+    check_cases(&[Syntax::Plain], &[("98765 43210", "call 98765\n43210", "other")]);
+}
+
+#[test]
+#[should_panic(expected = "spares call")]
+fn known_issue_a_slash_separates_ambiguous_phone_numbers() {
+    check_cases(&[Syntax::Plain], &[("98765 43210", "call 98765 43210/98765 43211", "other")]);
+}
+
 fn check_cdata_selection(version: u32) {
     let analyzer = Analyzer::new("standard", version).unwrap();
     let [address, markup] =
@@ -155,6 +167,8 @@ fn check_cdata_selection(version: u32) {
         "Jo <jo@example.com>]]>",
         "<a href='mailto:jo@example.com'>é</a>]]>",
         "jo@example.com é",
+        "if a<b mail jo@example.com]]>",
+        "if c>a and a<b mail jo@example.com]]>",
     ] {
         let text = format!("<p>Log:</p><![CDATA[{content}");
         assert!(is_selected(analyzer, &address, &text), "the section is not indexed: {text}");

@@ -28,6 +28,7 @@ const XML_ELEMENTS: &str = "data dir line menu object output param search slot s
 /// The length of `&CounterClockwiseContourIntegral;`.
 const MAX_REFERENCE_BYTES: usize = 33;
 const CDATA_START: &str = "<![CDATA[";
+const CDATA_END: &str = "]]>";
 
 /// The text of an HTML document, followed by the targets of its links.
 #[derive(Default)]
@@ -236,6 +237,9 @@ impl Markup {
                     tag.link_target = Some(range);
                 }
             }
+            // The end of a CDATA section closes no tag, as in `<![CDATA[a<b and c]]>`.
+            CallbackEvent::CloseStartTag { .. }
+                if version >= 3 && source.get(..range.end).is_some_and(|text| text.ends_with(CDATA_END)) => {}
             CallbackEvent::CloseStartTag { .. }
                 if tag.is_element && (version >= 3 || (tag.attribute_count > 0) == tag.has_value) =>
             {
