@@ -11,3 +11,6 @@
 **Test.** A case of the conversions in `import/cell.rs`.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix converted JSON numbers, exponents, strings and mixed arrays, Parquet floats and decimals,
+and CSV cells with `--dry-run`, and found no bug.

@@ -12,3 +12,9 @@ exempt. Giving them the class of `#` and `$` was rejected, because that also mov
 **Test.** `a_document_must_have_the_signs_of_the_text`.
 
 **Cost.** With `"operator": "or"`, such a text is refused, like one with any other symbol.
+
+**Independent test.** A model that wrote none of the fix compared 12,900 random deletions, each on ten documents, with an earlier build, and found a regression.
+`<id>48213</id>` spared `<order><id>48213</id></order>`, and a JSON object its nested copy, because any adjacent sign continued a sign.
+Also, the bracket of an HTML tag counted as a sign, so `>90 days` still deleted `<td class='x'>90 days</td>`. That model fixed both:
+only the visible text counts, a bracket continues only the same bracket, and nothing continues a word that has closed its brackets.
+So `{{ name }` selects `{{ name }}`. The test is `adjacent_markup_neither_continues_nor_supplies_a_sign`. Of 26,100 further deletions, none was newly refused.

@@ -11,3 +11,5 @@
 **Test.** `test_text_that_is_one_string_is_the_field_text`.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix tried seven lists of paths on a string and on named fields, with highlights, and found no bug.

@@ -12,3 +12,6 @@
 **Test.** `test_synonym_applies_to_a_whole_identifier_and_only_by_default_to_its_parts`.
 
 **Cost.** None.
+
+**Independent test.** A model that wrote none of the fix compared 63 queries, with five sets of options and two analyzers, with an earlier build.
+Default searches and entries for whole words were unchanged. With the `simple` syntax, `refund#48213` and `2FA-code` also lose the synonyms of their parts.

@@ -15,6 +15,7 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | A rollback beside a node that cannot replicate | `a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` |
 | A phone number beside other words of a deletion | `known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word` |
+| The deletion of a phone number with a line break or beside a slash | `known_issue_a_phone_number_may_have_a_line_break`, `known_issue_a_slash_separates_ambiguous_phone_numbers` |
 | The deletion of a phone number in other digits | `known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation` |
 | A resumption after a return to a copy | Three tests in `tests/test_feed_history.py` |
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |

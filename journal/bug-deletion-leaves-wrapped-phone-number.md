@@ -1,0 +1,12 @@
+# A deletion leaves a phone number with a line break or beside a slash (open)
+
+**Found by** a model that tested the deletions' texts, and wrote none of that code.
+
+**Symptom.** `020 7946 0958` spares a document that has a line break between two of those groups, as in the second release.
+`98765 43210` does too, and spares `98765 43210/98765 43211`. It selected both until it [became one number](bug-deletion-splits-phone-number.md).
+
+**Cause.** The only whitespace between a number's groups is the space. `43210/98765` counts as one number, which neither phone number may divide.
+
+**Attempts.** None. The spelling of a text also has line breaks between table cells, so accepting them would join unrelated numbers.
+
+**Test.** `known_issue_a_phone_number_may_have_a_line_break` and `known_issue_a_slash_separates_ambiguous_phone_numbers` are expected failures.
