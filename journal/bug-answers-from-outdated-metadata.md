@@ -19,3 +19,7 @@ metadata.
 **Independent test.** A model that did not write the fix created, wrote to, described and dropped collections with changing `dimensions` through
 random nodes, for 170 s each on 3 and 5 nodes that were killed, paused and cut off, and got no outdated answer. The checker of searches is stricter
 than before; those of reads and the feed accepted `no_quorum` with any message, and have since been limited to one about the metadata.
+
+**Changed reproduction.** The clients now list the aliases before a reindex. The finder's script for the second row took that request for a poll, and was inconclusive with and without the bug.
+It now sends that request to a current node. A model that wrote neither the fix nor that change found the script as strict as before: every poll still reaches the outdated node, and no assertion or
+timeout has changed. With the current clients, it reports the bug for both in 3 of 3 runs on nodes of release b27c869, and in none of 3 on fixed nodes.

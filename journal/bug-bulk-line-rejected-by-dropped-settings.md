@@ -19,3 +19,7 @@ With an idempotency key, that line also overwrote its document.
 | With a key, all lines applied in the new collection, but kept the old one's conflicts and tokens | A success replaces any earlier result | `keyed_bulk_request_reports_the_lines_that_it_applied_after_a_drop` |
 
 **Cost.** If the repetition fails, an invalid line gets that error instead of its 400.
+
+**Independent test.** A model that wrote none of the fix sent 7,254 bulk requests with invalid lines during alias moves, reindexes, kills and pauses. No line was lost, applied twice, or applied
+despite its rejection. Before the first fix, 16 rejected lines were applied in 5,044 requests. Each gap showed in 5 of 5 runs before the second fix and in none after it, but
+[two narrower cases remain](bug-keyed-bulk-keeps-dropped-results.md). With and without the fixes, an invalid line can get `no_quorum` although a later line of its document succeeds.

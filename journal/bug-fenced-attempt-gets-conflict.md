@@ -12,3 +12,6 @@
 **Test.** `a_fenced_attempt_gets_no_conflict_with_the_lines_of_a_later_one`, which failed before.
 
 **Cost.** A real conflict of a fenced attempt is reported one round later.
+
+**Independent test.** A model that wrote none of the fix sent 16,051 bulk requests, a quarter of them as three overlapping attempts, during 1,469 moves of their alias, with reindexes, kills and pauses.
+No line got a conflict or applied twice. Before the fix, 240 lines of 9,982 requests got one. The finder's script got none in 496 requests.

@@ -13,3 +13,6 @@
 **Second fix.** A model that tested this fix found that a dry run of `delete_by_query` had no such check for any key. It now has, and is a case of that test.
 
 **Cost.** One more comparison of hashes for each read with an admin key. It was not measured.
+
+**Independent test.** A model that wrote none of the fix kept a search, a count, a scroll and a dry run open during a rotation, and during a revocation. The dry run returned the id of a later document,
+and the others got 401. After the second fix, it was refused in 5 of 5 runs with either key.

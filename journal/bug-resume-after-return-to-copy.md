@@ -37,3 +37,6 @@ batches into a shard that still served took 15 s instead of 0.5 s. It found two 
   them, so a call that wrote nothing to the new shards resumes: `test_hashed_token_is_refused_after_a_reindex_and_a_return_to_an_earlier_copy`.
 - A row that `--no-overwrite` skips has no token. If the copy lacks its document, the resumed import succeeds without it:
   `test_import_does_not_resume_past_skipped_rows_whose_documents_are_lost`.
+
+A model that wrote neither fix showed that this needs no later writes, because only the epoch of a replaced shard's token is checked. `resolve_tokens` refused a lost write's token before
+a reindex and accepted it afterward, and a count with that token then returned 0 of 200 documents.
