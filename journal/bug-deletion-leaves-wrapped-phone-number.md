@@ -7,6 +7,7 @@
 
 **Cause.** The only whitespace between a number's groups is the space. `43210/98765` counts as one number, which neither phone number may divide.
 
-**Attempts.** None. The spelling of a text also has line breaks between table cells, so accepting them would join unrelated numbers.
+**Failed attempt.** Accepting the groups as written with any whitespace found the wrapped number. But `555 0143` then selected a wrapped `(202) 555 0143`, and `98765 43210` two table cells.
+The fix that caused the regression stays, because it ended deletions of wrong documents.
 
 **Test.** `known_issue_a_phone_number_may_have_a_line_break` and `known_issue_a_slash_separates_ambiguous_phone_numbers` are expected failures.

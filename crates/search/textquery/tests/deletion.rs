@@ -158,6 +158,12 @@ fn known_issue_a_slash_separates_ambiguous_phone_numbers() {
     check_cases(&[Syntax::Plain], &[("98765 43210", "call 98765 43210/98765 43211", "other")]);
 }
 
+#[test]
+#[should_panic(expected = "selects >90,000")]
+fn known_issue_a_separator_continues_a_number_with_a_sign() {
+    check_cases(&[Syntax::Plain], &[(">90 days", ">90 days", ">90,000 in 90 days")]);
+}
+
 fn check_cdata_selection(version: u32) {
     let analyzer = Analyzer::new("standard", version).unwrap();
     let [address, markup] =
