@@ -675,3 +675,16 @@ def test_continued_restore_omits_no_refused_collection(cluster, tmp_path, names)
     assert len(cluster.scroll_documents(collections[-1])) == 20
     cluster.send_checked(1, "DELETE", collections[-1])
     run_checked_command(*command)
+
+
+def test_restore_without_an_erased_tenant_finishes_a_whole_restore(cluster, tmp_path):
+    collection = cluster.create_collection(multi_tenant=True)
+    for tenant in ("acme", "erased"):
+        write_tickets(cluster, collection, tenant=tenant)
+    back_up(cluster, tmp_path)
+    run_checked_command("exclude-tenant", tmp_path, "erased")
+    cluster.send_checked(1, "DELETE", collection)
+    run_refused_restore(cluster, tmp_path)
+    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", "--exclude-tenant=erased")
+    assert cluster.read_json(collection)["restore"]["is_finished"]
+    back_up(cluster, tmp_path)

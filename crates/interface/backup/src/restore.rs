@@ -35,6 +35,8 @@ pub struct RestoreOptions {
     pub tenant: Option<String>,
     /// The tenants to leave out.
     pub excluded_tenants: ExcludedTenants,
+    /// Those of `excluded_tenants` that every restore from the repository leaves out.
+    pub erased_tenants: ExcludedTenants,
     /// The shard count of the new collection. By default that of the backup.
     pub shards: Option<u32>,
     /// Its replicas per shard. By default those of the backup, or the node count if that is smaller.
@@ -52,7 +54,11 @@ impl RestoreOptions {
             _ if !backup.settings.multi_tenant => true,
             (Some(own_tenant), _) => Some(own_tenant) == tenant,
             (None, Some(tenant)) => !self.excluded_digests.contains(&compute_tenant_digest(tenant)),
-            (None, None) => self.excluded_digests.iter().all(|digest| excluded_digests.contains(digest)),
+            (None, None) => {
+                let mut omitted_digests = self.erased_tenants.list_digests();
+                omitted_digests.extend(excluded_digests);
+                self.excluded_digests.iter().all(|digest| omitted_digests.contains(digest))
+            }
         }
     }
 }

@@ -217,7 +217,8 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         repository.check_whole_restores(&client, &manifest).await?;
     }
     manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
-    let mut excluded_tenants = repository.read_excluded_tenants().await?;
+    let erased_tenants = repository.read_excluded_tenants().await?;
+    let mut excluded_tenants = erased_tenants.clone();
     exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
     let options = RestoreOptions {
         backup_id: manifest.id.clone(),
@@ -225,6 +226,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         excluded_digests,
         tenant,
         excluded_tenants,
+        erased_tenants,
         shards,
         replicas,
         may_merge,
