@@ -233,6 +233,25 @@ def test_restore_notices_the_loss_of_its_writes(tmp_path):
         assert len(cluster.scroll_documents("/v1/collections/copy")) == 100
 
 
+def test_restore_notices_the_loss_of_an_earlier_collection(tmp_path):
+    def recover_before_creation(request, forward):
+        if request.method == "PUT" and "/tickets" in request.path and 3 in cluster.processes:
+            cluster.stop_node(3, signal.SIGTERM)
+            cluster.force_recovery(1, [3])
+        return forward(request)
+
+    with Cluster(1) as source, Cluster() as cluster:
+        collection = source.create_collection("articles", shards=6)
+        source.write_bulk(collection, [{"id": str(index)} for index in range(100)])
+        source.create_collection()
+        run_checked_command("backup", tmp_path, "--url", source.get_url())
+        with Proxy(cluster.get_port(1), recover_before_creation) as proxy:
+            result = run_command("restore", tmp_path, "--url", proxy.url)
+        assert result.returncode == 1 and '"articles" may be incomplete' in result.stderr
+        run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", "--backup=1")
+        assert len(cluster.scroll_documents(collection)) == 100
+
+
 def test_restore_imports_the_deleted_versions_that_a_recovery_lost(tmp_path):
     is_recovered = False
 

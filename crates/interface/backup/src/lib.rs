@@ -47,7 +47,7 @@ pub use exclusions::ExcludedTenants;
 pub use manifest::{CollectionBackup, Manifest};
 pub use read::check_backup;
 pub use repository::Repository;
-pub use restore::{RestoreOptions, RestoreResult, restore_aliases, restore_collection};
+pub use restore::{RestoreOptions, RestoreResult, confirm_writes, restore_aliases, restore_collection};
 pub use unfinished::UnfinishedRestore;
 
 /// Receives the number of documents that have just been processed.

@@ -74,6 +74,8 @@ pub struct RestoreResult {
     pub omitted_synonym_count: usize,
     /// Why the repository did not record the restore, such as being read-only.
     pub record_error: Option<anyhow::Error>,
+    /// The tokens of the written documents, for [`confirm_writes`].
+    pub tokens: Vec<Token>,
 }
 
 /// Writes the documents and synonyms of `backup` to the collection `name`, which is created in a later epoch than the
@@ -151,10 +153,13 @@ pub async fn restore_collection(
     let result = read_collection(repository, backup, tenant, options.concurrency, write).await;
     let document_count = result.context("the collection is incomplete; drop it, or continue with --merge")?;
     // The import of versions yields no token, and a forced recovery may have preceded a shard's first document.
-    if session.get_tokens().iter().any(|token| get_epoch(token.index) != unrecovered_epoch) {
+    let tokens = session.get_tokens();
+    if tokens.iter().any(|token| get_epoch(token.index) != unrecovered_epoch) {
         versions_result = restore_deleted_versions(client, name, repository, backup, options).await;
     }
-    confirm_writes(&session).await.context("the collection may be incomplete; repeat the command with --merge")?;
+    confirm_writes(client, name, &tokens)
+        .await
+        .context("the collection may be incomplete; repeat the command with --merge")?;
     if let Some(tenant) = tenant {
         require_tenant(repository, backup, tenant, document_count > 0).await?;
     }
@@ -165,13 +170,13 @@ pub async fn restore_collection(
     let omitted_synonym_count = result.context("the documents are complete, but not the synonyms")?;
     versions_result.context("the documents are complete, but not the external versions of deleted ones")?;
     let excluded = excluded_count.into_inner();
-    Ok(RestoreResult { restored: document_count - excluded, excluded, omitted_synonym_count, record_error })
+    Ok(RestoreResult { restored: document_count - excluded, excluded, omitted_synonym_count, record_error, tokens })
 }
 
-/// Fails if a write of `session` precedes a forced recovery or a rollback, or went to another collection.
-async fn confirm_writes(session: &Collection) -> Result<()> {
-    for tokens in session.get_tokens().chunk_by(|left, right| left.collection == right.collection) {
-        match session.resolve_tokens(tokens).await {
+/// Fails if a write of `tokens` precedes a forced recovery or a rollback, or went to another collection than `name`.
+pub async fn confirm_writes(client: &Client, name: &str, tokens: &[Token]) -> Result<()> {
+    for tokens in tokens.chunk_by(|left, right| left.collection == right.collection) {
+        match client.open_collection(name).resolve_tokens(tokens).await {
             // Nodes of format version 1 lack that route.
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}
             result => ensure!(!result?.is_empty(), "its alias has moved during the restore"),

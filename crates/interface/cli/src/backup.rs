@@ -9,10 +9,10 @@ use clap::builder::NonEmptyStringValueParser;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use raftsearch_backup::{
     BackupOptions, BackupResult, CollectionBackup, Manifest, Repository, RestoreOptions, UnfinishedRestore,
-    check_backup, create_backup, restore_aliases, restore_collection,
+    check_backup, confirm_writes, create_backup, restore_aliases, restore_collection,
 };
 use raftsearch_client::Client;
-use raftsearch_client::model::compute_tenant_digest;
+use raftsearch_client::model::{Token, compute_tenant_digest};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_table, print_line};
@@ -236,12 +236,15 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     if manifest.collections.len() > 1 {
         repository.record_whole_restore(&manifest).await;
     }
-    let mut errors = Vec::new();
+    let (mut errors, mut restored_collections) = (Vec::new(), Vec::new());
     for (source_name, backup) in &manifest.collections {
         let (name, has_own_name) = (new_name.as_ref().unwrap_or(source_name), new_name.is_none());
         let result =
             restore_and_report(&client, &repository, (source_name, backup), name, has_own_name, &options).await;
-        errors.extend(result.with_context(|| format!("cannot restore collection \"{name}\"")).err());
+        match result {
+            Ok(tokens) => restored_collections.push((name, tokens)),
+            Err(error) => errors.push(error.context(format!("cannot restore collection \"{name}\""))),
+        }
     }
     if is_whole && manifest.collections.len() == 1 && !errors.is_empty() {
         repository.record_whole_restore(&manifest).await;
@@ -250,6 +253,13 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
     repository.finish_whole_restores(&client, is_whole && errors.is_empty()).await.ok();
     if !errors.is_empty() {
         bail!(Vec::from_iter(errors.iter().map(crate::describe_error)).join("\n"));
+    }
+    // A forced recovery during one collection's restore can lose documents of the earlier ones, which have no record now.
+    restored_collections.pop();
+    for (name, tokens) in restored_collections {
+        confirm_writes(&client, name, &tokens).await.with_context(|| {
+            format!("collection \"{name}\" may be incomplete; repeat the command with --merge --backup {}", manifest.id)
+        })?;
     }
     Ok(())
 }
@@ -261,7 +271,7 @@ async fn restore_and_report(
     name: &str,
     has_own_name: bool,
     options: &RestoreOptions,
-) -> Result<()> {
+) -> Result<Vec<Token>> {
     let progress_bar = create_progress_bar()?;
     let result =
         restore_collection(client, repository, (source_name, backup), name, options, &|count| progress_bar.inc(count))
@@ -306,7 +316,7 @@ async fn restore_and_report(
     if has_wider_restore {
         print_line(format_args!("An earlier restore of other tenants to \"{name}\" has not finished."))?;
     }
-    Ok(())
+    Ok(result.tokens)
 }
 
 pub async fn run_exclusion(arguments: ExclusionArguments) -> Result<()> {
