@@ -688,3 +688,15 @@ def test_restore_without_an_erased_tenant_finishes_a_whole_restore(cluster, tmp_
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", "--exclude-tenant=erased")
     assert cluster.read_json(collection)["restore"]["is_finished"]
     back_up(cluster, tmp_path)
+
+
+def test_restore_without_a_record_in_the_location_continues_after_a_backup_has_left_it_out(cluster, tmp_path):
+    collections = [cluster.create_collection("empty"), create_tickets(cluster)]
+    back_up(cluster, tmp_path)
+    for collection in collections:
+        cluster.send_checked(1, "DELETE", collection)
+    run_refused_restore(cluster, tmp_path)
+    shutil.rmtree(tmp_path / "unfinished-restores")
+    assert "left out" in run_command("backup", tmp_path, "--url", cluster.get_url()).stderr
+    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+    assert len(cluster.scroll_documents(collections[1])) == 20

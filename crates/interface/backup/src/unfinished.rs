@@ -9,8 +9,8 @@ use raftsearch_client::model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Repository;
 use crate::repository::compute_checksum;
+use crate::{Manifest, Repository};
 
 pub(crate) const RESTORES: &str = "unfinished-restores";
 
@@ -128,6 +128,24 @@ impl Repository {
             let id = fetch_token(client, &restore.name, info.settings.multi_tenant).await?.collection;
             if restore.matches_collection(client, &restore.name, Some(id), info.document_count).await? {
                 found.push(restore);
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns the cluster's records of the restores from this repository whose collections `newest` has left out.
+    pub async fn fetch_omitted_restores(&self, client: &Client, newest: &Manifest) -> Result<Vec<UnfinishedRestore>> {
+        let (ids, mut names, mut found) = (self.list_backups().await?, client.list_collections().await?, Vec::new());
+        names.retain(|name| !newest.collections.contains_key(name));
+        // A collection that no backup holds is not requested, since it may be unavailable.
+        for id in ids.iter().rev() {
+            if names.is_empty() {
+                break;
+            }
+            let Ok(manifest) = self.read_manifest(id).await else { continue };
+            for name in names.extract_if(.., |name| manifest.collections.contains_key(name)) {
+                let record = UnfinishedRestore::fetch_record(client, &name).await?;
+                found.extend(record.filter(|record| ids.contains(&record.backup)));
             }
         }
         Ok(found)

@@ -180,7 +180,11 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         let names = match target_name {
             Some(name) => vec![name.to_owned()],
             None if restores.iter().any(|restore| !restore.is_single_collection) => Vec::new(),
-            None => repository.find_backup(None, None).await?.collections.into_keys().collect(),
+            None => {
+                let newest = repository.find_backup(None, None).await?;
+                restores.extend(repository.fetch_omitted_restores(&client, &newest).await?);
+                newest.collections.into_keys().collect()
+            }
         };
         for name in names {
             if restores.iter().all(|restore| restore.name != name) {
