@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import tempfile
 import time
 
@@ -700,3 +701,25 @@ def test_restore_without_a_record_in_the_location_continues_after_a_backup_has_l
     assert "left out" in run_command("backup", tmp_path, "--url", cluster.get_url()).stderr
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
     assert len(cluster.scroll_documents(collections[1])) == 20
+
+
+def test_restore_that_was_killed_during_creation_selects_no_backup_after_it_has_finished(cluster, tmp_path):
+    def kill_after_creation(request, forward):
+        response = forward(request)
+        if request.method == "PUT":
+            process.kill()
+        return response
+
+    collection, command = create_tickets(cluster), ("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+    back_up(cluster, tmp_path)
+    cluster.send_checked(1, "DELETE", collection)
+    with Proxy(cluster.get_port(1), kill_after_creation) as proxy:
+        process = subprocess.Popen([BINARY, "restore", tmp_path, "--url", proxy.url])
+        assert process.wait(120) == -signal.SIGKILL
+    run_checked_command(*command)
+    write_tickets(cluster, collection, "new")
+    back_up(cluster, tmp_path)
+    cluster.send_checked(1, "DELETE", collection)
+    cluster.create_collection()
+    run_checked_command(*command)
+    assert cluster.scroll_documents(collection)["0"]["text"] == "new"

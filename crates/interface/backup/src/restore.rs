@@ -128,6 +128,9 @@ pub async fn restore_collection(
                     let record =
                         UnfinishedRestore { token: Some(token?), had_documents: existing.document_count > 0, ..record };
                     record_error = repository.record_restore(&record).await.err();
+                    if record_error.is_none() {
+                        clear_creation_records(repository, backup, &record, options).await?;
+                    }
                 }
             }
         }
@@ -249,6 +252,26 @@ async fn create_collection(
         repository.finish_restore(&record).await?;
     }
     Ok(creation.map(|_| record_error)?)
+}
+
+/// Clears the records that an interrupted [`create_collection`] has left and `record` replaces. They have no token,
+/// and would match every later empty collection of their name.
+async fn clear_creation_records(
+    repository: &Repository,
+    backup: &CollectionBackup,
+    record: &UnfinishedRestore,
+    options: &RestoreOptions,
+) -> Result<()> {
+    for earlier in repository.read_restores().await?.0 {
+        if earlier.token.is_none()
+            && earlier.name == record.name
+            && (earlier.backup == record.backup || !record.had_documents)
+            && options.covers_tenants(backup, earlier.tenant.as_deref(), &earlier.excluded_digests)
+        {
+            repository.finish_restore(&earlier).await?;
+        }
+    }
+    Ok(())
 }
 
 fn compute_first_epoch(backup: &CollectionBackup) -> u64 {
