@@ -13,3 +13,6 @@ so an abandoned restore would write an old backup over another cluster's documen
 **Test.** `test_continued_restore_omits_no_refused_collection`, which failed before. The read-only case is an expected failure in `test_interrupted_restores.py`.
 
 **Cost.** Two uploads for each restore of several collections. After an abandoned restore, another cluster that lacks one of its collections needs `--backup` once.
+
+**Independent test.** A model that wrote none of the fix saw no refusal of an ordinary restore, and both earlier releases' `backup` and `check-backup`
+accept the location. It found that [commands on the source end the protection](bug-whole-restore-record-is-lost.md).

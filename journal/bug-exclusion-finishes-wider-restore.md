@@ -12,3 +12,7 @@ incomplete collection and deleted the complete backup.
 **Test.** `test_restore_without_a_tenant_finishes_no_restore_of_that_tenant`, which failed before.
 
 **Cost.** A field in the metadata of version 3.
+
+**Independent test.** A model that wrote none of the fix merged with exclusions and limited keys, and found a regression. If the location excluded the tenant too,
+both commands left it out, but the restore stayed unfinished. Such a tenant no longer counts, which
+`test_restore_without_an_erased_tenant_finishes_a_whole_restore` shows.

@@ -12,3 +12,6 @@
 
 **Cost.** A restore without that record begins a new series, so the earlier backups stay until an operator deletes them. That takes the command of an
 earlier release, or a restore at version 2 and a reindex at version 3 before the next backup.
+
+**Independent test.** A model that wrote none of the fix restored between all pairs of both earlier releases and cluster versions 1 to 3, in rolling
+upgrades, and beside reindexes. Each restored collection continued its backups.

@@ -12,3 +12,7 @@ If the location lacks that backup, the command fails. Below cluster version 3, o
 **Test.** `test_restore_without_a_record_in_the_location_continues_with_its_backup`, which failed before.
 
 **Cost.** Two fields in the metadata of version 3, and one request for each collection.
+
+**Independent test.** A model that wrote none of the fix restored from read-only mounts and from S3 servers that refuse uploads. It found two gaps:
+a collection that [the newest backup left out](bug-read-only-restore-skips-omitted-collection.md), and
+[retention](bug-retention-ignores-read-only-restore.md).

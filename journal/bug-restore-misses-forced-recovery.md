@@ -13,3 +13,7 @@ before that check if the epoch of any token may be that of a recovery.
 **Test.** `test_restore_notices_the_loss_of_its_writes` and `test_restore_imports_the_deleted_versions_that_a_recovery_lost`, which failed before.
 
 **Cost.** One request for each collection. A merge into a restored, reindexed or recovered collection imports those versions twice.
+
+**Independent test.** A model that wrote none of the fix saw no false refusal with limited keys, 1,024 shards, earlier releases, reindexes, or killed and
+paused nodes. It found two gaps: [earlier collections](bug-restore-misses-recovery-of-earlier-collection.md), and
+[shards without documents](bug-restore-misses-lost-deleted-versions.md).

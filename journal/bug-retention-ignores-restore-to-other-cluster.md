@@ -14,3 +14,7 @@ half-restored collection would keep its backup for good.
 of the original name is an expected failure in `test_interrupted_restores.py`.
 
 **Cost.** An abandoned restore to another cluster keeps one backup, with its erased tenants, until the record is deleted.
+
+**Independent test.** A model that wrote none of the fix continued restores after the source's `--keep 1`, between all pairs of both earlier releases and
+cluster versions 1 to 3. All succeeded. Two records outlived a complete restore, and so kept its backup: that of a command
+[killed during creation](bug-creation-record-outlives-restore.md), and that of a [dropped first attempt](bug-restarted-restore-retains-backup.md).
