@@ -31,11 +31,11 @@ or take 5 s without them, so only the log's length checks the batches since its 
 **Independent test.** A model that wrote none of the fix ran 387 imports, which it killed 461 times, and 519 re-embedding calls under kills, pauses and
 reindexes. None was refused or wrong. After three nodes returned to copies, with 12,000 later writes and one node emptied, each node refused the
 checkpoint and cursor from after the copy and accepted those from before. Without a metadata majority, each batch waits its 5 s, so an import of ten
-batches into a shard that still served took 15 s instead of 0.5 s. It found two more gaps, which are open:
+batches into a shard that still served took 15 s instead of 0.5 s. It found two more gaps:
 
 - After a reindex, the hashed tokens of the new shards replace the stored ones. A copy from before that reindex does not know those shards and skips
-  them, so a call that wrote nothing to the new shards resumes: `test_hashed_token_is_refused_after_a_reindex_and_a_return_to_an_earlier_copy`.
-- A row that `--no-overwrite` skips has no token. If the copy lacks its document, the resumed import succeeds without it:
+  them, so a call that wrote nothing to the new shards resumed. That model fixed it by refusing them: `test_hashed_token_is_refused_after_a_reindex_and_a_return_to_an_earlier_copy`.
+- **Open:** a row that `--no-overwrite` skips has no token. If the copy lacks its document, the resumed import succeeds without it:
   `test_import_does_not_resume_past_skipped_rows_whose_documents_are_lost`.
 
 A model that wrote neither fix showed that this needs no later writes, because only the epoch of a replaced shard's token is checked. `resolve_tokens` refused a lost write's token before

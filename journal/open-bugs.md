@@ -18,7 +18,7 @@ Most expected failures are in [tests/known_issues](../tests/known_issues). These
 | The deletion of a phone number with a line break or beside a slash | `known_issue_a_phone_number_may_have_a_line_break`, `known_issue_a_slash_separates_ambiguous_phone_numbers` |
 | The deletion of a phone number in other digits | `known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation` |
 | The deletion of `>90` | `known_issue_a_separator_continues_a_number_with_a_sign` |
-| A resumption after a return to a copy | Three tests in `tests/test_feed_history.py` |
+| A resumption after a return to a copy | Two tests in `tests/test_feed_history.py` |
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |

@@ -127,7 +127,6 @@ def test_hashed_token_is_refused_after_a_return_to_a_copy_and_a_reindex(tmp_path
         assert cluster.send(1, "POST", f"{collection}/resolve_tokens", body).status == 400
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the hashed tokens of unknown shards are skipped")
 def test_hashed_token_is_refused_after_a_reindex_and_a_return_to_an_earlier_copy(tmp_path):
     with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
         path = f"{cluster.create_collection()}/resolve_tokens"

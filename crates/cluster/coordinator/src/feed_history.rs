@@ -72,8 +72,8 @@ impl Coordinator {
         Ok(())
     }
 
-    /// Returns `tokens` with their hashes, unless a shard's log contradicts one of `expected`. In both lists, it skips
-    /// the tokens of other shards than those of `routes`, and below cluster version 3 all.
+    /// Returns `tokens` with their hashes, unless a shard's log contradicts one of `expected` or `routes` has not issued
+    /// it. In both lists, it skips the tokens of replaced shards, and below cluster version 3 all.
     pub async fn hash_tokens(
         &self,
         routes: &CollectionRoutes,
@@ -83,6 +83,9 @@ impl Coordinator {
     ) -> Result<Vec<HashedToken>> {
         if self.get_cluster_version() < FormatVersion::V3 {
             return Ok(Vec::new());
+        }
+        if let Some(unknown) = expected.iter().find(|it| !routes.has_issued(&it.token)) {
+            return Err(create_recovery_error(&unknown.token));
         }
         let is_current = |token: &Token| token.collection == routes.id && token.shard < routes.settings.shards;
         let tokens = Vec::from_iter(tokens.iter().copied().filter(is_current));
