@@ -7,7 +7,7 @@ from support.system import run_command
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the index lacks a term of the query")
-@pytest.mark.parametrize(("query", "text"), [('"ที่3"', "วันที่3"), ('"王小明"', "王\u2060小明")])
+@pytest.mark.parametrize(("query", "text"), [('"ที่3"', "วันที่3"), ('"王小明"', "王\u2060小明"), ('"山 月"', "山山月")])
 def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run_at_analyzer_version_2(query, text):
     with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version=2")) as cluster:
         collection = cluster.create_collection()
