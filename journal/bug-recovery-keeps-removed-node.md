@@ -14,4 +14,6 @@ changes. A node that has applied its own removal therefore keeps running while i
 The finder's script passes 12 of 12 runs. The choice for an empty shard has no test of its own.
 
 **Cost.** Such a node may have to run until the lost voters are replaced. By reading, health is red while it leads, because only members are surveyed.
-No other model has tested the fix.
+
+**Independent test.** A model that wrote none of the fix killed all nodes during or right after 29 drains, also at held versions, and recovered with the drained node and one member.
+Every `recover` succeeded, without an unreported loss. In eight runs, [shards stayed on the removed node](bug-recovered-shard-stays-on-removed-node.md).

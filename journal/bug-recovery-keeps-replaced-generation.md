@@ -15,7 +15,10 @@ With a round trip of 200 ms to the node that ran `recover`, the plan kept the ne
 **Tests.** `recovery_keeps_the_generation_that_its_first_plan_chose`, and `repeated_recovery_keeps_the_generation_that_its_first_attempt_chose`, which cuts the
 power of all survivors between the attempts. Both failed before.
 
-**Cost.** That of the record. No other model has tested the fix.
+**Cost.** That of the record.
 
 **Independent test of the first fix.** A model that wrote none of the fix ran seven recoveries after two missed reindexes, through each of the three survivors, six with a round trip
 of 200 ms. Each did what its plan said, and kept all 150 documents.
+
+**Independent test of the second fix.** A model that wrote none of the fix killed one or both survivors 2 to 300 ms into each of 60 recoveries from a node that had
+missed up to three reindexes. Every repetition kept all documents of the reindexed collection.

@@ -10,3 +10,7 @@
 | The client retried [the error that named the groups](bug-recovery-error-hides-report.md), and discarded it | The client returns it. The command prints it and repeats the request | `test_recover_prints_the_groups_of_an_attempt_that_failed` |
 
 **Cost and limit.** The id of a node that left long ago is no longer refused. If a response is lost, only the dry run and the nodes' logs name its groups.
+
+**Independent test.** A model that wrote none of the fix compared the lost writes with the output of 144 repeated recoveries, some beside a drain. It named every loss, except
+in one run that lost the response of a killed node. Three runs with a hung disk met the same limit. It found that
+[a repetition can omit deleted collections](bug-repeated-recover-omits-deleted-collections.md).

@@ -17,7 +17,9 @@ The error was `no_quorum` at first. The simulator rejected that in 1 of 400 seed
 `restarted_node_searches_with_the_synonyms_of_its_halted_metadata`.
 
 **Cost.** A node serves only after that replay, or after 3 s. Requests with a `text` wait for the rest, also in a collection without synonyms or weights.
-No other model has tested the second fix.
 
 **Independent test of the first fix.** A model that wrote none of the fix changed synonyms before each of 519 kills, stops and power losses in clusters of one, three and five nodes.
 The first search after each start had the newest rules.
+
+**Independent test of the second fix.** A model that wrote none of the fix delayed the reads of a restarted node after 301 changes of synonyms, also alone, and in mixed and held
+clusters at version 2. In 33 starts, searches, counts or scrolls got the new error. None used older rules, and all succeeded after the replay.

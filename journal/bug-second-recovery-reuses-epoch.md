@@ -21,7 +21,11 @@ would be lost with a survivor that also has the only replica of the recovered me
 `recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost` fails without the file. On five real nodes, whose survivor was killed as it
 began its epoch and whose others then restarted, the next recovery reused the epoch in 0 of 4 trials, against 4 of 4 before.
 
-**Cost.** A recovery takes up to one report interval longer, 0.1 s, and each of its steps one call and two syncs per node. No other model has tested the second fix.
+**Cost.** A recovery takes up to one report interval longer, 0.1 s, and each of its steps one call and two syncs per node.
 
 **Limits.** A node whose disk fails the write, or takes over 1 s, answers with the record in its memory, so that one disk cannot prevent a recovery. Below cluster
 version 3 no node writes the file. A record is gone once every node has lost both forms.
+
+**Independent test of the second fix.** A model that wrote none of the fix killed another node during or right after each of 148 recoveries under writes, and recovered again, also
+in mixed and held clusters of both releases, with rollbacks. No version was reused. In four runs, [no replica of the metadata remained](bug-lost-survivor-leaves-no-metadata.md).
+A damaged record file, a full disk or failing renames on one node prevented none of 15 further recoveries.

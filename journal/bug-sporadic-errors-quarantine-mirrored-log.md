@@ -25,3 +25,6 @@ error that stays at one block is damage. Segments and checkpoint files had no re
 With random errors in 5% and in 10% of the reads, 10 of 10 starts became ready. With 30%, none of 3 quarantined, and 2 were ready within 8 s.
 
 **Cost.** A bad sector is read three to six times as often before it is repaired or reported.
+
+**Independent test of the second fix.** A model that wrote none of the fix failed 2% to 30% of the reads of a starting or running node in about 70 runs, at cluster versions
+1 to 3. None quarantined data, lost a write or answered wrongly. From 20% on, some starts exited with the I/O error, and the next one had all data.
