@@ -56,6 +56,17 @@ def test_recover_prints_the_groups_of_an_attempt_that_failed():
         assert (result.returncode, "notes is recovered" in result.stdout) == (0, True)
 
 
+def test_repeated_recover_names_the_collections_that_it_deletes():
+    # A node responds so after an interrupted attempt has recovered every group.
+    response = ProxyResponse(200, encode_json({"executed": True, "groups": [], "deleted_collections": ["notes"]}))
+
+    def replace_report(request, forward):
+        return response if request.method == "POST" else forward(request)
+
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), replace_report) as proxy:
+        assert "notes" in run_checked_command("recover", "--accept-data-loss", "--url", proxy.url).stdout
+
+
 def test_plan_omits_the_shards_that_a_reindex_is_creating():
     with Cluster(4) as cluster:
         collection = cluster.create_collection()

@@ -7,9 +7,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.network import PartitionableCluster
-from support.proxy import Proxy, ProxyResponse
-from support.requests import encode_json
-from support.system import poll_until, run_checked_command, wait_until
+from support.system import poll_until, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="only its peers tell the lost node of the new epoch")
@@ -34,18 +32,6 @@ def test_revocation_returns_after_a_recovery_and_joins():
             cluster.join_node(node)
         cluster.wait_until_ready()
         assert cluster.send(1, "DELETE", f"/v1/keys/{key['id']}", timeout=10).status == 200
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the command prints `deleted_collections` only beside groups")
-def test_repeated_recover_names_the_collections_that_it_deletes():
-    # A node responds so after an interrupted attempt has recovered every group.
-    response = ProxyResponse(200, encode_json({"executed": True, "groups": [], "deleted_collections": ["notes"]}))
-
-    def replace_report(request, forward):
-        return response if request.method == "POST" else forward(request)
-
-    with Cluster(1) as cluster, Proxy(cluster.get_port(1), replace_report) as proxy:
-        assert "notes" in run_checked_command("recover", "--accept-data-loss", "--url", proxy.url).stdout
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="a removed leader promotes no learner")

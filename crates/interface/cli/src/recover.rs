@@ -34,6 +34,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             result => break result?,
         }
     };
+    for name in &report.deleted_collections {
+        print_line(format_args!("The recovery deletes the collection {name}, which the kept metadata does not know."))?;
+    }
     if !report.groups.is_empty() {
         print_groups(&report)?;
     } else if report.skipped.is_empty() {
@@ -46,9 +49,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 fn print_groups(report: &RecoveryReport) -> Result<()> {
     let header = ["COLLECTION", "SHARD", "CAUSE", "KEPT ON NODE", "MAY BE LOST", "NEW EPOCH"];
     print_line(format_table(header, report.groups.iter().map(format_row)))?;
-    for name in &report.deleted_collections {
-        print_line(format_args!("The recovery deletes the collection {name}, which the kept metadata does not know."))?;
-    }
     let conclusion = if report.executed {
         "These groups are recovered, and their earlier tokens are invalid. Each has one replica until it is copied again."
     } else {
