@@ -10,3 +10,4 @@ on 128 or 320 MiB. In one run a delete got 507 too, and a drop 504. Documents of
 **Not fixed.** No fix was tried. A separate rate limit for small writes should avoid the state.
 
 **Test.** The expected failure `test_small_overwrites_do_not_fill_a_small_disk`, which is not strict, because the writes race with the builds.
+It failed on a release build, and passed in 3 of 3 runs on a development build.

@@ -1,4 +1,4 @@
-"""Open bugs of API keys with a `filter`."""
+"""Open bugs of API keys with a `filter` or `hidden_fields`."""
 
 import pytest
 
@@ -27,3 +27,18 @@ def test_score_does_not_reveal_the_words_of_a_hidden_document_at_version_2(clust
         response = cluster.send_checked(1, "POST", f"{COLLECTION}/search", {"text": "merger"}, api_key=api_key)
         scores.append(response["hits"][0]["score"])
     assert scores[0] == scores[1]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the scores are rounded differently")
+def test_scores_of_a_key_with_hidden_fields_equal_those_without_the_fields_in_every_bit():
+    with Cluster(1, use_tls=True) as cluster:
+        grant = {"actions": ["search"], "hidden_fields": ["text.notes"]}
+        secret, scores = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"], []
+        for name, fields, api_key in (("tickets", {"notes": "refund"}, secret), ("reference", {}, None)):
+            texts = ["refund " * (id % 7) + "parcel " * (id % 5) + "late " * (id % 11) for id in range(100)]
+            collection = cluster.create_collection(name)
+            cluster.write_bulk(collection, [{"id": id, "text": {"body": it, **fields}} for id, it in enumerate(texts)])
+            body = {"text": "refund parcel late", "limit": 100, "consistency": "linearizable", "timeout_ms": 30_000}
+            hits = cluster.send_checked(1, "POST", f"{collection}/search", body, api_key=api_key)["hits"]
+            scores.append({hit["id"]: hit["score"] for hit in hits})
+        assert scores[0] == scores[1]
