@@ -105,6 +105,7 @@ Two runs shared each machine, which had 4 cores, or 8 for `c6ccd79` and `86479d1
 | `1e59556` | The same | From seed 3039 | Stopped after 21 minutes without a failure, to run the fix |
 | `1e59556` with that fix and [appends in place](bug-appends-copy-their-document.md), before their final copy was added | The same | 2 of one hour, from seeds 3039 and 31000 | **Passed** 16 and 19 rounds, at 1,775 and 1,743 MiB, and 34% and 59% of the CPU bound |
 | `0eb0f02` | The same with the fixed step of appends, on 4 cores beside other tests | 1 of one hour, from seed 28000 | **Passed** 18 rounds, at 1,703 MiB and 32% of the CPU bound. The appends used at most 0.61 of 3.83 CPU seconds |
+| `1099d20` | The same | 1 of one hour, from seed 41000 | **Passed** 28 rounds, at 1,836 MiB and 53% of the CPU bound |
 
 - `VmData` did reach the cap in some runs, so the waiting allocation is in use.
 - **Wrong guess** for seed 3039: that waiting replicas polled too often. A repetition waited as long and used 0.24 s, before the polling was slowed. The cause is not known. Two further runs of that seed passed.
