@@ -14,15 +14,6 @@ from support.system import BINARY, get_release_binary, run_command, wait_until
 WIDE_INTEGER = 89014103211118510720
 
 
-def wait_until_upgraded(cluster):
-    def is_upgraded():
-        status = cluster.read_json("/v1/cluster/upgrade")
-        counts = [node.get("versions", {}).get("outdated_replicas") for node in status.get("nodes", [])]
-        return status.get("cluster_version") == 3 and counts == [0] * len(cluster.nodes)
-
-    wait_until(is_upgraded, describe=lambda: cluster.read_json("/v1/cluster/upgrade"))
-
-
 @pytest.mark.parametrize("version", [1, 2])
 def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
     with Cluster(binary=get_release_binary(version)) as cluster:
@@ -46,7 +37,7 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
         cluster.write_bulk(other_collection, [{"id": "1"}])
         cluster.send_checked(1, "POST", f"{other_collection}/purge")
         cluster.replace_binary(3)
-        wait_until_upgraded(cluster)
+        cluster.wait_until_upgraded()
         assert send_keyed_bulk() == response
         search = {"text": "patched", "tokens": response["tokens"]}
         assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
@@ -97,7 +88,7 @@ def test_keyed_patch_of_named_fields_has_one_result_through_both_releases():
             assert response.body["items"][0]["error"]["code"] == "invalid_request"
         for node in (2, 3):
             cluster.replace_binary(node)
-        wait_until_upgraded(cluster)
+        cluster.wait_until_upgraded()
         assert send_keyed(1, "refused").require_success() == send_keyed(2, "refused").body
 
 
@@ -108,7 +99,7 @@ def test_repeated_reindex_request_sets_the_rate_after_the_upgrade():
         request = {"analyzer": "english"}
         cluster.send_checked(1, "POST", f"{collection}/reindex", {**request, "max_documents_per_second": 1})
         cluster.replace_binary(1)
-        wait_until_upgraded(cluster)
+        cluster.wait_until_upgraded()
         assert cluster.send(1, "POST", f"{collection}/reindex", {"analyzer": "standard"}).code == "already_exists"
         assert cluster.send(1, "POST", f"{collection}/reindex", request).status == 200
         wait_until(lambda: cluster.read_json(collection).get("analyzer") == "english")
@@ -121,7 +112,7 @@ def test_repeated_deletions_do_not_read_a_file_of_versions_for_each_line():
         cluster.write_bulk(collection, lines)
         cluster.send_checked(1, "POST", f"{collection}/purge")
         cluster.replace_binary(1)
-        wait_until_upgraded(cluster)
+        cluster.wait_until_upgraded()
         cluster.send_checked(1, "POST", f"{collection}/purge")
 
         def count_read_bytes():
@@ -151,7 +142,7 @@ def test_cancelled_reindex_to_the_new_analyzer_version_is_reported():
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": str(index)} for index in range(5000)])
         cluster.replace_binary(1)
-        wait_until_upgraded(cluster)
+        cluster.wait_until_upgraded()
 
         def cancel_reindex(request, forward):
             if request.method == "GET":
@@ -170,7 +161,7 @@ def test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "rounded", "metadata": {"iccid": WIDE_INTEGER}}])
         cluster.replace_binary(1)
-        wait_until_upgraded(cluster)
+        cluster.wait_until_upgraded()
 
         def delete_documents(condition):
             return cluster.send(1, "POST", f"{collection}/delete_by_query", {"filter": {"iccid": condition}}).status

@@ -27,6 +27,8 @@ class Cluster:
     `prefixes`, `arguments`, `environments` and `membership_arguments` decide each node's next start.
     """
 
+    port_blocks = PORT_BLOCKS
+
     def __init__(
         self,
         node_count=3,
@@ -50,7 +52,7 @@ class Cluster:
     def __enter__(self):
         with contextlib.ExitStack() as stack:
             self.directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="raftsearch-test-")))
-            self.first_port = stack.enter_context(reserve_port_block()).getsockname()[1]
+            self.first_port = stack.enter_context(reserve_port_block(self.port_blocks)).getsockname()[1]
             founders = ",".join(f"{node}={self.get_peer_address(node)}" for node in self.nodes)
             self.membership_arguments = defaultdict(lambda: ["--initial-cluster", founders])
             if self.use_tls:
@@ -58,9 +60,8 @@ class Cluster:
             for volume in self.volumes.values():
                 stack.enter_context(volume)
             stack.push(self.stop_all_nodes)
-            for node in self.nodes:
-                self.start_node(node)
-            self.wait_until_ready()
+            self.prepare_directories()
+            self.start_all_nodes()
             self.exit_stack = stack.pop_all()
         return self
 
@@ -72,6 +73,14 @@ class Cluster:
         self.credentials = self.directory / "credentials/node"
         self.tls_context = ssl.create_default_context(cafile=self.credentials / "ca.pem")
         self.admin_key = (self.credentials / "admin-key").read_text().strip()
+
+    def prepare_directories(self):
+        """A subclass may fill the data directories before the first start."""
+
+    def start_all_nodes(self):
+        for node in self.nodes:
+            self.start_node(node)
+        self.wait_until_ready()
 
     def stop_all_nodes(self, exception_type=None, *_):
         for volume in self.volumes.values():
@@ -203,6 +212,17 @@ class Cluster:
     def wait_until_green(self, node=1, timeout=60):
         wait_until(lambda: self.get_health(node).get("status") == "green", timeout, lambda: self.get_health(node))
 
+    def wait_until_upgraded(self):
+        """Wait until the cluster and all replicas are at the newest version that the nodes support."""
+
+        def is_upgraded():
+            status = self.read_json("/v1/cluster/upgrade")
+            versions = [node.get("versions") or {} for node in status.get("nodes", [])]
+            actual = {(node.get("supported_version"), node.get("outdated_replicas")) for node in versions}
+            return actual == {(status.get("cluster_version"), 0)}
+
+        wait_until(is_upgraded, describe=lambda: self.read_json("/v1/cluster/upgrade"))
+
     def create_collection(self, name="tickets", node=1, **settings):
         """Return the collection's path."""
         path = f"/v1/collections/{name}"
@@ -240,9 +260,9 @@ class Cluster:
             request["search_after"] = page["cursor"]
 
 
-def reserve_port_block():
+def reserve_port_block(port_blocks=PORT_BLOCKS):
     """Return a listener on the first port of a free block."""
-    for port in random.SystemRandom().sample(PORT_BLOCKS, len(PORT_BLOCKS)):
+    for port in random.SystemRandom().sample(port_blocks, len(port_blocks)):
         with contextlib.suppress(OSError):
             return socket.create_server(("127.0.0.1", port))
-    raise OSError(f"no port of {PORT_BLOCKS} is free")
+    raise OSError(f"no port of {port_blocks} is free")

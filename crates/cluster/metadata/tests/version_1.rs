@@ -1,6 +1,7 @@
 //! The bytes and the meaning of format version 1: commands, outcomes, the descriptor and checkpoints.
 
 mod version_2;
+mod version_3;
 
 use std::sync::Arc;
 

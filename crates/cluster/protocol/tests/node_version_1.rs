@@ -1,5 +1,7 @@
 //! Pins the bytes of the health and forced recovery services of format version 1.
 
+mod node_version_3;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -1,6 +1,7 @@
 //! Pins the bytes of every request and response of format version 1.
 
 mod version_2;
+mod version_3;
 
 use std::sync::Arc;
 

@@ -1,6 +1,7 @@
 //! The bytes and the meaning of format version 1: entries, outputs, the descriptor and a checkpoint's inline data.
 
 mod version_2;
+mod version_3;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -8,11 +8,11 @@ use raftsearch_model::{
 
 use super::*;
 
-fn create_raise(version: FormatVersion) -> Command {
+pub fn create_raise(version: FormatVersion) -> Command {
     Command::RaiseVersion { version, prepared_nodes: (1..=4).map(|node| (node, node * 10)).collect() }
 }
 
-fn create_version_2_log() -> Log {
+pub fn create_version_2_log() -> Log {
     let base_index = 1 << 50;
     let set =
         Arc::new(SynonymSet { rules: vec![SynonymRule { terms: vec!["a".into()], also_finds: vec!["b".into()] }] });

@@ -7,13 +7,12 @@ use raftsearch_model::{
 
 use super::*;
 
-const POSITION: FeedPosition = FeedPosition { version: 340, key_hash: Some(341), start: 342 };
+pub const POSITION: FeedPosition = FeedPosition { version: 340, key_hash: Some(341), start: 342 };
 const SEARCH_REQUEST: &str = r#"{"tenant": "acme", "text": "jam", "vector": [1, 2], "filter": {"a": {"$gt": 1}},
     "syntax": "simple", "operator": "and", "prefix": true, "fuzziness": 1, "field_weights": {"title": 2}, "language": "de",
     "sort": [{"a": "desc"}], "facets": ["status"], "highlight": {}, "group_by": "thread", "shared_tenant": "kb"}"#;
 
-#[test]
-fn messages_keep_their_bytes() {
+pub fn create_changes_call() -> ChangesCall {
     let query = ChangeQuery {
         after: POSITION,
         tenant: Some("acme".into()),
@@ -24,11 +23,20 @@ fn messages_keep_their_bytes() {
         include_vector: false,
         include_deletions: true,
     };
+    ChangesCall { collection: 348, shard: 14, minimum_index: 349, query }
+}
+
+pub fn create_forward_call() -> Box<ForwardCall> {
     let request = json::decode_search_request(SEARCH_REQUEST.as_bytes()).unwrap();
+    Box::new(ForwardCall { collection: 345, request, clock: 346, slot: 347 })
+}
+
+#[test]
+fn messages_keep_their_bytes() {
     let mut requests = create_requests();
     requests.extend([
-        Request::Forward(Box::new(ForwardCall { collection: 345, request, clock: 346, slot: 347 })),
-        Request::Changes(ChangesCall { collection: 348, shard: 14, minimum_index: 349, query }),
+        Request::Forward(create_forward_call()),
+        Request::Changes(create_changes_call()),
         Request::FindGrouping(350),
         Request::Leader { group: 351, action: LeaderAction::FindOutput(Bytes::from_static(b"entry")) },
     ]);

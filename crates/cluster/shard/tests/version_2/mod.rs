@@ -1,19 +1,24 @@
 //! What format version 2 adds or changes.
 
-use raftsearch_model::FormatVersion::V2;
-use raftsearch_model::{Document, DocumentChange, Edit};
+use raftsearch_model::{Document, DocumentChange, Edit, FormatVersion};
 use raftsearch_shard::{DeletedVersion, Fence, Import, encode_write};
 
 use super::*;
 
-fn encode_changes(sequence: u64, changes: Vec<Change>) -> Bytes {
+pub fn encode_changes(version: FormatVersion, sequence: u64, changes: Vec<Change>) -> Bytes {
     let operations = Vec::from_iter(changes.into_iter().map(|change| create_operation("a", change, None)));
     let idempotency = Idempotency { key: sequence.to_string(), scope: IdempotencyScope::Shard };
-    encode_write(V2, AttemptId { node: 7, session: 8, sequence, floor: sequence }, Some(&idempotency), &operations)
+    encode_write(version, AttemptId { node: 7, session: 8, sequence, floor: sequence }, Some(&idempotency), &operations)
 }
 
 #[test]
 fn entries_keep_their_bytes_and_effects() {
+    check_log(Fixtures::parse(include_str!("../fixtures/version-2.txt")), create_log(FormatVersion::V2));
+}
+
+/// Returns a log that switches the shard to `version`, has every kind of entry of version 2, and retires the shard.
+pub fn create_log(version: FormatVersion) -> Vec<(&'static str, Bytes)> {
+    let encode_changes = |sequence, changes| encode_changes(version, sequence, changes);
     let content =
         create_content(create_fields(&[("body", "b"), ("title", "t")]), Some(1.5), r#"{"l":[1],"o":{"p":1}}"#);
     let key = DocumentKey::new("acme", "a");
@@ -47,8 +52,8 @@ fn entries_keep_their_bytes_and_effects() {
         Edit { added_values: parse_lists(r#"{"o":[2]}"#), ..Edit::default() },
     ];
     let put = |external_version| Change::Versioned { external_version, content: Some(Box::new(content.clone())) };
-    let log = [
-        ("switch_format", Command::SwitchFormat(V2).encode()),
+    vec![
+        ("switch_format", Command::SwitchFormat(version).encode()),
         ("import", Command::Import(import).encode()),
         (
             "versioned",
@@ -63,9 +68,11 @@ fn entries_keep_their_bytes_and_effects() {
         ("delete", encode_changes(4, vec![Change::Delete])),
         ("erase_keys", Command::EraseKeys { last_version: 5 }.encode()),
         ("retire", Command::SetFence(Fence::Retired).encode()),
-    ];
-    let (mut replica, mut fixtures) =
-        (Replica::open(None, 0), Fixtures::parse(include_str!("../fixtures/version-2.txt")));
+    ]
+}
+
+pub fn check_log(mut fixtures: Fixtures, log: Vec<(&str, Bytes)>) {
+    let mut replica = Replica::open(None, 0);
     for (name, entry) in log {
         let entry = fixtures.check_bytes(&format!("{name}.entry"), &entry);
         fixtures.check_bytes(&format!("{name}.output"), &replica.apply_entry(&entry));
