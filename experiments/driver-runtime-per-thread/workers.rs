@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
 /// Runtimes of one thread each. A request, its connection and its buffers stay on one thread. The measurements are in
-/// `journal/benchmark-driver.md`.
+/// `journal/design/benchmark-driver.md`.
 pub(crate) struct Workers {
     handles: Vec<Handle>,
     turn: AtomicUsize,

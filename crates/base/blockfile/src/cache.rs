@@ -9,7 +9,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 
 use crate::format::EXTENT_BYTES;
-use crate::pins::{HAS_PROCESS_BARRIER, Slot, count_pinned_slots, is_pinned_by_any_thread, is_pinned_by_this_thread};
+use crate::pins::{
+    ExtentIndex, HAS_PROCESS_BARRIER, count_pinned_slots, is_pinned_by_any_thread, is_pinned_by_this_thread,
+};
 use crate::residency::{Eviction, Priority, Residency};
 use crate::spare_pages::SparePages;
 
@@ -247,7 +249,7 @@ impl CacheState {
         self.spare_pages.limit_bytes(unused_bytes.min(MAX_SPARE_BYTES));
     }
 
-    pub fn is_slot_pinned(&self, slot: Slot) -> bool {
+    pub fn is_slot_pinned(&self, slot: ExtentIndex) -> bool {
         if self.is_single_threaded { is_pinned_by_this_thread(slot) } else { is_pinned_by_any_thread(slot) }
     }
 

@@ -1,7 +1,7 @@
 //! Keeps room below `RLIMIT_DATA` for the pages that a fill makes writable.
 //!
 //! The allocator's arenas count toward that limit even where they are free, so a process can be at the limit with much
-//! unused memory. The allocator then reuses its arenas, which a fill cannot. See `journal/memory-budget.md`.
+//! unused memory. The allocator then reuses its arenas, which a fill cannot. See `journal/design/memory-budget.md`.
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;

@@ -1,4 +1,4 @@
-//! Parity blocks, from which a file that has no replica repairs itself. See `journal/few-replicas.md`.
+//! Parity blocks, from which a file that has no replica repairs itself. See `journal/design/few-replicas.md`.
 //!
 //! They are the last section, which starts at a block boundary. Each is the XOR of one stripe of the earlier blocks. A
 //! reconstructed block counts only if it has the stored checksum.

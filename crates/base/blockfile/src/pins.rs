@@ -16,11 +16,11 @@ use parking_lot::RwLock;
 use rustix::thread::{MembarrierCommand, membarrier};
 
 /// Identifies an extent in the bitmaps.
-pub(crate) type Slot = u16;
+pub(crate) type ExtentIndex = u16;
 
 #[repr(align(64))]
 struct Bitmap {
-    words: [AtomicU64; (1 << Slot::BITS) / 64],
+    words: [AtomicU64; (1 << ExtentIndex::BITS) / 64],
     has_thread: AtomicBool,
 }
 
@@ -30,7 +30,7 @@ impl Bitmap {
     }
 
     #[inline(always)]
-    fn locate_slot(&self, slot: Slot) -> (&AtomicU64, u64) {
+    fn locate_slot(&self, slot: ExtentIndex) -> (&AtomicU64, u64) {
         (&self.words[usize::from(slot) / 64], 1 << (slot % 64))
     }
 }
@@ -51,7 +51,7 @@ pub(crate) static HAS_PROCESS_BARRIER: LazyLock<bool> = LazyLock::new(|| {
 struct ThreadPins {
     bitmap: &'static Bitmap,
     /// The set bits, in the order in which they were set.
-    slots: Vec<Slot>,
+    slots: Vec<ExtentIndex>,
     scope_count: usize,
     needs_barrier: bool,
 }
@@ -131,7 +131,7 @@ impl Drop for ReadScope {
 }
 
 #[inline(always)]
-pub(crate) fn is_pinned_by_this_thread(slot: Slot) -> bool {
+pub(crate) fn is_pinned_by_this_thread(slot: ExtentIndex) -> bool {
     let (word, bit) = BITMAP.get().locate_slot(slot);
     word.load(Relaxed) & bit != 0
 }
@@ -140,7 +140,7 @@ pub(crate) fn count_pinned_slots() -> usize {
     PINS.with_borrow(|pins| pins.slots.len())
 }
 
-pub(crate) fn is_pinned_by_any_thread(slot: Slot) -> bool {
+pub(crate) fn is_pinned_by_any_thread(slot: ExtentIndex) -> bool {
     let is_pinned =
         || BITMAPS.read().iter().map(|bitmap| bitmap.locate_slot(slot)).any(|(word, bit)| word.load(SeqCst) & bit != 0);
     is_pinned() || !run_process_barrier() || is_pinned()
@@ -158,7 +158,7 @@ fn run_process_barrier() -> bool {
 
 /// Pins `slot`, or returns false if the thread is in no scope.
 #[inline]
-pub(crate) fn try_pin_slot(slot: Slot) -> bool {
+pub(crate) fn try_pin_slot(slot: ExtentIndex) -> bool {
     is_pinned_by_this_thread(slot)
         || PINS.with_borrow_mut(|pins| {
             if pins.scope_count > 0 {

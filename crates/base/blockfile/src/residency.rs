@@ -13,7 +13,7 @@ use raftsearch_runtime::CacheAdvice;
 
 use crate::cache::CacheState;
 use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
-use crate::pins::{Slot, try_pin_slot};
+use crate::pins::{ExtentIndex, try_pin_slot};
 use crate::region::{PAGE_BYTES, Region};
 use crate::{BlockReader, Corruption};
 
@@ -113,9 +113,10 @@ impl Residency {
 
     /// Pins the extents of `blocks`. `first_slot` is that of the file's first extent.
     #[inline]
-    pub fn pin_blocks(&self, first_slot: Slot, blocks: &Range<usize>) {
+    pub fn pin_blocks(&self, first_slot: ExtentIndex, blocks: &Range<usize>) {
         let mut extents = blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS);
-        if !extents.all(|extent| try_pin_slot(first_slot.wrapping_add(extent as Slot))) && !self.is_pinned.load(SeqCst)
+        if !extents.all(|extent| try_pin_slot(first_slot.wrapping_add(extent as ExtentIndex)))
+            && !self.is_pinned.load(SeqCst)
         {
             self.is_pinned.store(true, SeqCst);
         }
@@ -291,7 +292,7 @@ impl Residency {
             state.remaining_passes -= 1;
             return Eviction::Skipped;
         }
-        let slot = (self.first_extent + extent as u64) as Slot;
+        let slot = (self.first_extent + extent as u64) as ExtentIndex;
         let words = &self.loaded_blocks[extent * EXTENT_WORDS..][..EXTENT_WORDS];
         let loaded: [u64; EXTENT_WORDS] = std::array::from_fn(|index| words[index].swap(0, SeqCst));
         if self.is_pinned.load(SeqCst) || self.cache.is_slot_pinned(slot) {

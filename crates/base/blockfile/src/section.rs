@@ -11,7 +11,7 @@ use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
-use crate::pins::{Slot, is_pinned_by_this_thread};
+use crate::pins::{ExtentIndex, is_pinned_by_this_thread};
 use crate::region::Region;
 use crate::residency::{EXTENT_BLOCKS, Priority, Residency, iterate_masks};
 use crate::{Corruption, ReadScope, prefetch};
@@ -26,7 +26,7 @@ pub struct Section {
     file_offset: usize,
     /// Copies of two fields of the [`Residency`], which save a read one cache miss.
     loaded_blocks: Arc<[AtomicU64]>,
-    first_slot: Slot,
+    first_slot: ExtentIndex,
     storage: Storage,
 }
 
@@ -54,7 +54,7 @@ impl Section {
             length: range.len(),
             file_offset: range.start,
             loaded_blocks: file.loaded_blocks.clone(),
-            first_slot: file.first_extent as Slot,
+            first_slot: file.first_extent as ExtentIndex,
             storage: Storage::File(file),
         }
     }
@@ -121,7 +121,7 @@ impl Section {
             let start = self.file_offset + offset;
             let (first_block, last_block) = (start / BLOCK_BYTES, (start + length - 1) / BLOCK_BYTES);
             let is_ready = first_block == last_block
-                && is_pinned_by_this_thread(self.first_slot.wrapping_add((first_block / EXTENT_BLOCKS) as Slot))
+                && is_pinned_by_this_thread(self.first_slot.wrapping_add((first_block / EXTENT_BLOCKS) as ExtentIndex))
                 && self.loaded_blocks[first_block / 64].load(Ordering::SeqCst) >> (first_block % 64) & 1 != 0;
             if !is_ready {
                 self.prepare_blocks(file, first_block..last_block + 1)?;

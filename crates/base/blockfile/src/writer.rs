@@ -14,7 +14,7 @@ use crate::parity::{PARITY_SECTION, add_to_parity};
 /// The size of one write. The format pads a file of at least half this size to a multiple of it.
 const BUFFER_BYTES: usize = EXTENT_BYTES;
 /// A large file is synced this often while it is written. Flushed at once, it would fill the disk's queue and stall the
-/// log. Smaller files are often removed before they reach the disk. See `journal/write-path.md`.
+/// log. Smaller files are often removed before they reach the disk. See `journal/design/write-path.md`.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
 /// Writes the sections of a file, one after another. [`Write`] appends to the section that was begun last.

@@ -148,7 +148,7 @@ impl Operation {
 
     /// Fails if a shard would not give the operation its documented meaning in a cluster of `version`. An earlier release
     /// or a later version may accept what this refuses.
-    pub fn check_meaning(&self, version: FormatVersion) -> Result<()> {
+    pub fn validate_semantics(&self, version: FormatVersion) -> Result<()> {
         self.change.check_version(version)?;
         let (content, appended_text) = match &self.change {
             Change::Patch(content) => (content, None),

@@ -1,4 +1,4 @@
-//! Cooperative interruption of synchronous jobs. See `journal/search-interruption.md`.
+//! Cooperative interruption of synchronous jobs. See `journal/design/search-interruption.md`.
 //!
 //! [`Runtime::run_interruptible`] sets limits for the calling thread. The job's loops call [`should_stop`] and, once it
 //! returns true, exit with any value. The result of such a job is discarded, so it needs no error path of its own.

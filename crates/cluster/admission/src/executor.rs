@@ -1,4 +1,4 @@
-//! Decides on which thread the steps of a search run. See `journal/search-interruption.md`.
+//! Decides on which thread the steps of a search run. See `journal/design/search-interruption.md`.
 //!
 //! A step starts on the worker that polls it. If it uses up its time slice there, it is interrupted and starts again on
 //! [`Pool::Search`], where it stops at its deadline or when its future is dropped.
@@ -10,7 +10,7 @@ use metrics::{Counter, counter};
 use raftsearch_runtime::{CancellationGuard, Instant, Interruption, JobLimits, Pool, Runtime, should_stop};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::scheduler::{Scheduler, Slot};
+use crate::scheduler::{Scheduler, SearchPermit};
 use crate::tuning::executor::*;
 
 /// Why a step has no result.
@@ -82,7 +82,7 @@ impl SearchExecutor {
 
 impl<'a> StepRunner<'a> {
     /// Waits for the tenant's share of the shared workers, which the first step on a node's replicas needs.
-    pub async fn acquire_inline_slot(self) -> Result<Slot<'a>, ExecutionError> {
+    pub async fn acquire_inline_slot(self) -> Result<SearchPermit<'a>, ExecutionError> {
         let slot = self.acquire_slot(&self.executor.inline).await?;
         // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
         self.executor.runtime.tasks.yield_to_io().await;
@@ -135,7 +135,7 @@ impl<'a> StepRunner<'a> {
         result.unwrap_or(Err(ExecutionError::Deadline))
     }
 
-    async fn acquire_slot(self, scheduler: &'a Scheduler) -> Result<Slot<'a>, ExecutionError> {
+    async fn acquire_slot(self, scheduler: &'a Scheduler) -> Result<SearchPermit<'a>, ExecutionError> {
         let (runtime, deadline) = (&self.executor.runtime, self.deadline);
         let now = runtime.now();
         // The wait ends before the deadline, so that the client learns of the overload and not of unreachable shards.

@@ -31,7 +31,7 @@ pub use hedging::{Hedge, StepProgress};
 pub use node_health::NodeHealth;
 pub use penalty::{Cause, Penalty};
 pub use requests::{Admission, Permit};
-pub use scheduler::Slot;
+pub use scheduler::SearchPermit;
 pub use throttle::{Throttle, ThrottlePermit};
 pub use tuning::search_cost;
 pub use write_quotas::WriteQuotas;

@@ -1,7 +1,7 @@
 //! How long searches avoid a node or a replica after a late or failed call.
 //!
 //! The searches that follow the end of a penalty are the probes, and are delayed if the fault lasts. So a penalty
-//! for a certain fault doubles whenever it is renewed soon after its end. See `journal/hedging.md`.
+//! for a certain fault doubles whenever it is renewed soon after its end. See `journal/design/hedging.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

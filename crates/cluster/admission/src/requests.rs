@@ -1,4 +1,4 @@
-//! Admits, throttles or refuses the requests that a node coordinates. The measurements are in `journal/admission.md`.
+//! Admits, throttles or refuses the requests that a node coordinates. The measurements are in `journal/design/admission.md`.
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;

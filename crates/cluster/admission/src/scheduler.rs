@@ -17,7 +17,7 @@ use crate::tuning::scheduler::*;
 pub struct QueueFullError;
 
 #[derive(Clone, Copy)]
-enum SlotKind {
+enum SearchPermitKind {
     Shared,
     /// The reserve slot of this tenant.
     Reserve(u64),
@@ -25,7 +25,7 @@ enum SlotKind {
 
 struct Waiter {
     enqueued_at: Instant,
-    grant: oneshot::Sender<SlotKind>,
+    grant: oneshot::Sender<SearchPermitKind>,
 }
 
 #[derive(Default)]
@@ -71,13 +71,13 @@ pub struct Scheduler {
 }
 
 /// The right to run one search. Dropping it passes the slot on.
-pub struct Slot<'a> {
+pub struct SearchPermit<'a> {
     scheduler: &'a Scheduler,
-    kind: SlotKind,
+    kind: SearchPermitKind,
     /// For how long searches had been waiting without a break when this one arrived.
     backlog_time: Duration,
     /// Set while the slot is only requested.
-    grant: Option<oneshot::Receiver<SlotKind>>,
+    grant: Option<oneshot::Receiver<SearchPermitKind>>,
 }
 
 impl Scheduler {
@@ -103,7 +103,7 @@ impl Scheduler {
 
     /// Waits for a slot. Searches run in the order of their arrival, except that a tenant's excess over its share of
     /// the rotation waits behind the searches of other tenants.
-    pub async fn acquire_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
+    pub async fn acquire_slot(&self, tenant: u64, now: Instant) -> Result<SearchPermit<'_>, QueueFullError> {
         let mut slot = self.request_slot(tenant, now)?;
         if let Some(grant) = &mut slot.grant {
             slot.kind = grant.await.expect("a waiter leaves the queue only by a grant");
@@ -112,16 +112,21 @@ impl Scheduler {
         Ok(slot)
     }
 
-    fn request_slot(&self, tenant: u64, now: Instant) -> Result<Slot<'_>, QueueFullError> {
+    fn request_slot(&self, tenant: u64, now: Instant) -> Result<SearchPermit<'_>, QueueFullError> {
         let mut queue = self.queue.lock();
         if queue.free_slots > 0 {
             queue.free_slots -= 1;
-            return Ok(Slot { scheduler: self, kind: SlotKind::Shared, backlog_time: Duration::ZERO, grant: None });
+            return Ok(SearchPermit {
+                scheduler: self,
+                kind: SearchPermitKind::Shared,
+                backlog_time: Duration::ZERO,
+                grant: None,
+            });
         }
         if queue.reserve_holders.len() < queue.reserve_slot_count && queue.reserve_holders.insert(tenant) {
-            return Ok(Slot {
+            return Ok(SearchPermit {
                 scheduler: self,
-                kind: SlotKind::Reserve(tenant),
+                kind: SearchPermitKind::Reserve(tenant),
                 backlog_time: Duration::ZERO,
                 grant: None,
             });
@@ -149,28 +154,33 @@ impl Scheduler {
         Ok(self.enqueue(&mut queue, tenant, now))
     }
 
-    fn release_slot(&self, kind: SlotKind) {
+    fn release_slot(&self, kind: SearchPermitKind) {
         let mut queue = self.queue.lock();
         match kind {
-            SlotKind::Shared => queue.pass_on_shared_slot(),
-            SlotKind::Reserve(tenant) => queue.pass_on_reserve_slot(tenant),
+            SearchPermitKind::Shared => queue.pass_on_shared_slot(),
+            SearchPermitKind::Reserve(tenant) => queue.pass_on_reserve_slot(tenant),
         }
     }
 
-    fn enqueue(&self, queue: &mut Queue, tenant: u64, now: Instant) -> Slot<'_> {
+    fn enqueue(&self, queue: &mut Queue, tenant: u64, now: Instant) -> SearchPermit<'_> {
         let (grant, receiver) = oneshot::channel();
         let tenant_queue = queue.waiters.entry(tenant).or_default();
         tenant_queue.waiters.push_back(Waiter { enqueued_at: now, grant });
         tenant_queue.join_rotation(tenant, &mut queue.rotation);
         queue.waiter_count += 1;
-        Slot { scheduler: self, kind: SlotKind::Shared, backlog_time: now - queue.busy_since, grant: Some(receiver) }
+        SearchPermit {
+            scheduler: self,
+            kind: SearchPermitKind::Shared,
+            backlog_time: now - queue.busy_since,
+            grant: Some(receiver),
+        }
     }
 }
 
 impl Queue {
     fn pass_on_shared_slot(&mut self) {
         while let Some(waiter) = self.pop_waiter(0) {
-            if waiter.grant.send(SlotKind::Shared).is_ok() {
+            if waiter.grant.send(SearchPermitKind::Shared).is_ok() {
                 return;
             }
         }
@@ -181,7 +191,8 @@ impl Queue {
         self.reserve_holders.remove(&holder);
         while let Some(index) = self.rotation.iter().position(|tenant| !self.reserve_holders.contains(tenant)) {
             let tenant = self.rotation[index];
-            if self.pop_waiter(index).is_some_and(|waiter| waiter.grant.send(SlotKind::Reserve(tenant)).is_ok()) {
+            if self.pop_waiter(index).is_some_and(|waiter| waiter.grant.send(SearchPermitKind::Reserve(tenant)).is_ok())
+            {
                 self.reserve_holders.insert(tenant);
                 return;
             }
@@ -203,10 +214,10 @@ impl Queue {
     }
 }
 
-impl Slot<'_> {
+impl SearchPermit<'_> {
     /// `scheduler` is the one that has granted the slot.
-    pub(crate) fn into_owned(self, scheduler: Arc<Scheduler>) -> OwnedSlot {
-        OwnedSlot(scheduler, std::mem::ManuallyDrop::new(self).kind)
+    pub(crate) fn into_owned(self, scheduler: Arc<Scheduler>) -> OwnedSearchPermit {
+        OwnedSearchPermit(scheduler, std::mem::ManuallyDrop::new(self).kind)
     }
 
     /// Returns whether the search arrived at a queue that no short burst explains.
@@ -215,7 +226,7 @@ impl Slot<'_> {
     }
 }
 
-impl Drop for Slot<'_> {
+impl Drop for SearchPermit<'_> {
     fn drop(&mut self) {
         // A search that is cancelled while it waits owns a slot only if that was already granted.
         if let Some(mut grant) = self.grant.take() {
@@ -227,10 +238,10 @@ impl Drop for Slot<'_> {
     }
 }
 
-/// A [`Slot`] that can move to another thread.
-pub(crate) struct OwnedSlot(Arc<Scheduler>, SlotKind);
+/// A [`SearchPermit`] that can move to another thread.
+pub(crate) struct OwnedSearchPermit(Arc<Scheduler>, SearchPermitKind);
 
-impl Drop for OwnedSlot {
+impl Drop for OwnedSearchPermit {
     fn drop(&mut self) {
         self.0.release_slot(self.1);
     }
@@ -243,7 +254,7 @@ mod tests {
     const MAX_WAIT: Duration = Duration::from_millis(50);
     const START: Instant = Instant::from_nanos(0);
 
-    fn is_granted(slot: &Slot) -> bool {
+    fn is_granted(slot: &SearchPermit) -> bool {
         slot.grant.as_ref().is_none_or(|grant| !grant.is_empty())
     }
 

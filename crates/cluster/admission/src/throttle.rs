@@ -1,7 +1,7 @@
 //! Delays bulk writes and flooding tenants while they slow down other searches.
 //!
 //! The signal is the latency of those searches, so it includes every cause: cores, peers, disks and waits for tokens.
-//! The measurements are in `journal/admission.md`.
+//! The measurements are in `journal/design/admission.md`.
 
 use std::time::Duration;
 

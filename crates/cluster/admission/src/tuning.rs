@@ -1,6 +1,6 @@
 //! The tuned constants of load control, by the module that uses them. No guarantee depends on them.
 //!
-//! The measurements are in `journal/admission.md`, `journal/hedging.md` and `journal/search-interruption.md`.
+//! The measurements are in `journal/design/admission.md`, `journal/design/hedging.md` and `journal/design/search-interruption.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Delays and refuses a burst of writes while searches wait for the cores of a replica. See `journal/write-bursts.md`.
+//! Delays and refuses a burst of writes while searches wait for the cores of a replica. See `journal/design/write-bursts.md`.
 //!
 //! The tasks of a write overtake waiting searches, so a limit that both share would refuse the searches first.
 

@@ -177,7 +177,7 @@ impl BulkWrite<'_> {
         self.write_batch(shard, &lines, line_numbers).await
     }
 
-    /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::check_meaning`] refuses may differ
+    /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::validate_semantics`] refuses may differ
     /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
     async fn write_batch(
         &self,
@@ -186,10 +186,9 @@ impl BulkWrite<'_> {
         line_numbers: &[usize],
     ) -> Vec<Result<WriteResult>> {
         let version = self.coordinator.get_cluster_version();
-        let refusals =
-            Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
-                Some((index, line.check_meaning(version).err()?, self.replace_line(line)))
-            }));
+        let refusals = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
+            Some((index, line.validate_semantics(version).err()?, self.replace_line(line)))
+        }));
         let (mut operations, mut results) = (lines.to_vec(), Vec::with_capacity(lines.len()));
         refusals.iter().for_each(|(index, _, placeholder)| operations[*index] = placeholder);
         let fingerprint = (!refusals.is_empty()).then(|| compute_fingerprint(lines));

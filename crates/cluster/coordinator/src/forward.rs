@@ -13,7 +13,7 @@ use raftsearch_runtime::{BoxFuture, Instant};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
 use crate::quantile::Quantile;
-use crate::slots::Slot;
+use crate::slots::TimeSlot;
 use crate::{CollectionRoutes, Coordinator, SlotMode};
 
 /// A search with less time left could not afford to wait for a paused owner.
@@ -84,7 +84,7 @@ impl Coordinator {
     ) -> ForwardReply {
         let now = self.runtime.now();
         self.slots.advance_clock(call.clock, now);
-        let batch = self.slots.schedule_search(Slot(call.slot), now);
+        let batch = self.slots.schedule_search(TimeSlot(call.slot), now);
         let deadline = now + ((deadline - now) - compute_reply_time(deadline - now));
         let result = self.coordinate_search(routes, &call.request, Some(batch), deadline).await;
         ForwardReply { clock: self.slots.read_clock(self.runtime.now()), result }
@@ -92,7 +92,7 @@ impl Coordinator {
 
     /// Returns the first slot from `now` on whose owner is responsive and not too busy, unless slots do not pay. When
     /// most owners seem slow the whole zone is, and needs shared frames most, so any live owner will do.
-    fn choose_owner(&self, routes: &CollectionRoutes, now: Instant) -> Option<(NodeId, Slot)> {
+    fn choose_owner(&self, routes: &CollectionRoutes, now: Instant) -> Option<(NodeId, TimeSlot)> {
         let (cover, shares) = (routes.get_cover(now), routes.shares.get_table());
         let owners = if self.slots.mode == SlotMode::Always { &cover.nodes } else { &cover.zone_nodes };
         let is_bypassed = || cover.assignments.binary_search_by_key(&self.node_id, |&(node, _)| node).is_err();
@@ -100,9 +100,9 @@ impl Coordinator {
         if owners.is_empty() || !self.slots.should_forward(owners.len(), now, is_bypassed, count_calls) {
             return None;
         }
-        let Slot(first) = self.slots.get_current_slot(now);
+        let TimeSlot(first) = self.slots.get_current_slot(now);
         let slots = (first..first + MAX_SLOT_COUNT)
-            .map(|number| (owners[(number % owners.len() as u64) as usize], Slot(number)));
+            .map(|number| (owners[(number % owners.len() as u64) as usize], TimeSlot(number)));
         let is_suitable = |&(owner, slot): &_| self.is_responsive(owner, now) && !shares.is_skipped(owner, slot);
         slots.clone().find(is_suitable).or_else(|| {
             let live_slots = slots.filter(|&(owner, _)| self.cluster.is_node_alive(owner));
@@ -113,7 +113,7 @@ impl Coordinator {
     async fn forward_search(
         &self,
         owner: NodeId,
-        slot: Slot,
+        slot: TimeSlot,
         routes: &CollectionRoutes,
         request: &SearchRequest,
         deadline: Instant,

@@ -1,4 +1,4 @@
-//! Takes work away from the nodes that answer later than the rest of their zone. See `journal/load-balancing.md`.
+//! Takes work away from the nodes that answer later than the rest of their zone. See `journal/design/load-balancing.md`.
 //!
 //! The nodes of a zone are equally far away and get equal parts of a search, so their latencies differ by their speed and
 //! their queues. A slow node first loses its time slots and its votes, which costs nothing. Only a node with a long queue is also left
@@ -13,7 +13,7 @@ use raftsearch_model::NodeId;
 use raftsearch_runtime::{HashMap, Instant};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::slots::Slot;
+use crate::slots::TimeSlot;
 
 /// This is added to both latencies of a ratio, so that differences that no client would notice move nothing.
 const LATENCY_SLACK: Duration = Duration::from_millis(2);
@@ -40,7 +40,7 @@ const DIVERTED_SEARCHES: Ramp = Ramp { slowness: (1.8, 3.0), max_fraction: 0.75,
 
 impl Ramp {
     /// All coordinators draw the same number for a slot, so those with similar observations decide alike.
-    fn includes_slot(&self, slowness: f32, node: NodeId, slot: Slot) -> bool {
+    fn includes_slot(&self, slowness: f32, node: NodeId, slot: TimeSlot) -> bool {
         let (start, end) = self.slowness;
         let fraction = ((slowness - start) / (end - start)).min(1.0) * self.max_fraction;
         let draw = || xxh3_64_with_seed(&slot.0.to_le_bytes(), node << 2 | self.seed) as f32 / u64::MAX as f32;
@@ -56,7 +56,7 @@ pub(crate) struct ShareTable {
 
 impl ShareTable {
     /// Returns whether `node` is spared the work of `slot` that another node can do at the same cost.
-    pub fn is_skipped(&self, node: NodeId, slot: Slot) -> bool {
+    pub fn is_skipped(&self, node: NodeId, slot: TimeSlot) -> bool {
         self.slowness.get(&node).is_some_and(|&slowness| SKIPPED_SLOTS.includes_slot(slowness, node, slot))
     }
 
@@ -66,7 +66,7 @@ impl ShareTable {
     }
 
     /// Returns whether the searches of `slot` ask other replicas instead of `node`.
-    pub fn is_diverted(&self, node: NodeId, slot: Slot) -> bool {
+    pub fn is_diverted(&self, node: NodeId, slot: TimeSlot) -> bool {
         self.slowness.get(&node).is_some_and(|&slowness| DIVERTED_SEARCHES.includes_slot(slowness, node, slot))
     }
 }
@@ -131,7 +131,7 @@ mod tests {
             let get_latency = |node| Duration::from_millis(if node == 0 { latency_ms } else { peer_latency_ms });
             shares.record_latencies(&mut Vec::from_iter((0..9).map(|node| (get_latency(node), node))), *now);
         }
-        let (table, slots) = (shares.get_table(), (0..1000).map(Slot));
+        let (table, slots) = (shares.get_table(), (0..1000).map(TimeSlot));
         assert!(!slots.clone().any(|slot| table.is_skipped(1, slot) || table.is_diverted(1, slot)));
         let skipped_count = slots.clone().filter(|&slot| table.is_skipped(0, slot)).count();
         (skipped_count, slots.filter(|&slot| table.is_diverted(0, slot)).count())

@@ -1,4 +1,4 @@
-//! Time slots: when they pay, which slot is current, and when its owner sends its requests. See `journal/time-slots.md`.
+//! Time slots: when they pay, which slot is current, and when its owner sends its requests. See `journal/design/time-slots.md`.
 //!
 //! The nodes of a zone share a *slot clock*. Each node advances its own to any later reading in a message, so all follow
 //! the fastest within a one-way delay. Clocks that disagree only make smaller batches.
@@ -42,9 +42,9 @@ pub enum SlotMode {
 
 /// One slot. Successive slots have successive numbers.
 #[derive(Clone, Copy)]
-pub(crate) struct Slot(pub u64);
+pub(crate) struct TimeSlot(pub u64);
 
-impl Slot {
+impl TimeSlot {
     /// Returns when the slot ends on the slot clock.
     fn get_end(self) -> u64 {
         (self.0 + 1) * SLOT_DURATION.as_nanos() as u64
@@ -54,7 +54,7 @@ impl Slot {
 /// The searches whose requests an owner sends together.
 #[derive(Clone, Copy)]
 pub(crate) struct Batch {
-    pub slot: Slot,
+    pub slot: TimeSlot,
     pub send_time: Instant,
 }
 
@@ -105,8 +105,8 @@ impl TimeSlots {
         self.clock_offset_ns.fetch_max(reading.saturating_sub(now.as_nanos()), Relaxed);
     }
 
-    pub fn get_current_slot(&self, now: Instant) -> Slot {
-        Slot(self.read_clock(now) / SLOT_DURATION.as_nanos() as u64)
+    pub fn get_current_slot(&self, now: Instant) -> TimeSlot {
+        TimeSlot(self.read_clock(now) / SLOT_DURATION.as_nanos() as u64)
     }
 
     pub fn record_round_trip(&self, latency: Duration) {
@@ -145,7 +145,7 @@ impl TimeSlots {
     }
 
     /// Returns the batch of a search that has reached the owner of `slot` at `now`.
-    pub fn schedule_search(&self, slot: Slot, now: Instant) -> Batch {
+    pub fn schedule_search(&self, slot: TimeSlot, now: Instant) -> Batch {
         let send_time = slot.get_end() + self.grace_time.get_estimate().as_nanos() as u64;
         let wait = Duration::from_nanos(send_time.saturating_sub(self.read_clock(now)));
         self.grace_time.record_sample(wait.is_zero());

@@ -34,7 +34,7 @@ impl Coordinator {
                 Box::pin(self.write_keyed_patch(routes, &operation, key, deadline)).await
             }
             _ => {
-                operation.check_meaning(self.get_cluster_version())?;
+                operation.validate_semantics(self.get_cluster_version())?;
                 self.write_document(routes, &operation, idempotency_key, deadline).await
             }
         };
@@ -50,7 +50,7 @@ impl Coordinator {
         write(routes).await
     }
 
-    /// An earlier release may have applied a `patch` that [`Operation::check_meaning`] refuses, and its retry must get that
+    /// An earlier release may have applied a `patch` that [`Operation::validate_semantics`] refuses, and its retry must get that
     /// result. A placeholder shows whether `key` is in use, and otherwise takes it, so that the refusal stays true. A patch
     /// that is accepted later then uses a second key. `patch` may also be a put with an integer beyond 64 bits.
     async fn write_keyed_patch(
@@ -62,7 +62,7 @@ impl Coordinator {
     ) -> Result<Result<WriteResult>> {
         let is_conflict =
             |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
-        let check = patch.check_meaning(self.get_cluster_version());
+        let check = patch.validate_semantics(self.get_cluster_version());
         if check.is_ok() {
             let result = self.write_document(routes, patch, Some(key), deadline).await;
             if !is_conflict(&result) {

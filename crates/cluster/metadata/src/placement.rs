@@ -8,7 +8,7 @@ use raftsearch_multiraft::Target;
 use crate::{ClusterState, ShardPlacement, Topology};
 
 /// With equal zones, a node shares its shards with at most this many nodes of each other zone. Fewer make a double
-/// failure less likely to cost a majority; more spread a dead node's load. See `journal/placement.md`.
+/// failure less likely to cost a majority; more spread a dead node's load. See `journal/design/placement.md`.
 const SCATTER_WIDTH: usize = 4;
 
 /// How many replicas or leaderships each node has, of one collection and of all.

@@ -1,4 +1,4 @@
-//! The replicated state of online reindexing. `journal/reindex.md` has the protocol's argument.
+//! The replicated state of online reindexing. `journal/design/reindex.md` has the protocol's argument.
 //!
 //! A collection's shards form a *generation*, which is one [`Collection`] with its own id. A reindex fills a hidden
 //! generation, and one entry of this log swaps the two. Hidden generations are placed and moved like any other.

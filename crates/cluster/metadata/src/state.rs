@@ -179,9 +179,9 @@ pub struct StateExtension3 {
 
 impl ClusterState {
     /// Returns the state before the first entry, from each founder's id, address and disk.
-    pub fn create_initial(founders: impl IntoIterator<Item = (NodeId, String, DiskId)>) -> Self {
+    pub fn create_initial(initial_members: impl IntoIterator<Item = (NodeId, String, DiskId)>) -> Self {
         let mut state = Self { next_group: GroupId::METADATA.0 + 1, ..Self::default() };
-        for (node, address, disk) in founders {
+        for (node, address, disk) in initial_members {
             state.add_node(node, address, disk);
         }
         let voters = crate::plan_metadata_voters(&state, &crate::Liveness::default());

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use raftsearch_context::has_disputed_results;
 use raftsearch_metadata::{ClusterState, Liveness, plan_metadata_voters};
 use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
@@ -15,7 +16,6 @@ use raftsearch_protocol::services::HEALTH_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 
-use crate::catalog::has_disputed_results;
 use crate::member::Member;
 
 /// A node that does not answer within this time counts as down.
@@ -31,7 +31,7 @@ struct ExpectedGroup<'a> {
 }
 
 /// The metadata, and the reports of the nodes that answered.
-pub(crate) struct Survey {
+pub(crate) struct HealthSnapshot {
     /// When the reports were requested.
     pub start_time: Instant,
     state: Arc<ClusterState>,
@@ -77,14 +77,14 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
     });
     let peers = multiraft.get_transport().list_connected_peers().into_iter();
     NodeReport {
-        is_disk_full: multiraft.get_recovery().get_log().is_disk_full(),
+        is_disk_full: multiraft.get_identity().get_log().is_disk_full(),
         replicas: replicas.collect(),
         live_peers: Some(peers.filter(|&peer| multiraft.is_node_alive(peer)).collect()),
         relayed_peers: multiraft.get_transport().list_relayed_peers(),
     }
 }
 
-impl Survey {
+impl HealthSnapshot {
     pub async fn collect(member: &Member, is_synced: bool) -> Self {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
         let start_time = member.runtime.now();
@@ -171,7 +171,7 @@ impl Survey {
                 let has_replica = self.reports.get(&node).is_none_or(|report| report.replicas.contains_key(&group.id));
                 return has_replica.then_some(HealthCode::NoLeader);
             };
-            let is_survivor = |voter: &raftsearch_multiraft::Member| {
+            let is_survivor = |voter: &raftsearch_multiraft::GroupMember| {
                 voter.node != node
                     && !self.is_disk_full(voter.node)
                     && self.is_replica_ready(group.id, voter.node, voter.replica)

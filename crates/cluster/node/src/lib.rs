@@ -1,25 +1,18 @@
 //! Assembles a node and answers its peers.
 //!
-//! [`Node`] is everything that a server process does except HTTP. It has three sides:
+//! [`Node`] is everything that a server process does except HTTP. It has two sides:
 //!
 //! - `api`: the operations of the public interface, which it runs through the coordinator;
-//! - `service`: the requests of any node's coordinator, which it answers from the local replicas;
-//! - `background`: the tasks that make the local replicas follow the metadata, and the metadata follow the cluster.
+//! - `member` and `background`: the assembly of the services and tasks of the crates `replica`, `controller`,
+//!   `forced-recovery` and `auth`, and the tasks that make the local replicas follow the metadata.
 
 mod api;
 mod background;
-mod catalog;
-mod config;
 mod factory;
 mod health;
 mod member;
-mod metadata_client;
 mod peers;
-mod recovery;
 mod removal_marker;
-mod replies;
-mod revocation;
-mod service;
 mod upgrade;
 
 use std::sync::Arc;
@@ -28,14 +21,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 pub use raftsearch_admission::Access;
 pub use raftsearch_coordinator::SlotMode;
 pub use raftsearch_metadata::RequestId;
-use raftsearch_multiraft::{MultiRaft, MultiRaftConfig, RecoveryConfig, Startup};
+use raftsearch_multiraft::{IdentityConfig, MultiRaft, MultiRaftConfig, Startup};
 use raftsearch_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
 pub use crate::api::{RequestProgress, RequestScope};
-pub use crate::config::{NodeConfig, Tuning};
 use crate::factory::Factory;
 use crate::member::Member;
+pub use raftsearch_context::{NodeConfig, Tuning};
 pub use raftsearch_index::BlockCache;
 
 /// Why a node cannot go on.
@@ -70,7 +63,7 @@ impl Node {
     pub async fn start(runtime: Runtime, mut config: NodeConfig) -> anyhow::Result<Self> {
         let disk_budget = raftsearch_runtime::DiskBudget::default();
         config.tuning.index.disk_budget = disk_budget.clone();
-        let recovery = RecoveryConfig {
+        let identity = IdentityConfig {
             disk_budget,
             node_id: config.id,
             data_directory: config.data_directory.clone(),
@@ -79,10 +72,10 @@ impl Node {
             initial_cluster: config.initial_cluster.clone(),
             join_addresses: config.join.clone(),
             max_founding_version: config.held_version,
-            ..RecoveryConfig::default()
+            ..IdentityConfig::default()
         };
         let multiraft_config =
-            MultiRaftConfig { recovery, tuning: config.tuning.raft.fit_memory(runtime.memory.get_limit_bytes()) };
+            MultiRaftConfig { identity, tuning: config.tuning.raft.fit_memory(runtime.memory.get_limit_bytes()) };
         // A node that has left greets no peer, because another machine may have its id.
         let is_removed = removal_marker::has_marker(&runtime, &config);
         let startup = if is_removed { None } else { Some(Startup::open(runtime.clone(), multiraft_config).await?) };

@@ -15,12 +15,11 @@ use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_servic
 use raftsearch_protocol::{
     CallTimes, ForwardCall, LeaderAction, Request, Response, SearchCall, decode_message, encode_message,
 };
+use raftsearch_replica::{MAX_INLINE_RESPONSE_BYTES, Origin, ReplyTarget, Service};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Runtime};
 use raftsearch_transport::Lane;
 
 use crate::member::Member;
-use crate::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
-use crate::service::{Origin, Service};
 
 /// A larger proposal takes the bulk lane, so that searches do not queue behind it.
 const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;

@@ -2,7 +2,7 @@
 //!
 //! The version rises in two steps. First every member marks its disk, which an earlier release then refuses to open.
 //! Only then does the metadata log receive the entry. A node that is rolled back at any moment therefore either works or
-//! does not start. The options are in `journal/rolling-upgrades.md`.
+//! does not start. The options are in `journal/design/rolling-upgrades.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,22 +84,22 @@ impl Member {
         if !self.multiraft.is_node_alive(node) {
             return None;
         }
-        let recovery = self.multiraft.get_recovery();
-        if recovery.get_peer_version(node) == Some(FIRST_RELEASE.supported_version) {
-            return Some(UpgradeReply { disk: recovery.get_peer_disk_id(node)?, versions: FIRST_RELEASE });
+        let identity = self.multiraft.get_identity();
+        if identity.get_peer_version(node) == Some(FIRST_RELEASE.supported_version) {
+            return Some(UpgradeReply { disk: identity.get_peer_disk_id(node)?, versions: FIRST_RELEASE });
         }
         let payload = postcard::to_stdvec(&call).ok()?;
-        let reply = recovery.get_transport().call(node, Lane::Request, UPGRADE_SERVICE, &payload, deadline).await;
+        let reply = identity.get_transport().call(node, Lane::Request, UPGRADE_SERVICE, &payload, deadline).await;
         postcard::from_bytes(&reply.ok()?).ok()
     }
 
     async fn handle_upgrade_call(&self, call: UpgradeCall) -> Option<UpgradeReply> {
-        let recovery = self.multiraft.get_recovery();
+        let identity = self.multiraft.get_identity();
         if let Some(version) = call.disk_version {
-            recovery.raise_disk_version(version).await.then_some(())?;
+            identity.raise_disk_version(version).await.then_some(())?;
         }
         // The disk's version is ahead of this node's cluster version, so a lagging catalog hides no replica.
-        let disk_version = recovery.get_disk_version();
+        let disk_version = identity.get_disk_version();
         let replicas = self.catalog.list_local_replicas().into_iter().filter(|replica| !replica.reader.is_dropped());
         let views = replicas.map(|replica| replica.reader.get_view());
         let outdated_views =
@@ -110,7 +110,7 @@ impl Member {
             held_version: self.config.held_version.map(Into::into),
             outdated_replicas: outdated_views.count() as u32,
         };
-        Some(UpgradeReply { disk: recovery.get_disk_id(), versions })
+        Some(UpgradeReply { disk: identity.get_disk_id(), versions })
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use raftsearch_metadata::{ClusterState, Collection, NodeRecord, ShardPlacement};
 use raftsearch_model::{Action, ApiKey, CollectionSettings, Filter, FormatVersion, Grant, Metric, Predicate};
-use raftsearch_multiraft::{Configuration, GroupId, Member, Target};
+use raftsearch_multiraft::{Configuration, GroupId, GroupMember, Target};
 use raftsearch_protocol::health::{NodeReport, ReplicaHealth};
 use raftsearch_protocol::recovery::{Call, Inventory, ReplicaInventory, Reply};
 use raftsearch_protocol::services::*;
@@ -27,7 +27,7 @@ fn create_target() -> Target {
 }
 
 fn create_configuration() -> Arc<Configuration> {
-    let create_members = |replica| vec![Member { replica, node: replica + 20, disk: replica + 2_000 }];
+    let create_members = |replica| vec![GroupMember { replica, node: replica + 20, disk: replica + 2_000 }];
     let [voters, outgoing_voters, learners] = [1, 2, 3].map(create_members);
     Arc::new(Configuration { index: 402, voters, outgoing_voters, learners, target: create_target(), next_replica: 4 })
 }

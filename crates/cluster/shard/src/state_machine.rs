@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use raftsearch_index::{Backlog, Evidence, Index, IndexOptions, IndexReader, View};
+use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, ReplicaChecksum, View};
 use raftsearch_model::{
     ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, HistoryHash,
     LogIndex, Operation, ShardChanges, Token, decode_extended, decode_with_extensions, encode_with_extensions,
@@ -132,14 +132,14 @@ impl ShardReader {
         self.deleted_versions.lock().list_versions(log_index, applied_index, limit).map_err(convert_load_error)
     }
 
-    /// Returns the evidence of the applied entries and of the current segments. It may block.
-    pub fn list_evidence(&self) -> raftsearch_index::Result<Vec<Evidence>> {
-        let mut evidence = self.get_view().list_segment_evidence(self.descriptor.settings.replicas == 1)?;
+    /// Returns the checksums of the applied entries and of the current segments. It may block.
+    pub fn list_checksums(&self) -> raftsearch_index::Result<Vec<ReplicaChecksum>> {
+        let mut checksums = self.get_view().list_segment_checksums(self.descriptor.settings.replicas == 1)?;
         if self.simulates_segment_divergence.load(Ordering::Relaxed) {
-            evidence.iter_mut().for_each(|item| item.output_hash ^= 1);
+            checksums.iter_mut().for_each(|item| item.output_hash ^= 1);
         }
-        evidence.extend(self.running_hash.lock().iterate_evidence());
-        Ok(evidence)
+        checksums.extend(self.running_hash.lock().iterate_checksums());
+        Ok(checksums)
     }
 
     /// Returns whether the replica differs from another and no majority confirms it, so that it must not serve.

@@ -332,8 +332,8 @@ impl LocalCluster {
         command.args(["node", "--id", &id.to_string(), "--data-dir"]).arg(self.get_data_directory(id));
         command.args(["--http-addr", &node.http_address.to_string(), "--peer-addr", &node.peer_address.to_string()]);
         if id as usize <= self.config.node_count {
-            let founders = (1..).zip(&self.nodes[..self.config.node_count]);
-            let members: Vec<_> = founders
+            let initial_members = (1..).zip(&self.nodes[..self.config.node_count]);
+            let members: Vec<_> = initial_members
                 .map(|(id, peer)| format!("{id}={}", node.dial_addresses.get(&id).unwrap_or(&peer.peer_address)))
                 .collect();
             command.args(["--initial-cluster", &members.join(",")]);

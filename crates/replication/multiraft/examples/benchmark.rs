@@ -12,7 +12,7 @@ use bytes::Bytes;
 use clap::Parser;
 use futures::future::{join_all, try_join_all};
 use raftsearch_multiraft::{
-    Checkpoint, GroupId, MultiRaft, MultiRaftConfig, Reader, RecoveryConfig, ReplicaHandle, StateMachine,
+    Checkpoint, GroupId, IdentityConfig, MultiRaft, MultiRaftConfig, Reader, ReplicaHandle, StateMachine,
     StateMachineFactory, Tuning,
 };
 use raftsearch_runtime::BoxFuture;
@@ -78,21 +78,21 @@ async fn start_nodes(directory: &Path) -> anyhow::Result<Vec<MultiRaft>> {
     let addresses = listeners.into_iter().map(|listener| Ok(listener.local_addr()?.to_string()));
     let addresses = addresses.collect::<anyhow::Result<Vec<_>>>()?;
     try_join_all((1..).zip(&addresses).map(|(node_id, address)| {
-        let recovery = RecoveryConfig {
+        let identity = IdentityConfig {
             node_id,
             data_directory: directory.join(node_id.to_string()),
             listen_address: address.clone(),
             initial_cluster: (1..).zip(addresses.clone()).collect(),
-            ..RecoveryConfig::default()
+            ..IdentityConfig::default()
         };
-        let config = MultiRaftConfig { recovery, tuning: Tuning::default() };
+        let config = MultiRaftConfig { identity, tuning: Tuning::default() };
         MultiRaft::start(create_runtime(), config, Arc::new(EmptyMachine))
     }))
     .await
 }
 
 async fn create_groups(nodes: &[MultiRaft], group_count: u64) {
-    let members: Vec<_> = nodes.iter().map(|node| (node.get_node_id(), node.get_recovery().get_disk_id())).collect();
+    let members: Vec<_> = nodes.iter().map(|node| (node.get_node_id(), node.get_identity().get_disk_id())).collect();
     for node in nodes {
         let mut subscription = node.subscribe();
         for group in 0..group_count {

@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use raftsearch_identity::Log;
 use raftsearch_model::LogIndex;
-use raftsearch_recovery::Log;
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation, SpaceLevel};
 
 use crate::driver::Command;

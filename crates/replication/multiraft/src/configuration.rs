@@ -8,7 +8,7 @@ use crate::{DiskId, ReplicaId};
 
 /// One replica of a group. A replica id is bound to one disk and is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
+pub struct GroupMember {
     /// The replica's id within its group.
     pub replica: ReplicaId,
     /// The node that holds the replica.
@@ -36,11 +36,11 @@ pub struct Configuration {
     /// The log index of the entry that established this configuration; 0 for the initial one.
     pub index: LogIndex,
     /// The voters. In a joint configuration, the incoming voters.
-    pub voters: Vec<Member>,
+    pub voters: Vec<GroupMember>,
     /// The outgoing voters of a joint configuration, else empty. They may overlap with `voters`.
-    pub outgoing_voters: Vec<Member>,
+    pub outgoing_voters: Vec<GroupMember>,
     /// The replicas that do not vote. They never overlap with the voters.
-    pub learners: Vec<Member>,
+    pub learners: Vec<GroupMember>,
     /// The target that this configuration is a step toward, so that any leader can continue the change.
     pub target: Target,
     /// The id of the next replica to be added.
@@ -52,8 +52,8 @@ impl Configuration {
     pub fn create_initial(members: &[(NodeId, DiskId)], preferred_leader: Option<NodeId>) -> Self {
         let mut members = members.to_vec();
         members.sort_unstable();
-        let voters: Vec<Member> =
-            members.iter().zip(1..).map(|(&(node, disk), replica)| Member { replica, node, disk }).collect();
+        let voters: Vec<GroupMember> =
+            members.iter().zip(1..).map(|(&(node, disk), replica)| GroupMember { replica, node, disk }).collect();
         let target =
             Target { voters: voters.iter().map(|voter| voter.node).collect(), preferred_leader, ..Target::default() };
         Self { next_replica: voters.len() as u64 + 1, voters, target, ..Self::default() }
@@ -65,17 +65,17 @@ impl Configuration {
     }
 
     /// Returns every incoming and outgoing voter once.
-    pub fn iter_voters(&self) -> impl Iterator<Item = &Member> {
+    pub fn iter_voters(&self) -> impl Iterator<Item = &GroupMember> {
         self.voters.iter().chain(self.outgoing_voters.iter().filter(|member| !self.voters.contains(member)))
     }
 
     /// Returns every voter and learner once.
-    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+    pub fn iter_members(&self) -> impl Iterator<Item = &GroupMember> {
         self.iter_voters().chain(&self.learners)
     }
 
     /// Returns the member with the id `replica`.
-    pub fn find_member(&self, replica: ReplicaId) -> Option<&Member> {
+    pub fn find_member(&self, replica: ReplicaId) -> Option<&GroupMember> {
         self.voters.iter().chain(&self.outgoing_voters).chain(&self.learners).find(|member| member.replica == replica)
     }
 
@@ -95,9 +95,9 @@ impl Configuration {
     }
 
     /// Returns whether the voters that satisfy `predicate` are a quorum.
-    pub fn has_quorum(&self, mut predicate: impl FnMut(&Member) -> bool) -> bool {
+    pub fn has_quorum(&self, mut predicate: impl FnMut(&GroupMember) -> bool) -> bool {
         let mut has_majority =
-            |members: &[Member]| members.iter().filter(|member| predicate(member)).count() * 2 > members.len();
+            |members: &[GroupMember]| members.iter().filter(|member| predicate(member)).count() * 2 > members.len();
         has_majority(&self.voters) && (!self.is_joint() || has_majority(&self.outgoing_voters))
     }
 

@@ -53,7 +53,7 @@ fn create_frame() -> Vec<u8> {
         watermark: [3; _],
         health: Default::default(),
         is_idle: true,
-        hears_nothing: false,
+        is_receiving_no_frames: false,
         is_probe: true,
         has_read_backlog: true,
     }

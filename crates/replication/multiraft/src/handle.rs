@@ -8,8 +8,8 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use event_listener::Event;
 use parking_lot::Mutex;
+use raftsearch_identity::NodeIdentity;
 use raftsearch_model::{LogIndex, NodeId};
-use raftsearch_recovery::Recovery;
 use smallvec::SmallVec;
 use tokio::sync::{Notify, oneshot};
 
@@ -68,7 +68,7 @@ pub struct ReplicaHandle {
     /// The last configuration that raised the voter count, or removed a voter which this node could not reach.
     pub(crate) repair_configuration_index: AtomicU64,
     pub(crate) reported_configuration_index: AtomicU64,
-    /// [`Recovery::count_other_disks`] when the replica was last known to have every committed entry.
+    /// [`NodeIdentity::count_other_disks`] when the replica was last known to have every committed entry.
     pub(crate) confirmed_other_disk_count: AtomicU64,
     pub(crate) has_quorum_contact: AtomicBool,
     pub(crate) is_commit_stalled: AtomicBool,
@@ -200,8 +200,8 @@ impl ReplicaHandle {
 
     /// Returns whether the replica has had every committed entry during this process, and no other disk can have replaced
     /// it since. Only then does it repair a pair of voters by itself.
-    pub fn is_confirmed_current(&self, recovery: &Recovery) -> bool {
-        self.confirmed_other_disk_count.load(Relaxed) == recovery.count_other_disks()
+    pub fn is_confirmed_current(&self, identity: &NodeIdentity) -> bool {
+        self.confirmed_other_disk_count.load(Relaxed) == identity.count_other_disks()
     }
 
     /// Returns whether this ready follower may lack entries that were committed several seconds ago.

@@ -52,12 +52,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use configuration::{Configuration, Member, Target};
+pub use configuration::{Configuration, GroupMember, Target};
 pub use driver::NodeProblems;
 pub use error::{ClosedError, ForcedRecoveryError, ProposeError, ReadError};
 pub use handle::{Applied, ReplicaHandle, TailSummary};
 pub use multi_raft::{MultiRaft, MultiRaftConfig, Startup};
-pub use raftsearch_recovery::{DiskId, Genesis, RecoveryConfig};
+pub use raftsearch_identity::{BootstrapRecord, DiskId, IdentityConfig};
 pub use state_machine::{Checkpoint, EntryClass, EpochStart, Pressure, Reader, StateMachine, StateMachineFactory};
 pub use subscription::{Changes, Subscription};
 pub use tuning::Tuning;

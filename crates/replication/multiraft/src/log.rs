@@ -40,7 +40,7 @@ impl LogEntry {
     }
 }
 
-struct Slot {
+struct EntryLocation {
     term: u64,
     /// `None` until the entry is durable.
     location: Option<RecordLocation>,
@@ -55,7 +55,7 @@ pub(crate) struct ReplicaLog {
     /// The index and term of the entry before the first slot.
     start_index: LogIndex,
     start_term: u64,
-    slots: VecDeque<Slot>,
+    slots: VecDeque<EntryLocation>,
     cache: VecDeque<LogEntry>,
     cache_bytes: u64,
     /// The data of the retained configuration entries, evicted or not.
@@ -125,7 +125,7 @@ impl ReplicaLog {
             self.cache_bytes -= self.cache.pop_back().map_or(0, |removed| removed.get_size());
         }
         assert_eq!(index, self.get_last_index() + 1, "log entries must be contiguous");
-        self.slots.push_back(Slot { term: entry.term, location: None });
+        self.slots.push_back(EntryLocation { term: entry.term, location: None });
         self.replace_configurations(index, &entry);
         self.cache_bytes += entry.get_size();
         self.cache.push_back(entry);
@@ -134,7 +134,7 @@ impl ReplicaLog {
     /// Appends a stored entry, without its data, to a log that caches nothing. Removes the previous entries from `index` on.
     pub fn append_evicted(&mut self, index: LogIndex, entry: &LogEntry, location: RecordLocation) {
         self.slots.truncate((index - self.start_index - 1) as usize);
-        self.slots.push_back(Slot { term: entry.term, location: Some(location) });
+        self.slots.push_back(EntryLocation { term: entry.term, location: Some(location) });
         self.replace_configurations(index, entry);
     }
 
@@ -191,7 +191,7 @@ impl ReplicaLog {
 
     /// Returns the last index that is stored below the WAL byte `position`, or the start index.
     pub fn find_last_index_below(&self, position: u64) -> LogIndex {
-        let is_below = |slot: &Slot| slot.location.is_some_and(|location| location.position < position);
+        let is_below = |slot: &EntryLocation| slot.location.is_some_and(|location| location.position < position);
         if !self.slots.front().is_some_and(is_below) {
             return self.start_index;
         }

@@ -3,8 +3,8 @@
 use std::future::pending;
 use std::time::Duration;
 
+use raftsearch_identity::Log;
 use raftsearch_model::LogIndex;
-use raftsearch_recovery::Log;
 use raftsearch_runtime::{BoxFuture, Runtime};
 use raftsearch_wal::{Batch, RecordLocation, RefusedBatch, Sequence};
 

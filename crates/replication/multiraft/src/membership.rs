@@ -2,7 +2,7 @@
 
 use raftsearch_model::NodeId;
 
-use crate::{Configuration, DiskId, Member, Target};
+use crate::{Configuration, DiskId, GroupMember, Target};
 
 /// What a leader knows about its peers.
 pub(crate) trait ClusterView {
@@ -10,7 +10,7 @@ pub(crate) trait ClusterView {
     fn get_disk(&self, node: NodeId) -> Option<DiskId>;
 
     /// Returns whether `member` responds and has applied nearly all of the log.
-    fn is_caught_up(&self, member: &Member) -> bool;
+    fn is_caught_up(&self, member: &GroupMember) -> bool;
 }
 
 /// Returns the configuration that follows `current`, or `None` if `target` is reached or must wait for a replica.
@@ -23,12 +23,12 @@ pub(crate) fn plan_next_configuration(
     target: &Target,
     cluster: &impl ClusterView,
 ) -> Option<Configuration> {
-    let has_its_disk = |member: &Member| cluster.get_disk(member.node).is_none_or(|disk| disk == member.disk);
+    let has_its_disk = |member: &GroupMember| cluster.get_disk(member.node).is_none_or(|disk| disk == member.disk);
     let create_next = || Configuration { target: target.clone(), ..current.clone() };
     let has_lost_voter = !current.voters.iter().all(has_its_disk);
     let repair_target = has_lost_voter.then(|| plan_repair_target(current, target, cluster)).flatten();
     let target = repair_target.as_ref().unwrap_or(target);
-    let is_expected = |member: &Member| {
+    let is_expected = |member: &GroupMember| {
         (target.voters.contains(&member.node) || target.learners.contains(&member.node)) && has_its_disk(member)
     };
     // The newest replica of a node supersedes an older one, even while the node is down.
@@ -39,7 +39,7 @@ pub(crate) fn plan_next_configuration(
 
     if current.is_joint() {
         let mut next = create_next();
-        let is_demoted = |member: &Member| {
+        let is_demoted = |member: &GroupMember| {
             !current.voters.contains(member) && is_expected(member) && find_replica(member.node) == Some(member)
         };
         next.learners.extend(std::mem::take(&mut next.outgoing_voters).into_iter().filter(is_demoted));
@@ -53,19 +53,19 @@ pub(crate) fn plan_next_configuration(
         next.learners.retain(is_expected);
         for node in expected_nodes().filter(|&node| lacks_replica(node)) {
             if !next.learners.iter().any(|learner| learner.node == node) {
-                next.learners.push(Member { replica: next.next_replica, node, disk: cluster.get_disk(node)? });
+                next.learners.push(GroupMember { replica: next.next_replica, node, disk: cluster.get_disk(node)? });
                 next.next_replica += 1;
             }
         }
         return Some(next);
     }
 
-    let is_eligible = |member: &Member| current.voters.contains(member) || cluster.is_caught_up(member);
-    let mut voters: Vec<Member> =
+    let is_eligible = |member: &GroupMember| current.voters.contains(member) || cluster.is_caught_up(member);
+    let mut voters: Vec<GroupMember> =
         target.voters.iter().filter_map(|&node| find_replica(node).copied()).filter(is_eligible).collect();
     // While a replica of the target is missing, voters may be added up to the target's count, but none is removed.
     if voters.len() < target.voters.len() {
-        let is_superseded = |voter: &Member| find_replica(voter.node) != Some(voter);
+        let is_superseded = |voter: &GroupMember| find_replica(voter.node) != Some(voter);
         if current.voters.iter().any(is_superseded) {
             return None;
         }
@@ -101,7 +101,7 @@ fn plan_repair_target(current: &Configuration, target: &Target, cluster: &impl C
 
 /// Returns whether `current` equals `target` without a need to plan. It allocates nothing, because it runs every tick.
 pub(crate) fn is_target_reached(current: &Configuration, target: &Target, cluster: &impl ClusterView) -> bool {
-    let are_equal = |members: &[Member], nodes: &[NodeId]| {
+    let are_equal = |members: &[GroupMember], nodes: &[NodeId]| {
         members.len() == nodes.len()
             && members.iter().all(|member| {
                 nodes.contains(&member.node) && cluster.get_disk(member.node).is_none_or(|disk| disk == member.disk)

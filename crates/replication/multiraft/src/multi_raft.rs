@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use raftsearch_identity::{IdentityConfig, NodeIdentity};
 use raftsearch_model::{LogIndex, NodeId};
-use raftsearch_recovery::{Recovery, RecoveryConfig};
 use raftsearch_runtime::{DiskBudget, Instant, Pool, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
 use tokio::sync::{mpsc, oneshot};
@@ -30,7 +30,7 @@ const MAX_QUEUED_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug, Default)]
 pub struct MultiRaftConfig {
     /// The node's identity, directory and addresses. `tuning` sets the size of the WAL's segments.
-    pub recovery: RecoveryConfig,
+    pub identity: IdentityConfig,
     /// Timeouts and limits.
     pub tuning: Tuning,
 }
@@ -41,29 +41,29 @@ pub struct Startup {
     node: NodeId,
     tuning: Tuning,
     disk_budget: DiskBudget,
-    recovery: raftsearch_recovery::Startup,
+    identity: raftsearch_identity::Startup,
 }
 
 impl Startup {
     /// Locks the data directory, reads the WAL and listens. It does not wait for peers.
     pub async fn open(runtime: Runtime, config: MultiRaftConfig) -> anyhow::Result<Self> {
-        let MultiRaftConfig { mut recovery, tuning } = config;
-        recovery.wal.segment_bytes = tuning.wal_segment_bytes;
-        recovery.max_reserve_file_bytes = tuning.max_reserve_file_bytes;
-        let (node, disk_budget) = (recovery.node_id, recovery.disk_budget.clone());
-        let recovery = raftsearch_recovery::Startup::open(runtime.clone(), recovery).await?;
-        Ok(Self { runtime, node, tuning, disk_budget, recovery })
+        let MultiRaftConfig { mut identity, tuning } = config;
+        identity.wal.segment_bytes = tuning.wal_segment_bytes;
+        identity.max_reserve_file_bytes = tuning.max_reserve_file_bytes;
+        let (node, disk_budget) = (identity.node_id, identity.disk_budget.clone());
+        let identity = raftsearch_identity::Startup::open(runtime.clone(), identity).await?;
+        Ok(Self { runtime, node, tuning, disk_budget, identity })
     }
 
     /// Returns the transport, on which further services may be registered.
     pub fn get_transport(&self) -> &Transport {
-        self.recovery.get_transport()
+        self.identity.get_transport()
     }
 
     /// Waits until the cluster is founded or joined, then starts the replicas that are on the disk.
     pub async fn finish(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
-        let recovery = self.recovery.finish().await?;
-        let log = recovery.get_log().clone();
+        let identity = self.identity.finish().await?;
+        let log = identity.get_log().clone();
         let restored = self.runtime.run_blocking(Pool::Log, move || replay_log(&log)).await?;
         let (commands, command_receiver) = mpsc::unbounded_channel();
         let (proposals, proposal_receiver) = mpsc::unbounded_channel();
@@ -72,8 +72,8 @@ impl Startup {
             runtime: self.runtime,
             tuning: self.tuning,
             node: self.node,
-            disk: recovery.get_disk_id(),
-            directory: recovery.get_directory().to_owned(),
+            disk: identity.get_disk_id(),
+            directory: identity.get_directory().to_owned(),
             disk_budget: self.disk_budget,
             factory,
             commands,
@@ -88,18 +88,18 @@ impl Startup {
             blocked_snapshots: Default::default(),
         });
         let registry = Arc::<Registry>::default();
-        let mut driver = Driver::new(shared.clone(), registry.clone(), &recovery);
+        let mut driver = Driver::new(shared.clone(), registry.clone(), &identity);
         driver.restore(restored).await?;
-        register_snapshot_service(shared.clone(), recovery.get_transport());
-        forward_peer_traffic(&recovery, &shared.commands);
-        recovery.get_transport().spawn_on_io_thread(driver.run(inbox));
+        register_snapshot_service(shared.clone(), identity.get_transport());
+        forward_peer_traffic(&identity, &shared.commands);
+        identity.get_transport().spawn_on_io_thread(driver.run(inbox));
         let scratch_group = GroupId(u64::MAX - (shared.runtime.random.generate_u64() >> 32));
-        Ok(MultiRaft { shared, registry, recovery, scratch_group })
+        Ok(MultiRaft { shared, registry, identity, scratch_group })
     }
 }
 
-fn forward_peer_traffic(recovery: &Recovery, commands: &mpsc::UnboundedSender<Command>) {
-    let transport = recovery.get_transport();
+fn forward_peer_traffic(identity: &NodeIdentity, commands: &mpsc::UnboundedSender<Command>) {
+    let transport = identity.get_transport();
     let (frame_commands, budget) = (commands.clone(), ByteBudget::new(MAX_QUEUED_BYTES));
     transport.register_service(FRAME_SERVICE, move |request| {
         if let Some(_reservation) = budget.reserve(request.payload.len()) {
@@ -118,7 +118,7 @@ fn forward_peer_traffic(recovery: &Recovery, commands: &mpsc::UnboundedSender<Co
         });
     });
     let handshake_commands = commands.clone();
-    recovery.subscribe(move |node, _| drop(handshake_commands.send(Command::PeerConnected(node))));
+    identity.subscribe(move |node, _| drop(handshake_commands.send(Command::PeerConnected(node))));
     for node in transport.list_connected_peers() {
         let _ = commands.send(Command::PeerConnected(node));
     }
@@ -129,7 +129,7 @@ fn forward_peer_traffic(recovery: &Recovery, commands: &mpsc::UnboundedSender<Co
 pub struct MultiRaft {
     pub(crate) shared: Arc<Shared>,
     pub(crate) registry: Arc<Registry>,
-    recovery: Recovery,
+    identity: NodeIdentity,
     /// A group id that no group has.
     scratch_group: GroupId,
 }
@@ -151,7 +151,7 @@ impl MultiRaft {
 
     /// Returns the transport, on which further services may be registered.
     pub fn get_transport(&self) -> &Transport {
-        self.recovery.get_transport()
+        self.identity.get_transport()
     }
 
     /// Returns the path of a directory for derived files. It is that of a group that does not exist, so the next start
@@ -160,9 +160,9 @@ impl MultiRaft {
         self.shared.get_group_directory(self.scratch_group)
     }
 
-    /// Returns the source of the genesis, disk ids and peer addresses.
-    pub fn get_recovery(&self) -> &Recovery {
-        &self.recovery
+    /// Returns the source of the bootstrap record, disk ids and peer addresses.
+    pub fn get_identity(&self) -> &NodeIdentity {
+        &self.identity
     }
 
     /// Returns true for this node, and for a connected peer that was heard within the election timeout.
@@ -324,6 +324,6 @@ impl MultiRaft {
         let (sender, receiver) = oneshot::channel();
         self.shared.send(Command::Shutdown(sender));
         let _ = receiver.await;
-        self.recovery.shutdown().await;
+        self.identity.shutdown().await;
     }
 }

@@ -2,14 +2,14 @@
 
 use std::collections::hash_map::Entry;
 
+use raftsearch_identity::{NodeIdentity, WATERMARK_BYTES};
 use raftsearch_model::NodeId;
-use raftsearch_recovery::{Recovery, WATERMARK_BYTES};
 use raftsearch_runtime::{HashMap, HashSet};
 use raftsearch_transport::Lane;
 
 use crate::failure_detector::{FailureDetector, IDLE_INTERVAL_TICKS, Timeouts};
-use crate::wire::{Envelope, FRAME_HEADER_BYTES, FRAME_SERVICE, FrameHeader, NodeHealth};
-use crate::{DiskId, Member, Tuning};
+use crate::wire::{Envelope, FRAME_HEADER_BYTES, FRAME_SERVICE, FrameHeader, ReportedHealth};
+use crate::{DiskId, GroupMember, Tuning};
 
 /// A frame is sent at once when it reaches this size.
 const FRAME_FLUSH_BYTES: usize = 1 << 20;
@@ -25,7 +25,7 @@ const STABLE_PERIOD_QUORUM_TIMEOUTS: u64 = 5;
 /// A connected peer from which a frame has arrived.
 pub(crate) struct Peer {
     pub disk: DiskId,
-    pub health: NodeHealth,
+    pub health: ReportedHealth,
     is_live: bool,
     detector: FailureDetector,
 }
@@ -54,7 +54,7 @@ struct Outbox {
 }
 
 pub(crate) struct Peers {
-    recovery: Recovery,
+    identity: NodeIdentity,
     peers: HashMap<NodeId, Peer>,
     processes: HashMap<NodeId, PeerProcess>,
     /// The disks from which this process has accepted a frame.
@@ -66,7 +66,7 @@ pub(crate) struct Peers {
     clock_tick: u64,
     timeouts: Timeouts,
     /// What this node reports about itself.
-    pub own_health: NodeHealth,
+    pub own_health: ReportedHealth,
     pub has_read_backlog: bool,
     pub has_liveness_changed: bool,
     frame_counter: metrics::Counter,
@@ -74,9 +74,9 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(recovery: Recovery, tuning: &Tuning) -> Self {
+    pub fn new(identity: NodeIdentity, tuning: &Tuning) -> Self {
         Self {
-            recovery,
+            identity,
             peers: HashMap::default(),
             processes: HashMap::default(),
             known_disks: HashSet::default(),
@@ -85,7 +85,7 @@ impl Peers {
             tick: 0,
             clock_tick: 0,
             timeouts: Timeouts::new(tuning),
-            own_health: NodeHealth::default(),
+            own_health: ReportedHealth::default(),
             has_read_backlog: false,
             has_liveness_changed: false,
             frame_counter: metrics::counter!("raftsearch_raft_frames_sent_total"),
@@ -93,20 +93,20 @@ impl Peers {
         }
     }
 
-    pub fn get_recovery(&self) -> &Recovery {
-        &self.recovery
+    pub fn get_identity(&self) -> &NodeIdentity {
+        &self.identity
     }
 
     /// Returns whether a process on the disk of `member` has answered a handshake and has not timed out since.
-    pub fn is_running(&self, member: &Member) -> bool {
+    pub fn is_running(&self, member: &GroupMember) -> bool {
         self.peers.get(&member.node).is_none_or(|peer| peer.is_live)
-            && self.recovery.is_peer_running(member.node, member.disk)
+            && self.identity.is_peer_running(member.node, member.disk)
     }
 
     /// Returns whether the process that last greeted as `node` sent a frame before `tick`. It may have disconnected since.
     pub fn is_same_process_since(&self, node: NodeId, tick: u64) -> bool {
         self.processes.get(&node).is_some_and(|process| {
-            process.first_frame_tick < tick && self.recovery.is_from_current_process(node, &process.watermark)
+            process.first_frame_tick < tick && self.identity.is_from_current_process(node, &process.watermark)
         })
     }
 
@@ -119,7 +119,7 @@ impl Peers {
     fn record_revival(&mut self, node: NodeId, watermark: [u8; WATERMARK_BYTES]) {
         let (tick, quorum_ticks) = (self.tick, self.timeouts.quorum_ticks);
         match self.processes.get_mut(&node) {
-            Some(process) if self.recovery.is_from_current_process(node, &process.watermark) => {
+            Some(process) if self.identity.is_from_current_process(node, &process.watermark) => {
                 let is_recent = |previous_tick| tick <= previous_tick + FLAPPING_WINDOW_QUORUM_TIMEOUTS * quorum_ticks;
                 if process.revival_tick.replace(tick).is_some_and(is_recent) {
                     process.flapping_end_tick = tick + STABLE_PERIOD_QUORUM_TIMEOUTS * quorum_ticks;
@@ -135,11 +135,11 @@ impl Peers {
 
     /// Records a frame from `node`, and returns the sender's disk id, or `None` if the frame must be dropped.
     pub fn accept_frame(&mut self, node: NodeId, header: &FrameHeader) -> Option<DiskId> {
-        let disk = self.recovery.accept_watermark(node, &header.watermark)?;
+        let disk = self.identity.accept_watermark(node, &header.watermark)?;
         let peer = match self.peers.entry(node) {
             Entry::Occupied(entry) => entry.into_mut(),
             // A frame that another lane delivers after the disconnection would revive a dead leader.
-            Entry::Vacant(_) if !self.recovery.get_transport().is_connected(node) => return None,
+            Entry::Vacant(_) if !self.identity.get_transport().is_connected(node) => return None,
             Entry::Vacant(entry) => {
                 self.known_disks.insert(disk);
                 let detector = FailureDetector::new(self.timeouts, self.tick);
@@ -148,7 +148,7 @@ impl Peers {
         };
         (peer.disk, peer.health) = (disk, header.health);
         let was_silent = peer.detector.must_report_silence(self.tick);
-        peer.detector.record_frame(self.tick, header.is_idle, header.hears_nothing);
+        peer.detector.record_frame(self.tick, header.is_idle, header.is_receiving_no_frames);
         let has_revived = !peer.is_live && peer.detector.is_live(self.tick);
         peer.is_live |= has_revived;
         let is_live = peer.is_live;
@@ -180,12 +180,12 @@ impl Peers {
     }
 
     /// Returns the node of `member` if it is live and still has the member's disk.
-    pub fn get_live_member(&self, member: &Member) -> Option<&Peer> {
+    pub fn get_live_member(&self, member: &GroupMember) -> Option<&Peer> {
         self.get_live_peer(member.node).filter(|peer| peer.disk == member.disk)
     }
 
     /// Returns whether the node of `member` was heard within the quorum timeout and still has the member's disk.
-    pub fn is_reachable(&self, member: &Member) -> bool {
+    pub fn is_reachable(&self, member: &GroupMember) -> bool {
         self.peers
             .get(&member.node)
             .is_some_and(|peer| peer.detector.is_reachable(self.tick) && peer.disk == member.disk)
@@ -211,10 +211,10 @@ impl Peers {
         self.tick = tick;
         let mut expired = Vec::new();
         for (&node, peer) in &mut self.peers {
-            peer.detector.check_traffic(tick, || self.recovery.get_transport().count_received_frames(node));
+            peer.detector.check_traffic(tick, || self.identity.get_transport().count_received_frames(node));
             if peer.is_live && !peer.detector.is_live(tick) {
                 peer.is_live = false;
-                self.recovery.get_transport().report_silence(node);
+                self.identity.get_transport().report_silence(node);
                 expired.push(node);
             }
         }
@@ -249,7 +249,7 @@ impl Peers {
     }
 
     /// Adds `envelope` to the next frame for the node of `recipient`, if that node is known to have the recipient's disk.
-    pub fn send_to_member(&mut self, recipient: &Member, lane: Lane, envelope: &Envelope) {
+    pub fn send_to_member(&mut self, recipient: &GroupMember, lane: Lane, envelope: &Envelope) {
         if self.peers.get(&recipient.node).is_some_and(|peer| peer.disk == recipient.disk) {
             self.send_to_node(recipient.node, lane, envelope);
         }
@@ -302,14 +302,16 @@ impl Peers {
         outbox.is_pending[get_lane_index(lane)] = false;
         let frame = if lane == Lane::Control { &mut outbox.control } else { &mut outbox.replication };
         if !frame.is_empty()
-            && let Some(watermark) = self.recovery.create_watermark(node)
+            && let Some(watermark) = self.identity.create_watermark(node)
         {
-            let hears_nothing = self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
+            let is_receiving_no_frames =
+                self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
             let is_probe = std::mem::take(&mut outbox.is_probing);
             let Self { own_health: health, has_read_backlog, .. } = *self;
-            FrameHeader { watermark, health, is_idle, hears_nothing, is_probe, has_read_backlog }.encode_into(frame);
+            FrameHeader { watermark, health, is_idle, is_receiving_no_frames, is_probe, has_read_backlog }
+                .encode_into(frame);
             // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
-            if self.recovery.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
+            if self.identity.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
                 self.frame_counter.increment(1);
             }
         }

@@ -36,8 +36,8 @@ impl MultiRaft {
 
     /// Removes the files of `groups` from this cluster's quarantines, or with `None` these directories themselves.
     pub async fn remove_quarantined_files(&self, groups: Option<&[GroupId]>) -> io::Result<()> {
-        let recovery = self.get_recovery();
-        for path in recovery.list_quarantines().await?.into_iter().filter(|path| recovery.is_own_quarantine(path)) {
+        let identity = self.get_identity();
+        for path in identity.list_quarantines().await?.into_iter().filter(|path| identity.is_own_quarantine(path)) {
             let get_directory = |group: &GroupId| path.join(GROUPS_DIRECTORY).join(group.to_string());
             let directories = groups.map_or(vec![path.clone()], |groups| groups.iter().map(get_directory).collect());
             remove_directories(self.shared.runtime.clone(), directories).await?;
@@ -54,7 +54,7 @@ impl MultiRaft {
         join_all(self.call_driver(|sender| Command::CheckpointGroups(groups, sender)).await?).await;
         // An applied entry or an older checkpoint may still be on its way to the WAL.
         self.call_driver(Command::SyncLog).await?;
-        let log = self.get_recovery().get_log();
+        let log = self.get_identity().get_log();
         let (sequence, position) = log.begin_purge().await.context("cannot start a new WAL segment")?;
         let send_purge = || self.call_driver(|sender| Command::PurgeBelow(position, sender));
         let wait_until = async |condition: &(dyn Fn() -> bool + Sync)| {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use bytes::Bytes;
+use raftsearch_identity::Log;
 use raftsearch_model::LogIndex;
-use raftsearch_recovery::Log;
 use raftsearch_wal::{Batch, RecordLocation};
 use serde::{Deserialize, Serialize};
 

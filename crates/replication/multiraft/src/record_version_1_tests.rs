@@ -6,14 +6,14 @@ use bytes::Bytes;
 use raftsearch_fixture::Fixtures;
 
 use crate::record::{EntryHeader, HardState, ReplicaRecord, StoredCheckpoint, WalRecord, encode_value};
-use crate::{Checkpoint, Configuration, GroupId, Member, Target};
+use crate::{Checkpoint, Configuration, GroupId, GroupMember, Target};
 
 fn load_fixtures() -> Fixtures {
     Fixtures::parse(include_str!("../tests/fixtures/records-version-1.txt"))
 }
 
 fn create_joint_configuration() -> Configuration {
-    let create_member = |replica| Member { replica, node: replica + 10, disk: replica << 60 };
+    let create_member = |replica| GroupMember { replica, node: replica + 10, disk: replica << 60 };
     Configuration {
         index: 300,
         voters: [1, 2].map(create_member).into(),

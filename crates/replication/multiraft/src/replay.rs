@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use raftsearch_identity::Log;
 use raftsearch_model::LogIndex;
-use raftsearch_recovery::Log;
 use raftsearch_wal::{Record, RecordLocation};
 
 use crate::log::{LogEntry, ReplicaLog};

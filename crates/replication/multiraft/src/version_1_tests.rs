@@ -6,12 +6,12 @@ use raftsearch_fixture::assert_encodings;
 use crate::log::LogEntry;
 use crate::record::encode_value;
 use crate::wire::*;
-use crate::{Configuration, GroupId, Member, Target};
+use crate::{Configuration, GroupId, GroupMember, Target};
 
 pub(crate) const FIXTURES: &str = include_str!("../fixtures/messages-1.hex");
 
 pub(crate) fn create_configuration() -> Configuration {
-    let create_members = |replica| vec![Member { replica, node: replica + 10, disk: replica + 1_000 }];
+    let create_members = |replica| vec![GroupMember { replica, node: replica + 10, disk: replica + 1_000 }];
     Configuration {
         index: 400,
         voters: create_members(1),
@@ -31,9 +31,9 @@ fn services_keep_their_ids() {
 fn frame_headers_keep_their_bytes() {
     let headers = (0..5).map(|flag| FrameHeader {
         watermark: std::array::from_fn(|index| index as u8),
-        health: NodeHealth { delays_bulk_writes: false, declines_leadership: flag == 0, is_disk_full: flag == 1 },
+        health: ReportedHealth { delays_bulk_writes: false, declines_leadership: flag == 0, is_disk_full: flag == 1 },
         is_idle: flag == 2,
-        hears_nothing: flag == 3,
+        is_receiving_no_frames: flag == 3,
         is_probe: flag == 4,
         has_read_backlog: false,
     });

@@ -7,8 +7,8 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Message, MessageType};
+use raftsearch_identity::WATERMARK_BYTES;
 use raftsearch_model::{LogIndex, NodeId};
-use raftsearch_recovery::WATERMARK_BYTES;
 use raftsearch_transport::ServiceId;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ const MAX_COUNTER: u64 = 1 << 62;
 
 /// The health that a node reports in each frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct NodeHealth {
+pub(crate) struct ReportedHealth {
     /// The node is stopping, or its disk is slow or full.
     pub declines_leadership: bool,
     pub is_disk_full: bool,
@@ -37,11 +37,11 @@ pub(crate) struct NodeHealth {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FrameHeader {
     pub watermark: [u8; WATERMARK_BYTES],
-    pub health: NodeHealth,
+    pub health: ReportedHealth,
     /// Whether the sender's next frame may take the idle interval instead of one tick.
     pub is_idle: bool,
     /// Whether the sender has lately received no frame from the recipient.
-    pub hears_nothing: bool,
+    pub is_receiving_no_frames: bool,
     /// Whether the recipient must answer with a frame at once, even if it is idle.
     pub is_probe: bool,
     /// Whether reads wait for the sender's cores. Version 1 ignores this bit.
@@ -56,7 +56,7 @@ impl FrameHeader {
         frame[WATERMARK_BYTES + 1] = u8::from(self.health.declines_leadership)
             | u8::from(self.health.is_disk_full) << 1
             | u8::from(self.is_idle) << 2
-            | u8::from(self.hears_nothing) << 3
+            | u8::from(self.is_receiving_no_frames) << 3
             | u8::from(self.is_probe) << 4
             | u8::from(self.health.delays_bulk_writes) << 5
             | u8::from(self.has_read_backlog) << 6;
@@ -67,13 +67,13 @@ impl FrameHeader {
         let (&watermark, rest) = frame.split_first_chunk().context("the frame is shorter than a watermark")?;
         let (&[version, status], envelopes) = rest.split_first_chunk().context("the frame has no version")?;
         ensure!(version == WIRE_VERSION, "the frame has version {version}, expected {WIRE_VERSION}");
-        let health = NodeHealth {
+        let health = ReportedHealth {
             declines_leadership: status & 1 != 0,
             is_disk_full: status & 2 != 0,
             delays_bulk_writes: status & 32 != 0,
         };
-        let [is_idle, hears_nothing, is_probe, has_read_backlog] = [4, 8, 16, 64].map(|bit| status & bit != 0);
-        Ok((Self { watermark, health, is_idle, hears_nothing, is_probe, has_read_backlog }, envelopes))
+        let [is_idle, is_receiving_no_frames, is_probe, has_read_backlog] = [4, 8, 16, 64].map(|bit| status & bit != 0);
+        Ok((Self { watermark, health, is_idle, is_receiving_no_frames, is_probe, has_read_backlog }, envelopes))
     }
 }
 

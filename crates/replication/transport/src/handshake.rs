@@ -28,7 +28,7 @@ pub(crate) enum Hello {
 
 impl Hello {
     /// Returns whether this hello and its answer are padded: those of a probe, which is an empty call, and of each
-    /// lane. Padding every repeated greeting would saturate a slow link.
+    /// lane. Padding every repeated handshake message would saturate a slow link.
     pub fn is_padded(&self) -> bool {
         match self {
             Self::Lane { .. } => true,

@@ -1,7 +1,7 @@
 //! Tells the timestamps of a column from its other strings.
 //!
 //! The text of a timestamp that is not in RFC 3339 is stored like any other string. A section of version 2 also has its
-//! instant. In one of version 1, each evaluation parses the text. See journal/timestamps.md.
+//! instant. In one of version 1, each evaluation parses the text. See journal/design/timestamps.md.
 
 use std::ops::Range;
 

@@ -1,6 +1,6 @@
 //! A map from encoded values to counts that takes three allocations, however many values it has.
 //!
-//! An interrupted search must free millions of values within milliseconds. See `journal/search-interruption.md`.
+//! An interrupted search must free millions of values within milliseconds. See `journal/design/search-interruption.md`.
 
 use std::fmt;
 use std::hash::BuildHasher;

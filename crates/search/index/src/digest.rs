@@ -7,19 +7,19 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use crate::hashing::HashedTenant;
 use crate::memtable::get_posting_key;
 use crate::source::{Snapshot, Source};
-use crate::{Evidence, Result, View};
+use crate::{ReplicaChecksum, Result, View};
 
 impl View {
-    /// Returns the evidence of each segment's build. It may block.
+    /// Returns the checksums of each segment's build. It may block.
     ///
     /// Segments of version 1 have none, because the first release builds other vector sections from the same rows.
     ///
     /// It omits segments whose parity differs from `has_parity`: around a change of that, replicas may build either form.
-    pub fn list_segment_evidence(&self, has_parity: bool) -> Result<Vec<Evidence>> {
+    pub fn list_segment_checksums(&self, has_parity: bool) -> Result<Vec<ReplicaChecksum>> {
         let segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
         segments
             .filter(|segment| segment.format_version > FormatVersion::V1 && segment.blocks.has_parity() == has_parity)
-            .map(|segment| Ok(segment.load_evidence()?))
+            .map(|segment| Ok(segment.load_checksums()?))
             .collect()
     }
 

@@ -51,6 +51,6 @@ pub use search::{
     Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
     RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,
 };
-pub use segment::evidence::Evidence;
+pub use segment::replica_checksum::ReplicaChecksum;
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
 pub use writer::{Backlog, BuildLimiter, Checkpoint, CheckpointJob, Index, IndexOptions};

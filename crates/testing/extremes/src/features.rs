@@ -86,7 +86,7 @@ impl Generator {
             implied_bytes_by_line.push(row_bytes + document_bytes);
         }
         let mut request = self.create_edits(kind, body, implied_bytes_by_line);
-        // The allowance for the open bugs in journal/bug-interleaved-appends-reindex.md.
+        // The allowance for the open bugs in journal/bugs/interleaved-appends-reindex.md.
         let is_interleaved = kind != "external" && id_count > 1 && request.implied_bytes_by_line.len() > id_count;
         if is_interleaved || kind == "tags" {
             request.implied_bytes_by_line.clear();

@@ -14,7 +14,7 @@ use raftsearch_node::Node;
 use raftsearch_oracle::{Call, Event, FeedReader, History, check_history, is_read_outage};
 
 use crate::convergence::PROGRESS_TIMEOUT;
-use crate::{Cluster, Member};
+use crate::{Cluster, SimulatedNode};
 
 pub(crate) const COLLECTION_NAME: &str = "main";
 /// How long after its deadline a response may reach the client.
@@ -52,7 +52,7 @@ impl<'a> Client<'a> {
     /// Sends a request, checks that the response meets `timeout`, and records what `create_calls` makes of it.
     async fn send<T, F>(
         &self,
-        member: &Member,
+        member: &SimulatedNode,
         timeout: Duration,
         request: impl FnOnce(Node) -> F,
         create_calls: impl FnOnce(Option<Result<T>>) -> Vec<Call>,
@@ -84,7 +84,7 @@ impl<'a> Client<'a> {
     /// Writes one document through `member`.
     pub async fn write(
         &self,
-        member: &Member,
+        member: &SimulatedNode,
         operation: Operation,
         options: WriteOptions,
     ) -> Option<Result<WriteResult>> {
@@ -102,7 +102,7 @@ impl<'a> Client<'a> {
     /// Sends a bulk write through `member`.
     pub async fn write_bulk(
         &self,
-        member: &Member,
+        member: &SimulatedNode,
         operations: Vec<Operation>,
         options: WriteOptions,
     ) -> Option<Result<Vec<Result<WriteResult>>>> {
@@ -114,7 +114,12 @@ impl<'a> Client<'a> {
     }
 
     /// Reads one document through `member`.
-    pub async fn get_document(&self, member: &Member, key: DocumentKey, timeout: Duration) -> Option<Result<Document>> {
+    pub async fn get_document(
+        &self,
+        member: &SimulatedNode,
+        key: DocumentKey,
+        timeout: Duration,
+    ) -> Option<Result<Document>> {
         let sent = key.clone();
         let request = |node: Node| async move { node.get_document(COLLECTION_NAME, sent, timeout).await };
         self.send(member, timeout, request, |result| vec![Call::Get { key, result }]).await
@@ -123,7 +128,7 @@ impl<'a> Client<'a> {
     /// Reads many documents in one request, which is recorded as a read of each.
     pub(crate) async fn get_documents(
         &self,
-        member: &Member,
+        member: &SimulatedNode,
         keys: Vec<DocumentKey>,
         timeout: Duration,
     ) -> Option<Error> {
@@ -139,7 +144,7 @@ impl<'a> Client<'a> {
     }
 
     /// Exports a shard, which is recorded as a read of each of its `keys`.
-    pub(crate) async fn export_shard(&self, member: &Member, shard: ShardId, mut keys: Vec<DocumentKey>) {
+    pub(crate) async fn export_shard(&self, member: &SimulatedNode, shard: ShardId, mut keys: Vec<DocumentKey>) {
         let request = |node: Node| async move {
             let (mut documents, mut cursor) = (Vec::new(), None);
             loop {
@@ -173,7 +178,7 @@ impl<'a> Client<'a> {
     /// Reads the next page of `reader` through `member`, and records the reads of `keys` that it amounts to.
     pub(crate) async fn read_changes(
         &self,
-        member: &Member,
+        member: &SimulatedNode,
         reader: &mut FeedReader,
         request: ChangesRequest,
         keys: &[DocumentKey],
@@ -195,7 +200,7 @@ impl<'a> Client<'a> {
     }
 
     /// Searches through `member`, and asks for the positions and vectors that the checker needs.
-    pub async fn search(&self, member: &Member, request: SearchRequest) -> Option<Result<SearchResponse>> {
+    pub async fn search(&self, member: &SimulatedNode, request: SearchRequest) -> Option<Result<SearchResponse>> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
         let (timeout, sent) = (request.timeout, request.clone());
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
@@ -203,7 +208,7 @@ impl<'a> Client<'a> {
     }
 
     /// Returns the state of the shards, and checks each digest against those seen earlier at the same log index.
-    pub async fn get_shards(&self, member: &Member) -> Result<Vec<ShardStatus>, String> {
+    pub async fn get_shards(&self, member: &SimulatedNode) -> Result<Vec<ShardStatus>, String> {
         let request = |node: Node| async move { node.get_shards(COLLECTION_NAME, true).await };
         let shards = require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)?;
         let mut digests = self.digests.borrow_mut();

@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::member::REMOVED_REASON;
-use crate::{Member, Violation, convert_millis};
+use crate::{SimulatedNode, Violation, convert_millis};
 
 /// The interval at which stopped processes are restarted, and at which [`Cluster::wait_until`] retries.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,7 +27,7 @@ pub struct Cluster {
     /// The simulated world.
     pub simulation: Simulation,
     generator: RefCell<Generator>,
-    members: RefCell<Vec<Rc<Member>>>,
+    members: RefCell<Vec<Rc<SimulatedNode>>>,
     violations: RefCell<Vec<Violation>>,
     zone_count: u64,
     tuning: Tuning,
@@ -46,15 +46,15 @@ fn format_address(node: NodeId) -> String {
 }
 
 impl Cluster {
-    /// Starts nodes 1 to `founder_count`, and gives them `zone_count` zones in turn, or none if it is 0.
-    pub fn new(simulation: Simulation, founder_count: u64, zone_count: u64, tuning: Tuning) -> Self {
-        Self::with_held_version(simulation, founder_count, zone_count, tuning, None)
+    /// Starts nodes 1 to `initial_member_count`, and gives them `zone_count` zones in turn, or none if it is 0.
+    pub fn new(simulation: Simulation, initial_member_count: u64, zone_count: u64, tuning: Tuning) -> Self {
+        Self::with_held_version(simulation, initial_member_count, zone_count, tuning, None)
     }
 
     /// Like [`Cluster::new`], with the same [`NodeConfig::held_version`] on every node.
     pub fn with_held_version(
         simulation: Simulation,
-        founder_count: u64,
+        initial_member_count: u64,
         zone_count: u64,
         tuning: Tuning,
         held_version: Option<FormatVersion>,
@@ -74,20 +74,21 @@ impl Cluster {
             may_have_lost_majority,
             configurations_before_loss,
         };
-        let founders: BTreeMap<_, _> = (1..=founder_count).map(|node| (node, format_address(node))).collect();
-        for _ in 0..founder_count {
-            cluster.add_member(founders.clone(), Vec::new());
+        let initial_members: BTreeMap<_, _> =
+            (1..=initial_member_count).map(|node| (node, format_address(node))).collect();
+        for _ in 0..initial_member_count {
+            cluster.add_member(initial_members.clone(), Vec::new());
         }
         cluster
     }
 
     /// Starts a node that joins through the present members.
-    pub fn join_node(&self) -> Rc<Member> {
+    pub fn join_node(&self) -> Rc<SimulatedNode> {
         self.add_member(BTreeMap::new(), self.list_members().iter().map(|member| format_address(member.id)).collect())
     }
 
     /// Asks a random node to drain `member`, whose exit is expected from now on.
-    pub async fn drain_member(&self, member: &Member) -> Result<(), String> {
+    pub async fn drain_member(&self, member: &SimulatedNode) -> Result<(), String> {
         member.is_leaving.set(true);
         let id = member.id;
         let request = |node: Node| async move { node.drain_node(id).await };
@@ -98,12 +99,12 @@ impl Cluster {
     }
 
     /// Asks `member` to purge the clients' collection, so that every replica rewrites its files and its log.
-    pub async fn purge_collection(&self, member: &Member) -> Result<(), String> {
+    pub async fn purge_collection(&self, member: &SimulatedNode) -> Result<(), String> {
         let request = |node: Node| async move { node.purge(COLLECTION_NAME, ADMINISTRATION_TIMEOUT).await };
         require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)
     }
 
-    fn add_member(&self, initial_cluster: BTreeMap<NodeId, String>, join: Vec<String>) -> Rc<Member> {
+    fn add_member(&self, initial_cluster: BTreeMap<NodeId, String>, join: Vec<String>) -> Rc<SimulatedNode> {
         let id = self.members.borrow().len() as NodeId + 1;
         let config = NodeConfig {
             held_version: self.held_version,
@@ -116,7 +117,7 @@ impl Cluster {
             zone: id.checked_rem(self.zone_count).map(|zone| format!("zone{zone}")),
             tuning: self.tuning.clone(),
         };
-        let member = Rc::new(Member::new(self.simulation.add_host(&format!("node{id}")), config));
+        let member = Rc::new(SimulatedNode::new(self.simulation.add_host(&format!("node{id}")), config));
         member.start();
         self.members.borrow_mut().push(member.clone());
         member
@@ -157,22 +158,22 @@ impl Cluster {
     }
 
     /// Keeps `member` from being restarted until `future` completes.
-    pub async fn keep_stopped<T>(&self, member: &Member, future: impl Future<Output = T>) -> T {
+    pub async fn keep_stopped<T>(&self, member: &SimulatedNode, future: impl Future<Output = T>) -> T {
         member.outages.count_during(future).await
     }
 
     /// Returns the node with the id `node`, even if it has left.
-    pub fn get_member(&self, node: NodeId) -> Rc<Member> {
+    pub fn get_member(&self, node: NodeId) -> Rc<SimulatedNode> {
         self.members.borrow()[node as usize - 1].clone()
     }
 
     /// Returns the nodes that run or will be restarted.
-    pub fn list_members(&self) -> Vec<Rc<Member>> {
+    pub fn list_members(&self) -> Vec<Rc<SimulatedNode>> {
         self.members.borrow().iter().filter(|member| !member.is_retired.get()).cloned().collect()
     }
 
     /// Returns every node that was ever started.
-    pub(crate) fn list_all_members(&self) -> Vec<Rc<Member>> {
+    pub(crate) fn list_all_members(&self) -> Vec<Rc<SimulatedNode>> {
         self.members.borrow().clone()
     }
 
@@ -187,11 +188,11 @@ impl Cluster {
     }
 
     /// Blocks all traffic between `member` and the other nodes.
-    pub fn isolate_member(&self, member: &Member) {
+    pub fn isolate_member(&self, member: &SimulatedNode) {
         self.simulation.get_network().partition(std::slice::from_ref(&member.host), &self.list_hosts());
     }
 
-    pub(crate) fn choose_member(&self) -> Rc<Member> {
+    pub(crate) fn choose_member(&self) -> Rc<SimulatedNode> {
         self.list_members().choose(&mut self.get_generator()).expect("a cluster keeps at least one member").clone()
     }
 

@@ -14,7 +14,7 @@ use rand::Rng;
 
 use crate::client::ADMINISTRATION_TIMEOUT;
 use crate::convergence::PROGRESS_TIMEOUT;
-use crate::{Cluster, Member};
+use crate::{Cluster, SimulatedNode};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 /// It outlasts the key lease of an unreachable node, which a revocation waits for.
@@ -105,7 +105,7 @@ impl<'a> CollectionChurn<'a> {
 
     /// Checks through every node whether the alias and the newest API key exist.
     async fn check_existence(&self, expected: bool) {
-        let check_member = async |member: Rc<Member>| {
+        let check_member = async |member: Rc<SimulatedNode>| {
             let key_id = self.cycle_count.to_string();
             let has_key = |node: Node| async move { node.find_key(&key_id).await.map(|key| key.is_some()) };
             let has_alias =

@@ -10,7 +10,7 @@ use raftsearch_node::Node;
 
 use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
 use crate::workload::Workload;
-use crate::{Client, Member};
+use crate::{Client, SimulatedNode};
 
 /// The virtual time within which a cluster without faults must reach any expected state.
 pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(40);
@@ -30,7 +30,7 @@ impl Client<'_> {
         self.cluster.wait_until(PROGRESS_TIMEOUT, check).await
     }
 
-    async fn check_nodes(&self, member: &Member) -> Result<(), String> {
+    async fn check_nodes(&self, member: &SimulatedNode) -> Result<(), String> {
         if member.is_leaving.get() {
             return Err(format!("the drained node {} has not exited", member.id));
         }
@@ -47,7 +47,7 @@ impl Client<'_> {
         Ok(())
     }
 
-    async fn check_shards(&self, member: &Member) -> Result<(), String> {
+    async fn check_shards(&self, member: &SimulatedNode) -> Result<(), String> {
         for status in self.get_shards(member).await? {
             let is_converged = status.leader.is_some()
                 && status.replicas.len() == self.replica_count.get() as usize
@@ -112,7 +112,7 @@ impl Workload<'_> {
     }
 
     /// Returns the token of a new write to each shard.
-    pub async fn write_to_every_shard(&self, member: &Member) -> Result<Vec<Token>, String> {
+    pub async fn write_to_every_shard(&self, member: &SimulatedNode) -> Result<Vec<Token>, String> {
         let mut tokens = Vec::new();
         for shard in 0..self.client.get_settings().shards {
             tokens.push(self.write_until_acknowledged(member, shard).await?);
@@ -121,13 +121,13 @@ impl Workload<'_> {
     }
 
     /// Repeats [`Workload::write_to_shard`] until it succeeds, and returns its token.
-    pub async fn write_until_acknowledged(&self, member: &Member, shard: u32) -> Result<Token, String> {
+    pub async fn write_until_acknowledged(&self, member: &SimulatedNode, shard: u32) -> Result<Token, String> {
         let write = async || require_success(self.write_to_shard(member, shard).await);
         Ok(self.client.cluster.wait_until(PROGRESS_TIMEOUT, write).await?.token)
     }
 
     /// Puts new content under [`Workload::find_key`].
-    pub async fn write_to_shard(&self, member: &Member, shard: u32) -> Option<Result<WriteResult>> {
+    pub async fn write_to_shard(&self, member: &SimulatedNode, shard: u32) -> Option<Result<WriteResult>> {
         let operation =
             Operation { key: self.find_key(shard), change: Change::Put(self.create_content()), if_version: None };
         self.client.write(member, operation, WriteOptions::default()).await

@@ -10,7 +10,7 @@ use raftsearch_model::{
 };
 use raftsearch_node::Node;
 
-use crate::Member;
+use crate::SimulatedNode;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::workload::Workload;
@@ -84,8 +84,8 @@ impl Workload<'_> {
         }
     }
 
-    async fn request_recovery(&self, member: &Member, accept_data_loss: bool) -> Result<RecoveryReport, String> {
-        let is_lost = |member: &Rc<Member>| member.is_retired.get() && !member.is_leaving.get();
+    async fn request_recovery(&self, member: &SimulatedNode, accept_data_loss: bool) -> Result<RecoveryReport, String> {
+        let is_lost = |member: &Rc<SimulatedNode>| member.is_retired.get() && !member.is_leaving.get();
         let lost_members = self.client.cluster.list_all_members().into_iter().filter(is_lost);
         let lost_nodes = lost_members.map(|member| member.id).collect();
         let request = RecoveryRequest { lost_nodes, accept_data_loss, ..Default::default() };

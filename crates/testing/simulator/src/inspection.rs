@@ -11,7 +11,7 @@ use raftsearch_shard::{Fence, ShardReader};
 use crate::client::COLLECTION_NAME;
 use crate::cluster::POLL_INTERVAL;
 use crate::convergence::PROGRESS_TIMEOUT;
-use crate::{Cluster, Member};
+use crate::{Cluster, SimulatedNode};
 
 /// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
 const SETTLING_POLL_COUNT: usize = 50;
@@ -32,7 +32,7 @@ impl Cluster {
     }
 
     /// Returns the replicas of `member`.
-    pub fn list_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
+    pub fn list_replicas(&self, member: &SimulatedNode) -> Vec<Arc<ReplicaHandle>> {
         let Some(multiraft) = self.get_multiraft(member.id) else { return Vec::new() };
         multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group)).collect()
     }
@@ -55,11 +55,11 @@ impl Cluster {
     /// not caught up since its own restart, so it may be outdated.
     pub(crate) fn count_stopped_pairs(&self) -> usize {
         let is_stopped = |&(group, ref configuration): &(GroupId, Arc<Configuration>)| {
-            let is_lost = |voter: &raftsearch_multiraft::Member| {
-                let disk = self.get_multiraft(voter.node).map(|multiraft| multiraft.get_recovery().get_disk_id());
+            let is_lost = |voter: &raftsearch_multiraft::GroupMember| {
+                let disk = self.get_multiraft(voter.node).map(|multiraft| multiraft.get_identity().get_disk_id());
                 disk.is_some_and(|disk| configuration.iter_members().all(|member| member.disk != disk))
             };
-            let is_unconfirmed = |voter: &raftsearch_multiraft::Member| {
+            let is_unconfirmed = |voter: &raftsearch_multiraft::GroupMember| {
                 let replica = self.find_replica(voter.node, group);
                 replica.is_some_and(|replica| {
                     replica.get_replica_id() == voter.replica
@@ -81,7 +81,7 @@ impl Cluster {
     pub(crate) fn has_lost_majority(&self) -> bool {
         for member in self.list_members() {
             if let Some(multiraft) = self.get_multiraft(member.id) {
-                member.last_disk.set(Some(multiraft.get_recovery().get_disk_id()));
+                member.last_disk.set(Some(multiraft.get_identity().get_disk_id()));
             }
         }
         if !self.may_have_lost_majority.get() {
@@ -122,7 +122,7 @@ impl Cluster {
     }
 
     /// Checks that no shard that preceded `generation` still serves reads, now that `member` has written to it.
-    pub(crate) fn check_retirement(&self, member: &Member, generation: CollectionId) {
+    pub(crate) fn check_retirement(&self, member: &SimulatedNode, generation: CollectionId) {
         let find_replica = |node, group| self.find_replica(node, group).filter(|replica| replica.is_ready());
         let read_fence =
             |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<ShardReader>()?.get_fence());
@@ -166,7 +166,7 @@ impl Cluster {
             return Err(format!("node {} is not ready", member.id));
         }
         for (group, configuration) in self.find_newest_configurations() {
-            let is_intact = |voter: &&raftsearch_multiraft::Member| {
+            let is_intact = |voter: &&raftsearch_multiraft::GroupMember| {
                 self.find_replica(voter.node, group).is_some_and(|replica| {
                     replica.get_replica_id() == voter.replica
                         && replica.is_ready()
@@ -203,7 +203,7 @@ impl Cluster {
             lines.push(format!("node {}: ready {is_ready}, leaving {is_leaving}, exit {exit:?}", member.id));
             for replica in self.list_replicas(member) {
                 let configuration = replica.get_configuration();
-                let list = |members: &[raftsearch_multiraft::Member]| -> Vec<_> {
+                let list = |members: &[raftsearch_multiraft::GroupMember]| -> Vec<_> {
                     members.iter().map(|member| (member.replica, member.node)).collect()
                 };
                 lines.push(format!(

@@ -39,7 +39,7 @@ use std::time::Duration;
 pub use client::Client;
 pub use cluster::Cluster;
 pub use counters::Counters;
-pub use member::Member;
+pub use member::SimulatedNode;
 pub use run::{Report, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed};
 pub use scenario::Scenario;
 

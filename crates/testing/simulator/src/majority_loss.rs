@@ -8,7 +8,7 @@ use raftsearch_model::{Consistency, ErrorCode, NodeId, SearchRequest, ShardId, S
 use raftsearch_runtime::Pool;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::Member;
+use crate::SimulatedNode;
 use crate::convergence::REQUEST_TIMEOUT;
 use crate::faults::FaultInjector;
 use crate::scenario::choose;
@@ -63,12 +63,12 @@ impl Workload<'_> {
                 Outage::HungLog => member.host.set_pool_latency(Pool::Log, OUTAGE_DURATION..=OUTAGE_DURATION),
             }
         }
-        let end_outage = async |member: &Rc<Member>| {
+        let end_outage = async |member: &Rc<SimulatedNode>| {
             cluster.keep_stopped(member, cluster.simulation.sleep(OUTAGE_DURATION)).await;
             member.host.resume();
             injector.reset_pool_latencies(member);
         };
-        let check_member = async |member: &Rc<Member>| {
+        let check_member = async |member: &Rc<SimulatedNode>| {
             cluster.simulation.sleep(REFUSAL_DELAY).await;
             let writes = join_all(lost_shards.iter().map(|&shard| self.check_refusal(member, shard, outage)));
             futures::join!(writes, self.check_shard_list(member, &lost_shards, outage));
@@ -84,7 +84,7 @@ impl Workload<'_> {
         self.check_progress().await
     }
 
-    async fn check_refusal(&self, member: &Member, shard: ShardId, outage: Outage) {
+    async fn check_refusal(&self, member: &SimulatedNode, shard: ShardId, outage: Outage) {
         let result = self.write_to_shard(member, shard).await;
         if !matches!(&result, Some(Err(error)) if error.code == ErrorCode::NoQuorum) {
             let message =
@@ -93,7 +93,7 @@ impl Workload<'_> {
         }
     }
 
-    async fn check_shard_list(&self, member: &Member, lost_shards: &[ShardId], outage: Outage) {
+    async fn check_shard_list(&self, member: &SimulatedNode, lost_shards: &[ShardId], outage: Outage) {
         if outage == Outage::HungLog {
             return;
         }

@@ -57,7 +57,7 @@ struct Process {
 }
 
 /// A node and its host.
-pub struct Member {
+pub struct SimulatedNode {
     /// The node's id.
     pub id: NodeId,
     /// The node's host, which is the way to inject faults.
@@ -88,7 +88,7 @@ pub struct Member {
     pub(crate) votes: RefCell<Votes>,
 }
 
-impl Member {
+impl SimulatedNode {
     pub(crate) fn new(host: Host, config: NodeConfig) -> Self {
         Self {
             id: config.id,

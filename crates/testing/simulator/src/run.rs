@@ -62,7 +62,7 @@ fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bo
 fn run_simulation(simulation: Simulation, scenario: &Scenario, held_version: Option<FormatVersion>) -> Report {
     let cluster = Cluster::with_held_version(
         simulation,
-        scenario.founder_count,
+        scenario.initial_member_count,
         scenario.zone_count,
         scenario.tuning.clone(),
         held_version,
@@ -193,7 +193,7 @@ mod tests {
         let run_seed = |seed| {
             let (simulation, counters) = (Simulation::new(seed), Counters::default());
             let mut scenario = Scenario {
-                founder_count: 3,
+                initial_member_count: 3,
                 faults: vec![Fault::Wipe, Fault::InstantRestart],
                 concurrent_fault_count: 3,
                 expects_availability: false,

@@ -19,7 +19,7 @@ use crate::sequences::FaultSequence;
 /// at once, which mostly keep the cluster unavailable.
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    pub(crate) founder_count: u64,
+    pub(crate) initial_member_count: u64,
     pub(crate) zone_count: u64,
     pub(crate) collection: CollectionRequest,
     pub(crate) tuning: Tuning,
@@ -66,9 +66,10 @@ pub(crate) fn choose<T: Clone>(generator: &mut Generator, choices: &[T]) -> T {
 impl Scenario {
     /// Samples a scenario.
     pub fn sample(generator: &mut Generator) -> Self {
-        let founder_count = choose(generator, &[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6]);
+        let initial_member_count = choose(generator, &[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 6]);
         let replica_count = choose(generator, &[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5, 5, 5, 5]);
-        let replica_count = if replica_count <= founder_count { replica_count } else { founder_count.min(3) };
+        let replica_count =
+            if replica_count <= initial_member_count { replica_count } else { initial_member_count.min(3) };
         let collection = CollectionRequest {
             metric: choose(generator, &[Metric::Cosine, Metric::Dot, Metric::L2]),
             shards: Some(choose(generator, &[1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 4, 4, 7, 20])),
@@ -79,7 +80,7 @@ impl Scenario {
         let fault_probability = choose(generator, &[0.1, 0.2, 0.4, 1.0]);
         let expects_availability = replica_count >= 3 && generator.random_bool(0.15);
         let mut faults = Fault::ALL.to_vec();
-        faults.retain(|fault| !expects_availability || fault.strikes_one_node());
+        faults.retain(|fault| !expects_availability || fault.affects_single_node());
         let certain_fault = choose(generator, &faults);
         faults.retain(|&fault| fault == certain_fault || generator.random_bool(fault_probability));
         let mut sample_latency =
@@ -87,7 +88,7 @@ impl Scenario {
         let pool_latency = sample_latency(&[300, 1000, 5000, 20_000]);
         let link_conditions = LinkConditions { latency: sample_latency(&[100, 500, 500, 5000]), ..Default::default() };
         Self {
-            founder_count,
+            initial_member_count,
             zone_count: choose(generator, &[0, 0, 2, 3]),
             collection,
             tuning: sample_tuning(generator),
@@ -106,7 +107,7 @@ impl Scenario {
             has_forced_recovery: generator.random_bool(0.1),
             has_majority_loss: generator.random_bool(0.2),
             has_wipe_with_rollback: generator.random_bool(if replica_count == 2 { 0.5 } else { 0.1 }),
-            fault_sequence: FaultSequence::sample(generator, founder_count),
+            fault_sequence: FaultSequence::sample(generator, initial_member_count),
             has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
             has_reindexes: false,
         }

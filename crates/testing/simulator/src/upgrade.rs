@@ -7,7 +7,7 @@ use raftsearch_node::Node;
 
 use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
-use crate::{Cluster, Member};
+use crate::{Cluster, SimulatedNode};
 
 impl Cluster {
     /// Asks a random node to raise the cluster version.
@@ -50,7 +50,7 @@ impl Cluster {
         self.wait_until(PROGRESS_TIMEOUT, check).await
     }
 
-    fn list_segment_files(&self, member: &Member) -> Vec<(u64, BTreeSet<String>)> {
+    fn list_segment_files(&self, member: &SimulatedNode) -> Vec<(u64, BTreeSet<String>)> {
         let Some(node) = member.get_node() else { return Vec::new() };
         let list_files = |group: u64| {
             let directory = member.config.data_directory.join(format!("data/groups/{group}"));

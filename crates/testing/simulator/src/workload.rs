@@ -16,7 +16,7 @@ use serde_json::json;
 use crate::faults::Fault;
 use crate::purging::format_marker;
 use crate::scenario::choose;
-use crate::{Client, Member, Scenario};
+use crate::{Client, Scenario, SimulatedNode};
 
 const WORDS: [&str; 8] = ["refund", "card", "login", "invoice", "delay", "reset", "parcel", "upgrade"];
 const STATUSES: [&str; 2] = ["open", "closed"];
@@ -204,7 +204,7 @@ impl<'a> Workload<'a> {
 
     /// Sends a write, and returns the errors of its first attempt. One with an idempotency key is repeated through other
     /// nodes while its outcome is unknown, and sometimes although it is known.
-    async fn send_write(&self, member: &Member, timeout: Duration, is_bulk: bool) -> Vec<Error> {
+    async fn send_write(&self, member: &SimulatedNode, timeout: Duration, is_bulk: bool) -> Vec<Error> {
         let cluster = self.client.cluster;
         let (operations, options, is_bulk) = self.choose_write(timeout, is_bulk);
         let (mut member, mut first_errors) = (cluster.get_member(member.id), None);
@@ -233,7 +233,7 @@ impl<'a> Workload<'a> {
     }
 
     /// Reads a page of the change feed with the reader that has waited longest. Returns whether more changes follow.
-    pub async fn read_changes(&self, member: &Member, limit: usize, timeout: Duration) -> Option<Result<bool>> {
+    pub async fn read_changes(&self, member: &SimulatedNode, limit: usize, timeout: Duration) -> Option<Result<bool>> {
         let mut reader = self.feed_readers.borrow_mut().pop_front()?;
         let request = ChangesRequest { limit, timeout, ..reader.create_request() };
         let result = self.client.read_changes(member, &mut reader, request, &self.keys).await;
@@ -242,7 +242,7 @@ impl<'a> Workload<'a> {
     }
 
     /// Sends a search, follows the cursors of small pages, and returns the first error.
-    async fn read_pages(&self, member: &Member, mut request: SearchRequest) -> Option<Error> {
+    async fn read_pages(&self, member: &SimulatedNode, mut request: SearchRequest) -> Option<Error> {
         for _ in 0..if request.limit == 3 { MAX_PAGE_COUNT } else { 1 } {
             match self.client.search(member, request.clone()).await? {
                 Ok(page) => request.search_after = Some(page.cursor?),
@@ -253,7 +253,7 @@ impl<'a> Workload<'a> {
     }
 
     /// Sends one random request through `member`, and returns its errors.
-    async fn send_random_request(&self, member: &Member) -> Vec<Error> {
+    async fn send_random_request(&self, member: &SimulatedNode) -> Vec<Error> {
         let timeout = self.choose_timeout(WriteOptions::default().timeout);
         let kind = self.generator.borrow_mut().random_range(0..108);
         let error = match kind {

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The last two terms are the reserve, with which a node can always log deletions and rewrite a segment without the
-//! deleted documents. See `journal/disk-budget.md`.
+//! deleted documents. See `journal/design/disk-budget.md`.
 
 mod reserve_file;
 

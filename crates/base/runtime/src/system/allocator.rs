@@ -2,7 +2,7 @@
 //!
 //! mimalloc hands out every free block of a page before it reuses one that was just freed. Between two requests the
 //! index evicts those blocks from the CPU's caches, so nearly every allocation is a cache miss on the free list's link. A
-//! stack returns the block that the thread has freed last, and touches no block. See `journal/allocator.md`.
+//! stack returns the block that the thread has freed last, and touches no block. See `journal/design/allocator.md`.
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};

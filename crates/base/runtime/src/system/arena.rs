@@ -1,4 +1,4 @@
-//! An arena for mimalloc whose free ranges do not count toward `RLIMIT_DATA`. See `journal/memory-budget.md`.
+//! An arena for mimalloc whose free ranges do not count toward `RLIMIT_DATA`. See `journal/design/memory-budget.md`.
 //!
 //! mimalloc frees the pages of its own arenas but leaves them writable. The limit would thus count the peak of the small
 //! blocks in addition to the present large ones.

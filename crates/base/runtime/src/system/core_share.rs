@@ -1,7 +1,7 @@
 //! Estimates how many of its cores a process has to itself.
 //!
 //! Where processes share cores, a worker that waits for one holds up its tasks for whole time slices. Those tasks are
-//! better left in the executor's queue. See `journal/aged-collections.md`.
+//! better left in the executor's queue. See `journal/design/aged-collections.md`.
 
 use std::time::{Duration, Instant};
 

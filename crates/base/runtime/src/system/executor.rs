@@ -3,7 +3,7 @@
 //! Waking a thread costs more CPU time than most tasks do, and the woken thread starts with cold caches. So a new task
 //! wakes a worker only if none is running, and otherwise joins the one queue of all workers. The workers wake another for
 //! each [`GROWTH_INTERVAL`] in which they never ran out of tasks, and a worker that finds none sleeps again. Busy
-//! workers also collect more messages into each frame. See `journal/executor.md`.
+//! workers also collect more messages into each frame. See `journal/design/executor.md`.
 //!
 //! A worker takes up to [`MAX_BATCH_TASKS`] tasks at once. Adjacent tasks were mostly woken by one event, so they use the
 //! same code and data. A monitor thread replaces a worker that is blocked or preempted, and requeues its batch.
@@ -183,7 +183,7 @@ impl Executor {
         self.state.lock().search_load
     }
 
-    /// Trades CPU time for latency until the monitor's second check from now. See `journal/time-slots.md`.
+    /// Trades CPU time for latency until the monitor's second check from now. See `journal/design/time-slots.md`.
     pub fn expect_bursts(&self) {
         if self.burst_check_count.load(Relaxed) != BURST_CHECK_COUNT {
             self.burst_check_count.store(BURST_CHECK_COUNT, Relaxed);

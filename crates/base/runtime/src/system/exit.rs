@@ -3,7 +3,7 @@
 //! Linux frees a dying process's memory before it closes its files, which takes about 0.1 s per gigabyte. Until then,
 //! peers see a silent node instead of a closed connection. Memory is freed by its last user, though, so a second
 //! process that shares the address space and outlives the first takes over that work. See
-//! `journal/failure-detector.md`.
+//! `journal/design/failure-detector.md`.
 
 use std::ffi::{c_int, c_void};
 use std::io;

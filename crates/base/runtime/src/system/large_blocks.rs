@@ -1,4 +1,4 @@
-//! How much freed memory the process keeps. See `journal/memory-budget.md`.
+//! How much freed memory the process keeps. See `journal/design/memory-budget.md`.
 //!
 //! mimalloc never unmaps an arena, and `RLIMIT_DATA` counts all of it. Large blocks therefore have mappings of their own.
 #![allow(unsafe_code)]

@@ -83,7 +83,7 @@ impl SystemTasks {
 }
 
 /// Returns the time for which a job sleeps even without a backlog, relative to its run time. All replicas of a shard
-/// merge at once, and a queue forms long before the cores are full. See `journal/aged-collections.md`.
+/// merge at once, and a queue forms long before the cores are full. See `journal/design/aged-collections.md`.
 fn compute_pause_ratio(search_load: f64) -> f64 {
     let fraction = (search_load - PACED_LOADS.start) / (PACED_LOADS.end - PACED_LOADS.start);
     PACED_PAUSE_RATIO * fraction.clamp(0.0, 1.0)

@@ -45,7 +45,7 @@ use self::rules::{add_sort_tags, remove_sort_tag};
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
 use crate::protocol::{Omission, Pin, Vote};
-use crate::slots::{Batch, Slot};
+use crate::slots::{Batch, TimeSlot};
 use crate::{CollectionRoutes, Coordinator};
 
 const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
@@ -362,7 +362,7 @@ impl Search<'_> {
     }
 
     /// Returns the slot that decides which slow nodes the search avoids.
-    fn get_slot(&self, now: Instant) -> Slot {
+    fn get_slot(&self, now: Instant) -> TimeSlot {
         self.batch.map_or_else(|| self.coordinator.slots.get_current_slot(now), |batch| batch.slot)
     }
 

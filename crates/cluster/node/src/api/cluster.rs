@@ -10,11 +10,11 @@ use raftsearch_model::{
 
 use super::{ADMINISTRATION_TIMEOUT, Access};
 use crate::Node;
-use crate::health::Survey;
+use crate::health::HealthSnapshot;
 
 /// How long health waits for a leader. A new group, or one that transfers its leadership, has none without any fault.
 const ELECTION_WAIT: Duration = Duration::from_secs(1);
-const SURVEY_INTERVAL: Duration = Duration::from_millis(100);
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Returns the members of the cluster, with their liveness as this node sees it.
@@ -38,35 +38,36 @@ impl Node {
         let runtime = self.get_runtime();
         let deadline = runtime.now() + ELECTION_WAIT;
         loop {
-            let survey = self.collect_survey().await?;
-            let health = survey.assess_cluster();
-            // A survey that has waited for a paused node has the other nodes' reports from before the failover.
-            if survey.start_time >= deadline || health.reasons.iter().all(|reason| reason.code != HealthCode::NoLeader)
+            let snapshot = self.collect_health_snapshot().await?;
+            let health = snapshot.assess_cluster();
+            // A snapshot that has waited for a paused node has the other nodes' reports from before the failover.
+            if snapshot.start_time >= deadline
+                || health.reasons.iter().all(|reason| reason.code != HealthCode::NoLeader)
             {
                 return Ok(health);
             }
-            runtime.sleep(SURVEY_INTERVAL).await;
+            runtime.sleep(SNAPSHOT_INTERVAL).await;
         }
     }
 
     /// Returns whether every group keeps a ready majority if node `id` stops now.
     pub async fn get_stop_safety(&self, id: NodeId) -> Result<StopSafety> {
-        let survey = self.collect_survey().await?;
-        let safety = survey.has_node(id).then(|| survey.assess_stop(id));
+        let snapshot = self.collect_health_snapshot().await?;
+        let safety = snapshot.has_node(id).then(|| snapshot.assess_stop(id));
         safety.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node {id} is not a member of the cluster")))
     }
 
-    async fn collect_survey(&self) -> Result<Survey> {
+    async fn collect_health_snapshot(&self) -> Result<HealthSnapshot> {
         let context = self.begin_cluster_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         // It takes two round trips, and a timeout counts as a metadata group without a leader.
         let is_synced = context.member.sync_catalog(context.member.runtime.now() + ELECTION_WAIT).await;
-        Ok(Survey::collect(context.member, is_synced).await)
+        Ok(HealthSnapshot::collect(context.member, is_synced).await)
     }
 
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.
     pub async fn force_recovery(&self, request: &RecoveryRequest) -> Result<RecoveryReport> {
         let context = self.begin_cluster_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        crate::recovery::recover_groups(context.member, request, context.deadline).await
+        raftsearch_forced_recovery::recover_groups(&context.member.recovery, request, context.deadline).await
     }
 
     /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it has none.

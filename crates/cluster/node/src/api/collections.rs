@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{ClusterState, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
@@ -13,7 +14,6 @@ use raftsearch_model::{
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 /// A digest reads all of a replica's data.
 const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);

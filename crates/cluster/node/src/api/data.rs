@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::Command;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
@@ -13,7 +14,6 @@ use raftsearch_runtime::MemoryUse;
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, RequestProgress};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 impl Node {
     /// Reads each document linearizably. The reads are not one snapshot.

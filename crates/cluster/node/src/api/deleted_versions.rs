@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use raftsearch_context::CollectionEntry;
 use raftsearch_model::limits::check_limit;
 use raftsearch_model::{
     ChangesRequest, ExportedVersion, FeedStart, FormatVersion, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest,
@@ -10,7 +11,6 @@ use raftsearch_model::{
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 impl Node {
     /// Returns the next page of the external versions of a collection's deleted documents.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, DeletionProgress, DeletionRecords, is_fenced};
 use raftsearch_metadata::{ClusterState, RequestId};
 use raftsearch_model::{
@@ -15,7 +16,6 @@ use super::requests::create_committed_error;
 use super::synonyms::plan_synonyms;
 use super::{Access, Context, RequestScope, create_not_found_error};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 impl Node {
     /// Deletes the documents that match the tenant, text and filter of `request`.

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
     Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
@@ -13,7 +14,6 @@ use raftsearch_shard::WriteOrigin;
 
 use super::{Access, Context, depends_on_collection};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 type Entry = std::sync::Arc<CollectionEntry>;
 

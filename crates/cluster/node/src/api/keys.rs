@@ -49,7 +49,7 @@ impl Node {
         let has_lease = context.member.key_lease.is_valid(context.member.runtime.now());
         match find_locally() {
             Some(key) if has_lease => return Ok(Some(key)),
-            Some(_) if runtime.timeout_at(deadline, context.member.renew_key_lease()).await == Ok(true) => {}
+            Some(_) if runtime.timeout_at(deadline, context.member.key_lease.renew_key_lease()).await == Ok(true) => {}
             Some(_) => return Err(context.create_metadata_error()),
             None => context.sync_catalog().await?,
         }
@@ -101,7 +101,7 @@ impl Node {
         let result = context.commit_request(plan).await;
         // A key that does not exist may be one whose revocation has not returned.
         if result.as_ref().err().is_none_or(|error| error.code == ErrorCode::NotFound) {
-            context.member.wait_until_revocations_hold(context.deadline).await?;
+            context.member.key_lease.wait_until_revocations_hold(context.deadline).await?;
         }
         result
     }

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_admission::{Access, Permit};
+use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest};
@@ -30,7 +31,6 @@ use raftsearch_runtime::Instant;
 pub use self::progress::RequestProgress;
 pub use self::requests::RequestScope;
 use crate::Node;
-use crate::catalog::CollectionEntry;
 use crate::member::Member;
 
 /// The timeout of a request that changes or describes collections or nodes.

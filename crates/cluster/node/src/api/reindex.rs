@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{
     ClusterState, Collection, Command, Outcome, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
@@ -15,7 +16,6 @@ use super::capacity::{check_copy_space, check_replica_memory};
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 impl Node {
     /// Begins to copy a collection into new shards, unless it has the requested settings or is being copied to them.

@@ -3,12 +3,12 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{ClusterState, Command, SynonymChange};
 use raftsearch_model::{CollectionId, FormatVersion, Result, SynonymPage, SynonymSet};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
-use crate::catalog::CollectionEntry;
 
 impl Node {
     /// Returns the synonyms of `tenant`. It is linearizable, and this node's later searches use at least these.

@@ -4,12 +4,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
+use raftsearch_context::{LocalReplica, PROPOSAL_TIMEOUT};
 use raftsearch_model::FormatVersion;
 use raftsearch_multiraft::GroupId;
 use raftsearch_shard::Command;
 
-use super::PROPOSAL_TIMEOUT;
-use crate::catalog::LocalReplica;
 use crate::member::Member;
 use crate::upgrade::Initiator;
 
@@ -23,7 +22,7 @@ const REWRITE_PAUSE_FACTOR: u32 = 3;
 
 /// Records the cluster version on the disk and, on the metadata leader, raises it once every member allows that.
 pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
-    let (recovery, mut last_result) = (member.multiraft.get_recovery(), Ok(()));
+    let (identity, mut last_result) = (member.multiraft.get_identity(), Ok(()));
     let mut recorded_version = None;
     loop {
         let version = member.catalog.get_cluster_version();
@@ -31,7 +30,7 @@ pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
         if version >= FormatVersion::V3 && member.config.tuning.uses_relays {
             member.multiraft.get_transport().enable_relays();
         }
-        if recorded_version != Some(version) && recovery.raise_cluster_version(version).await {
+        if recorded_version != Some(version) && identity.raise_cluster_version(version).await {
             tracing::info!("the cluster is at version {version}");
             recorded_version = Some(version);
         }

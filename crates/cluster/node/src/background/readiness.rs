@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
+use raftsearch_context::{LocalReplica, fetch_read_index};
+use raftsearch_coordinator::LeaderFailure;
 use raftsearch_coordinator::protocol::LeaderAction;
-use raftsearch_coordinator::{GroupRoute, LeaderFailure, Placement};
 use raftsearch_metadata::{ClusterState, ShardPlacement};
-use raftsearch_model::{DocumentKey, LogIndex};
 use raftsearch_multiraft::GroupId;
 
-use super::{PROPOSAL_TIMEOUT, registration};
-use crate::catalog::LocalReplica;
+use super::registration;
 use crate::member::Member;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a node waits for the registration of the other founders.
-const FOUNDER_TIMEOUT: Duration = Duration::from_secs(3);
+const INITIAL_MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long after its start a node waits for cold replicas. It then coordinates searches through other nodes' replicas.
 const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that follows the metadata waits for a shard that has no leader, or whose snapshot does not fit. That may
@@ -26,11 +25,11 @@ pub(super) async fn wait_until_rejoined(member: &Member) {
     let mut leader_deadline = start_time + LEADER_TIMEOUT;
     loop {
         let (state, now) = (member.catalog.get_state(), member.runtime.now());
-        let awaits_founders =
-            now < start_time + FOUNDER_TIMEOUT && !state.nodes.values().all(|record| record.is_registered);
+        let awaits_initial_members =
+            now < start_time + INITIAL_MEMBER_TIMEOUT && !state.nodes.values().all(|record| record.is_registered);
         let awaits_warmup = now < start_time + WARMUP_TIMEOUT
             && member.catalog.list_local_replicas().iter().any(|replica| replica.handle.is_cold());
-        if awaits_founders || awaits_warmup || !has_rejoined_metadata_group(member, &state) {
+        if awaits_initial_members || awaits_warmup || !has_rejoined_metadata_group(member, &state) {
             leader_deadline = now + LEADER_TIMEOUT;
         } else {
             let shards = list_recovering_shards(member, &state);
@@ -85,23 +84,4 @@ fn is_voter_without_space(member: &Member, group: GroupId) -> bool {
 
 async fn is_leaderless(member: &Member, group: GroupId, placement: &ShardPlacement) -> bool {
     matches!(fetch_read_index(member, group, placement, LeaderAction::ReadIndex).await, Err(LeaderFailure::NoQuorum))
-}
-
-pub(super) async fn fetch_read_index(
-    member: &Member,
-    group: GroupId,
-    placement: &ShardPlacement,
-    action: LeaderAction,
-) -> Result<LogIndex, LeaderFailure> {
-    let route = GroupRoute::new(group.0);
-    route.set_placement(Placement { nodes: placement.iter_nodes().collect(), ..Placement::default() });
-    let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
-    let result = member.coordinator.call_leader(&route, action, deadline).await;
-    result.map(|reply| reply.index)
-}
-
-/// Returns a read whose reply has a read index and proves that the leader has the shard's documents. A damaged replica
-/// can lead, and gives a plain read index without them.
-pub(super) fn create_document_probe() -> LeaderAction {
-    LeaderAction::Get(DocumentKey::new("", ""))
 }

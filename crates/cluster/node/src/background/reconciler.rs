@@ -5,15 +5,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use raftsearch_context::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
 use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
+use raftsearch_forced_recovery::REPLAY_POLL_INTERVAL;
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
 use raftsearch_model::{FormatVersion, NodeId, ShardId, get_epoch};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
-use crate::catalog::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
 use crate::member::Member;
-use crate::recovery::REPLAY_POLL_INTERVAL;
 
 pub(super) async fn follow_changes(member: &Member) -> Infallible {
     let mut subscription = member.multiraft.subscribe();
@@ -31,7 +31,7 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
         let snapshot = member.catalog.snapshot.load_full();
         follow_groups(member, &snapshot, &changed_groups);
         if is_caught_up {
-            member.multiraft.get_recovery().mark_members_complete();
+            member.multiraft.get_identity().mark_members_complete();
         }
         // A target from before a forced recovery of the metadata can have a higher version than all later ones.
         let has_catalog_epoch = |handle: &&Arc<ReplicaHandle>| {
@@ -98,7 +98,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
 }
 
 fn follow_nodes(member: &Member, state: &ClusterState) {
-    let recovery = member.multiraft.get_recovery();
+    let recovery = member.multiraft.get_identity();
     for (&node, record) in state.nodes.iter().filter(|&(&node, _)| node != member.config.id) {
         recovery.add_peer(node, &record.address);
     }
@@ -232,7 +232,7 @@ fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: 
 }
 
 fn create_groups(member: &Member, state: &ClusterState, collection: &Collection) {
-    let identity = (member.config.id, member.multiraft.get_recovery().get_disk_id());
+    let identity = (member.config.id, member.multiraft.get_identity().get_disk_id());
     for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
         if placement.initial_members.contains(&identity) && member.multiraft.get_replica(group).is_none() {
             let descriptor = create_descriptor(state, collection, shard);

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use raftsearch_context::PROPOSAL_TIMEOUT;
 use raftsearch_metadata::{ClusterState, Command, Outcome, decode_outcome};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::LeaderAction;
 use raftsearch_protocol::services::REGISTRATION_SERVICE;
 use raftsearch_transport::Lane;
 
-use super::PROPOSAL_TIMEOUT;
 use crate::member::Member;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -16,13 +16,13 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Whether `state` lists this node with its present disk.
 pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
-    let disk = member.multiraft.get_recovery().get_disk_id();
+    let disk = member.multiraft.get_identity().get_disk_id();
     state.nodes.get(&member.config.id).is_some_and(|record| record.is_registered && record.disk == disk)
 }
 
 /// Completes when the node has left the cluster. A removed node no longer receives the log, so it learns of its removal
 /// from the answer to a registration. It registers at each start, and whenever it may have been removed.
-pub(super) async fn stay_registered(member: &Member) {
+pub(super) async fn maintain_registration(member: &Member) {
     let mut must_register = true;
     loop {
         if must_register {
@@ -51,7 +51,7 @@ pub(super) async fn stay_registered(member: &Member) {
 fn has_recovered_group(member: &Member) -> bool {
     let multiraft = &member.multiraft;
     let mut handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
-    member.catalog.get_state().removed_nodes.get(&member.config.id) == Some(&multiraft.get_recovery().get_disk_id())
+    member.catalog.get_state().removed_nodes.get(&member.config.id) == Some(&multiraft.get_identity().get_disk_id())
         && handles.any(|handle| match handle.get_group() {
             GroupId::METADATA => handle.get_configuration().is_voter(handle.get_replica_id()),
             _ => handle.is_leader(),
@@ -60,7 +60,7 @@ fn has_recovered_group(member: &Member) -> bool {
 
 /// Proposes the registration to the metadata leader or, if this node cannot reach that, through a random peer.
 async fn register_node(member: &Member) -> Option<Outcome> {
-    let recovery = member.multiraft.get_recovery();
+    let recovery = member.multiraft.get_identity();
     let command = Command::RegisterNode {
         node: member.config.id,
         address: recovery.get_advertise_address().to_owned(),

@@ -1,7 +1,7 @@
 //! The header in which a `DELETE` names the kind of resource that it is meant for.
 //!
 //! Clients and proxies resolve `..` in a path, so the deletion of the document `..` can arrive as that of its collection.
-//! No id can change a header. See journal/safe-deletions.md.
+//! No id can change a header. See journal/design/safe-deletions.md.
 
 use axum::http::Method;
 use axum::http::request::Parts;

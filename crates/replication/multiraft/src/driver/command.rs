@@ -14,7 +14,7 @@ use crate::shared::Reservation;
 use crate::snapshot::{Fetch, Snapshot};
 use crate::tail::ProposalSender;
 use crate::{
-    Configuration, EpochStart, ForcedRecoveryError, GroupId, Member, ReadError, ReplicaHandle, ReplicaId, Target,
+    Configuration, EpochStart, ForcedRecoveryError, GroupId, GroupMember, ReadError, ReplicaHandle, ReplicaId, Target,
 };
 
 pub(crate) type ReadSender = oneshot::Sender<Result<LogIndex, ReadError>>;
@@ -80,7 +80,7 @@ pub(crate) enum Command {
     FinishWalRead(WalRead),
     LeaseSnapshot {
         group: GroupId,
-        recipient: Member,
+        recipient: GroupMember,
         min_index: LogIndex,
         sender: oneshot::Sender<Snapshot>,
     },

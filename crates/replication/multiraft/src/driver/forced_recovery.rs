@@ -54,20 +54,20 @@ impl Driver {
 
     /// Finishes the recoveries whose checkpoint is complete and intact.
     pub(super) fn continue_forced_recoveries(&mut self) {
-        for (id, mut recovery) in std::mem::take(&mut self.forced_recoveries) {
+        for (id, mut identity) in std::mem::take(&mut self.forced_recoveries) {
             let Some(group) = self.groups.get(&id).filter(|group| group.handle.is_halted()) else { continue };
             let start = || start_verification(group.handle.clone(), group.get_checkpoint().clone());
             let is_verified = group.is_fully_checkpointed()
-                && recovery.verification.get_or_insert_with(start).try_recv() != Err(TryRecvError::Empty);
+                && identity.verification.get_or_insert_with(start).try_recv() != Err(TryRecvError::Empty);
             if group.handle.is_damaged() {
-                let _ = recovery.sender.send(Err(ForcedRecoveryError::Damaged));
+                let _ = identity.sender.send(Err(ForcedRecoveryError::Damaged));
             } else if is_verified {
-                let ForcedRecovery { start, sender, .. } = recovery;
+                let ForcedRecovery { start, sender, .. } = identity;
                 let (previous, target) = (group.get_checkpoint(), group.get_target().clone());
                 let checkpoint = create_epoch_checkpoint(&self.context.shared, start, previous.state.clone(), target);
                 self.start_epoch(id, group.handle.get_descriptor().clone(), checkpoint, previous.index, sender);
             } else {
-                self.forced_recoveries.insert(id, recovery);
+                self.forced_recoveries.insert(id, identity);
             }
         }
     }

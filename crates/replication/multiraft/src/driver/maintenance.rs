@@ -12,10 +12,10 @@ use super::Driver;
 use super::disk_monitor::DiskMonitor;
 use super::wal_limits::WalLimits;
 use crate::GroupId;
-use crate::group::{Group, Horizons, QUIESCENCE_DELAY_TICKS};
+use crate::group::{CompactionLimits, Group, QUIESCENCE_DELAY_TICKS};
 use crate::log_writer::BatchNumber;
 use crate::shared::Shared;
-use crate::wire::NodeHealth;
+use crate::wire::ReportedHealth;
 
 /// The transfers to preferred leaders that start in one tick. Each delays its group's writes by one election.
 const TRANSFERS_PER_TICK: usize = 16;
@@ -213,7 +213,7 @@ impl Driver {
         let own_node = declines_leadership.then_some(context.shared.node);
         *self.registry.degraded_nodes.lock() = context.peers.iter_degraded_peers().chain(own_node).collect();
         *self.registry.full_peers.lock() = context.peers.iter_full_peers().collect();
-        let health = NodeHealth { declines_leadership, is_disk_full, delays_bulk_writes };
+        let health = ReportedHealth { declines_leadership, is_disk_full, delays_bulk_writes };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;
         }
@@ -249,7 +249,7 @@ impl Driver {
         log.get_end_position().saturating_sub(log.get_byte_count()) < self.maintenance.purge_position
     }
 
-    fn compute_horizons(&self) -> Horizons {
+    fn compute_compaction_limits(&self) -> CompactionLimits {
         let (tuning, writer) = (&self.context.shared.tuning, &self.context.writer);
         let end_position = writer.get_log().get_end_position();
         // A full disk gets its space back first from the entries that only lagging followers need.
@@ -272,7 +272,7 @@ impl Driver {
             self.context.tick >= self.maintenance.purge_tick + PURGE_QUORUM_TIMEOUTS * self.context.quorum_ticks;
         // A purge cannot end before the entries of a damaged replica are written again, in up to two copies.
         let purge_budget_bytes = if is_purging { self.context.space.headroom_bytes.max(0) as u64 / 2 } else { 0 };
-        Horizons {
+        CompactionLimits {
             checkpoint_position: end_position.saturating_sub(checkpoint_bytes).max(purge_position),
             retention_position: end_position.saturating_sub(limits.retained_bytes).max(purge_position),
             backlog_retention_position: end_position.saturating_sub(tuning.retained_wal_bytes).max(purge_position),
@@ -312,25 +312,25 @@ impl Driver {
         if let Some(position) = unmirrored_end.filter(|&position| position > self.maintenance.purge_position) {
             self.purge_below(position);
         }
-        let mut horizons = self.compute_horizons();
+        let mut limits = self.compute_compaction_limits();
         let writer = &self.context.writer;
         if let Some((_, sequence)) = self.maintenance.pending_release.take_if(|(batch, _)| writer.is_durable(*batch)) {
             writer.get_log().release_below(sequence);
         }
         // Records that the driver has not yet seen as durable have no location in any group.
         let mut needed_sequence = writer.get_durable_sequence() + 1;
-        needed_sequence = needed_sequence.min(self.maintain_tombstones(if horizons.may_rewrite {
-            horizons.retention_position
+        needed_sequence = needed_sequence.min(self.maintain_tombstones(if limits.may_rewrite {
+            limits.retention_position
         } else {
             0
         }));
         self.maintenance.cache_bytes = 0;
         for group in self.groups.values_mut() {
-            group.evict_entries(&horizons);
-            needed_sequence = needed_sequence.min(group.maintain_log(&mut self.context, &mut horizons));
+            group.evict_entries(&limits);
+            needed_sequence = needed_sequence.min(group.maintain_log(&mut self.context, &mut limits));
             self.maintenance.cache_bytes += group.get_cache_bytes();
         }
-        if horizons.may_rewrite {
+        if limits.may_rewrite {
             self.maintenance.rewrite_tick = self.context.tick;
             self.maintenance.rewrite_bytes = Some(self.context.writer.get_written_bytes());
         }

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use raftsearch_identity::NodeIdentity;
 use raftsearch_model::NodeId;
-use raftsearch_recovery::Recovery;
 use raftsearch_runtime::{HashMap, Instant};
 use raftsearch_transport::Lane;
 use raftsearch_wal::RecordLocation;
@@ -36,7 +36,7 @@ use crate::peers::Peers;
 use crate::shared::{Registry, Shared};
 use crate::snapshot::Snapshot;
 use crate::wire::{Body, Envelope, FrameHeader};
-use crate::{GroupId, Member, ProposeError};
+use crate::{GroupId, GroupMember, ProposeError};
 
 /// The commands of one iteration. The limit keeps a flood from delaying ticks and finished WAL batches.
 const MAX_COMMANDS_PER_ITERATION: usize = 1024;
@@ -71,11 +71,11 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    pub fn new(shared: Arc<Shared>, registry: Arc<Registry>, recovery: &Recovery) -> Self {
+    pub fn new(shared: Arc<Shared>, registry: Arc<Registry>, identity: &NodeIdentity) -> Self {
         let (tuning, now) = (&shared.tuning, shared.runtime.now());
         let context = Context {
-            writer: LogWriter::new(shared.runtime.clone(), recovery.get_log().clone()),
-            peers: Peers::new(recovery.clone(), tuning),
+            writer: LogWriter::new(shared.runtime.clone(), identity.get_log().clone()),
+            peers: Peers::new(identity.clone(), tuning),
             space: shared.disk_budget.get_status(),
             write_allowance_bytes: None,
             oversized_append: None,
@@ -104,7 +104,7 @@ impl Driver {
             is_isolated: false,
             tombstones: Tombstones::default(),
             directory_users: HashMap::default(),
-            fetches: Fetches::new(&shared, recovery.get_transport().clone()),
+            fetches: Fetches::new(&shared, identity.get_transport().clone()),
             forced_recoveries: BTreeMap::new(),
             maintenance: Maintenance::new(&shared),
             pacing: Pacing::new(tuning.max_batch_interval),
@@ -301,12 +301,12 @@ impl Driver {
         }
         while !envelopes.is_empty() {
             let envelope = Envelope::decode(&mut envelopes)?;
-            self.receive_message(Member { replica: envelope.from, node, disk }, envelope);
+            self.receive_message(GroupMember { replica: envelope.from, node, disk }, envelope);
         }
         Ok(())
     }
 
-    fn receive_message(&mut self, sender: Member, envelope: Envelope) {
+    fn receive_message(&mut self, sender: GroupMember, envelope: Envelope) {
         match (self.groups.get_mut(&envelope.group), &envelope.body) {
             (Some(group), Body::RemovalInquiry) => {
                 group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);

@@ -3,7 +3,7 @@
 //! An unbatched write wakes about 20 threads across its replicas, which costs more CPU than applying it. On a busy node
 //! the driver therefore works in rounds, each with one `fdatasync` and one frame per peer. A node is busy if tasks wait
 //! for its workers, or if a steady stream of writes competes with reads. An idle node adds no delay, and neither does
-//! one that serves only a few writers. See `journal/write-path.md`.
+//! one that serves only a few writers. See `journal/design/write-path.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use super::{Context, Group};
 use crate::record::StoredCheckpoint;
-use crate::{Member, ReplicaId};
+use crate::{GroupMember, ReplicaId};
 
 /// A lease on a checkpoint ends after this many quorum timeouts without a read.
 const LEASE_QUORUM_TIMEOUTS: u64 = 30;
@@ -18,7 +18,7 @@ const LEASE_QUORUM_TIMEOUTS: u64 = 30;
 const CHECKPOINT_QUORUM_TIMEOUTS: u64 = 120;
 
 /// The limits of one maintenance pass. The positions are WAL byte positions.
-pub(crate) struct Horizons {
+pub(crate) struct CompactionLimits {
     /// Entries below this position need a checkpoint.
     pub checkpoint_position: u64,
     /// Records below this position are compacted or written again, unless a live follower needs them.
@@ -159,7 +159,7 @@ impl Group {
     pub fn lease_checkpoint(
         &mut self,
         context: &Context,
-        recipient: &Member,
+        recipient: &GroupMember,
         min_index: LogIndex,
     ) -> Option<Arc<StoredCheckpoint>> {
         // This check binds the replica id to its disk.
@@ -194,13 +194,13 @@ impl Group {
     }
 
     /// Evicts the entries that were applied and durable one tick ago, unless a replicating follower still needs them.
-    pub fn evict_entries(&mut self, horizons: &Horizons) {
+    pub fn evict_entries(&mut self, limits: &CompactionLimits) {
         let durable_index = self.handle.get_applied_index().min(self.raft.raft_log.applied);
         let mut index = std::mem::replace(&mut self.evictable_index, durable_index);
         if index < self.raft.store().get_first_cached_index() || self.handle.is_damaged() {
             return;
         }
-        if self.is_leader() && !horizons.is_cache_full {
+        if self.is_leader() && !limits.is_cache_full {
             let replicating = self.raft.prs().iter().filter(|(_, progress)| progress.state == ProgressState::Replicate);
             index = replicating.map(|(_, progress)| progress.matched).fold(index, LogIndex::min);
         }
@@ -208,35 +208,35 @@ impl Group {
     }
 
     /// Lets the WAL advance past this group. Returns the lowest sequence that the group still needs.
-    pub fn maintain_log(&mut self, context: &mut Context, horizons: &mut Horizons) -> Sequence {
+    pub fn maintain_log(&mut self, context: &mut Context, limits: &mut CompactionLimits) -> Sequence {
         let lease_ticks = LEASE_QUORUM_TIMEOUTS * context.quorum_ticks;
         let is_expired = |lease: &mut Lease| context.tick - lease.renewal_tick > lease_ticks;
         if self.checkpoints.leases.extract_if(.., is_expired).count() > 0 {
             self.request_cleanup();
         }
-        self.request_checkpoint_if_due(context, horizons);
-        self.compact_log(context, horizons);
+        self.request_checkpoint_if_due(context, limits);
+        self.compact_log(context, limits);
         // Until its first record is durable, the group depends on the records of its predecessor.
         let Some(record) = self.durability.record_location else { return 0 };
-        if horizons.may_rewrite && context.writer.is_durable(self.durability.record_batch) {
-            self.rewrite_old_records(context, horizons, record.position);
+        if limits.may_rewrite && context.writer.is_durable(self.durability.record_batch) {
+            self.rewrite_old_records(context, limits, record.position);
         }
         let log = self.raft.store();
         log.get_location(log.get_start_index() + 1).map_or(record.sequence, |entry| entry.sequence.min(record.sequence))
     }
 
-    fn request_checkpoint_if_due(&mut self, context: &Context, horizons: &mut Horizons) {
+    fn request_checkpoint_if_due(&mut self, context: &Context, limits: &mut CompactionLimits) {
         let checkpoints = &mut self.checkpoints;
         if self.handle.is_damaged() {
             checkpoints.next_waiters.clear();
             return checkpoints.running_waiters.clear();
         }
         let (checkpoint_index, applied_index) = (checkpoints.newest.index, self.handle.get_applied_index());
-        if checkpoints.is_running || applied_index < checkpoint_index || horizons.checkpoint_budget == 0 {
+        if checkpoints.is_running || applied_index < checkpoint_index || limits.checkpoint_budget == 0 {
             return;
         }
         let oldest_entry = self.raft.store().get_location(checkpoint_index + 1);
-        let is_old = oldest_entry.is_some_and(|location| location.position < horizons.checkpoint_position);
+        let is_old = oldest_entry.is_some_and(|location| location.position < limits.checkpoint_position);
         // The last margin goes to the checkpoints that remove files.
         let space = &context.space;
         let must_yield = space.free_bytes < space.margin_bytes && space.transient_bytes > space.margin_bytes;
@@ -250,7 +250,7 @@ impl Group {
             || !checkpoints.next_waiters.is_empty()
             || (checkpoint_index + 1..=applied_index).contains(&checkpoints.required_index);
         if checkpoints.retry_tick.map_or(is_due, |tick| context.tick >= tick) {
-            horizons.checkpoint_budget -= 1;
+            limits.checkpoint_budget -= 1;
             (checkpoints.is_running, checkpoints.start_tick) = (true, context.tick);
             checkpoints.running_waiters.append(&mut checkpoints.next_waiters);
             self.handle.is_checkpoint_requested.store(true, Release);
@@ -258,9 +258,9 @@ impl Group {
         }
     }
 
-    fn compact_log(&mut self, context: &Context, horizons: &Horizons) {
+    fn compact_log(&mut self, context: &Context, limits: &CompactionLimits) {
         let log = self.raft.store();
-        let mut index = log.find_last_index_below(horizons.retention_position);
+        let mut index = log.find_last_index_below(limits.retention_position);
         if index > log.get_start_index()
             && let Some(leadership) = &self.leadership
         {
@@ -269,7 +269,7 @@ impl Group {
                 leadership.followers.iter().filter(|follower| context.peers.is_reachable(&follower.member));
             let progresses = live_followers.filter_map(|follower| self.raft.prs().get(follower.member.replica));
             index = progresses.map(|progress| progress.matched).fold(index, LogIndex::min);
-            index = index.max(log.find_last_index_below(horizons.limit_position));
+            index = index.max(log.find_last_index_below(limits.limit_position));
         }
         index = index.max(self.checkpoints.unreadable_index).min(self.checkpoints.newest.index);
         let durable_index = self.raft.raft_log.applied;
@@ -277,25 +277,25 @@ impl Group {
     }
 
     /// Writes again what no checkpoint can replace: the replica record, and entries that stay unapplied.
-    fn rewrite_old_records(&mut self, context: &mut Context, horizons: &mut Horizons, record_position: u64) {
+    fn rewrite_old_records(&mut self, context: &mut Context, limits: &mut CompactionLimits, record_position: u64) {
         // A replica record counts a quarter, because nothing else lets the WAL advance past it.
         let record_bytes = self.checkpoints.newest.state.as_ref().map_or(0, |state| state.data.len() as u64 / 4);
-        if record_position < horizons.retention_position && record_bytes <= horizons.rewrite_budget_bytes {
-            horizons.rewrite_budget_bytes -= record_bytes;
+        if record_position < limits.retention_position && record_bytes <= limits.rewrite_budget_bytes {
+            limits.rewrite_budget_bytes -= record_bytes;
             self.write_replica_record(context, false);
         }
         let has_backlog = self.get_cache_bytes() > context.shared.tuning.max_append_bytes;
         let retention_position =
-            if has_backlog { horizons.backlog_retention_position } else { horizons.retention_position };
+            if has_backlog { limits.backlog_retention_position } else { limits.retention_position };
         let first_index = self.checkpoints.newest.index + 1;
         let is_old = |group: &Self| {
             group.raft.store().get_location(first_index).is_some_and(|location| location.position < retention_position)
         };
         let awaits_checkpoint =
-            horizons.is_purging && !self.handle.is_damaged() && self.handle.get_applied_index() >= first_index;
+            limits.is_purging && !self.handle.is_damaged() && self.handle.get_applied_index() >= first_index;
         if is_old(self) && !awaits_checkpoint && first_index >= self.raft.store().get_first_cached_index() {
-            let Some(remainder) = horizons.rewrite_budget_bytes.checked_sub(self.get_cache_bytes()) else { return };
-            horizons.rewrite_budget_bytes = remainder;
+            let Some(remainder) = limits.rewrite_budget_bytes.checked_sub(self.get_cache_bytes()) else { return };
+            limits.rewrite_budget_bytes = remainder;
             self.write_changes(context);
             for (index, entry) in self.raft.store().iter_cached(first_index) {
                 self.write_entry(context, index, entry);

@@ -19,7 +19,7 @@ use raftsearch_runtime::Instant;
 use super::{Context, Group};
 use crate::record::HardState;
 use crate::wire::Position;
-use crate::{Member, ReplicaId};
+use crate::{GroupMember, ReplicaId};
 
 /// The pre-vote interval doubles after each this many attempts, up to 8 times its initial value.
 const ATTEMPTS_PER_BACKOFF_STEP: u32 = 4;
@@ -166,7 +166,7 @@ impl Group {
     }
 
     /// Orders voters: the preferred leader first, and the others so that a failed node's groups spread evenly.
-    pub(super) fn get_leader_rank(&self, member: &Member) -> (bool, u64) {
+    pub(super) fn get_leader_rank(&self, member: &GroupMember) -> (bool, u64) {
         let mixed = (self.id.0 ^ member.replica.rotate_left(32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let hash = (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (self.get_target().preferred_leader != Some(member.node), hash)
@@ -217,7 +217,7 @@ impl Group {
             && has_restarted_voter
             && running_voters.any(|voter| !election.granting_voters.contains(&voter.replica));
         let has_granted =
-            |voter: &Member| voter.replica == self.raft.id || election.granting_voters.contains(&voter.replica);
+            |voter: &GroupMember| voter.replica == self.raft.id || election.granting_voters.contains(&voter.replica);
         let is_timer_running = must_wait && self.configuration.has_quorum(has_granted);
         election.unanimity_start_tick = is_timer_running.then(|| election.unanimity_start_tick.unwrap_or(context.tick));
         let timeout_ticks = UNANIMITY_QUORUM_TIMEOUTS * context.quorum_ticks;
@@ -257,7 +257,7 @@ impl Group {
         }
         let shift = (self.election.attempt_count / ATTEMPTS_PER_BACKOFF_STEP).min(3);
         self.schedule_campaign(context, interval * (2 << shift) + generate_jitter(context, interval));
-        let is_reachable = |voter: &Member| voter.replica == self.raft.id || context.peers.is_reachable(voter);
+        let is_reachable = |voter: &GroupMember| voter.replica == self.raft.id || context.peers.is_reachable(voter);
         if !self.has_quorum_contact(context) && !self.has_survivor_quorum(context, is_reachable) {
             return false;
         }

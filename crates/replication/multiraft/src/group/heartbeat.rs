@@ -12,7 +12,7 @@ use raftsearch_transport::Lane;
 use super::{Action, Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::handle::ABSENT;
 use crate::wire::{Body, Position, SnapshotAdvice};
-use crate::{Member, ReplicaId};
+use crate::{GroupMember, ReplicaId};
 
 impl Group {
     /// Tells the followers a new commit index at once, in order with their entries.
@@ -52,7 +52,7 @@ impl Group {
     pub(super) fn handle_heartbeat(
         &mut self,
         context: &mut Context,
-        leader: Member,
+        leader: GroupMember,
         term: u64,
         commit: Position,
         snapshot: Option<SnapshotAdvice>,
@@ -101,7 +101,7 @@ impl Group {
     }
 
     /// The response travels in the next tick's frame. Its term makes a deposed leader step down.
-    pub(super) fn queue_heartbeat_response(&self, context: &mut Context, leader: &Member) {
+    pub(super) fn queue_heartbeat_response(&self, context: &mut Context, leader: &GroupMember) {
         let is_ready = self.handle.is_ready()
             && !self.handle.is_cold()
             && !self.is_stalled(context)
@@ -114,7 +114,7 @@ impl Group {
     pub(super) fn handle_heartbeat_response(
         &mut self,
         context: &mut Context,
-        sender: Member,
+        sender: GroupMember,
         term: u64,
         commit: Position,
         is_ready: bool,
@@ -134,7 +134,7 @@ impl Group {
 
     /// Halts the group if `commit`, which `peer` has committed, contradicts the local committed log. Only the use of a
     /// rolled-back disk that no peer could detect in time leads there.
-    fn halt_if_diverged(&mut self, context: &mut Context, peer: &Member, commit: Position) -> bool {
+    fn halt_if_diverged(&mut self, context: &mut Context, peer: &GroupMember, commit: Position) -> bool {
         let own = self.get_commit_position();
         let has_diverged = if commit.index >= own.index {
             commit.term < own.term || (commit.index == own.index && commit.term != own.term)

@@ -11,7 +11,7 @@ use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
 use crate::shared::Shared;
 use crate::snapshot::Snapshot;
 use crate::wire::SnapshotAdvice;
-use crate::{Checkpoint, Configuration, EpochStart, ForcedRecoveryError, Member, ReplicaId, Target};
+use crate::{Checkpoint, Configuration, EpochStart, ForcedRecoveryError, GroupMember, ReplicaId, Target};
 
 /// The replica ids of an epoch start at `epoch << REPLICA_EPOCH_SHIFT`, above any id that a lost leader has allocated.
 const REPLICA_EPOCH_SHIFT: u32 = 24;
@@ -29,7 +29,8 @@ impl Group {
     /// reopen its own checkpoint.
     pub(super) fn request_repair(&self, context: &mut Context) {
         let members = self.configuration.iter_members().filter(|_| !self.handle.is_halted());
-        let sources: Vec<&Member> = members.filter(|member| context.peers.get_live_member(member).is_some()).collect();
+        let sources: Vec<&GroupMember> =
+            members.filter(|member| context.peers.get_live_member(member).is_some()).collect();
         let offset = context.shared.runtime.random.generate_u64().checked_rem(sources.len() as u64);
         let source = offset.map_or(context.shared.node, |offset| sources[offset as usize].node);
         context
@@ -119,7 +120,7 @@ pub(crate) fn create_epoch_checkpoint(
     target: Target,
 ) -> StoredCheckpoint {
     let (index, replica) = ((epoch << EPOCH_SHIFT) + index_offset, epoch << REPLICA_EPOCH_SHIFT);
-    let voters = vec![Member { replica, node: shared.node, disk: shared.disk }];
+    let voters = vec![GroupMember { replica, node: shared.node, disk: shared.disk }];
     let configuration = Configuration { index, voters, target, next_replica: replica + 1, ..Configuration::default() };
     // Like the index, the term starts above any that the old epoch can have reached.
     StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state: convert_state(state) }

@@ -9,14 +9,14 @@ use raftsearch_model::{LogIndex, NodeId};
 use super::{Context, Group, QUIESCENT_TICK_INTERVAL};
 use crate::driver::ReadSender;
 use crate::wire::Position;
-use crate::{Configuration, Member, ReplicaId};
+use crate::{Configuration, GroupMember, ReplicaId};
 
 /// A follower counts as responsive while its last heartbeat response is at most this old.
 const RESPONSIVE_TICKS: u64 = QUIESCENT_TICK_INTERVAL + 2;
 
 /// What the leader knows about one other member, besides its progress in `raft-rs`.
 pub(super) struct Follower {
-    pub member: Member,
+    pub member: GroupMember,
     /// The tick of its last heartbeat response, or at which the leader began to track it.
     pub response_tick: u64,
     pub has_answered: bool,
@@ -34,7 +34,7 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    fn new(member: Member, tick: u64) -> Self {
+    fn new(member: GroupMember, tick: u64) -> Self {
         Self {
             member,
             response_tick: tick,
@@ -126,7 +126,7 @@ impl Group {
     }
 
     /// Prefers a caught-up follower, so that the leader's disk and network stay free.
-    pub(super) fn select_snapshot_source(&self, context: &Context, recipient: &Member) -> NodeId {
+    pub(super) fn select_snapshot_source(&self, context: &Context, recipient: &GroupMember) -> NodeId {
         let sources = self.configuration.iter_voters().filter(|voter| {
             ![self.raft.id, recipient.replica].contains(&voter.replica)
                 && self.is_caught_up(context, voter.replica)
@@ -140,7 +140,7 @@ impl Group {
             return;
         }
         let Some(leadership) = &self.leadership else { return };
-        let is_in_contact = |voter: &Member| leadership.is_in_contact(context, voter.replica);
+        let is_in_contact = |voter: &GroupMember| leadership.is_in_contact(context, voter.replica);
         if !self.configuration.has_quorum(is_in_contact) && !self.has_survivor_quorum(context, is_in_contact) {
             tracing::debug!(group = %self.id, term = self.raft.term, "stepping down without a majority");
             return self.raft.become_follower(self.raft.term, INVALID_ID);
@@ -177,7 +177,7 @@ impl Group {
         }
         // An election that waits for this node's slow vote is an outage, and the next leader needs the same disk.
         let can_lead = !is_outgoing && !self.handle.is_damaged() && !self.is_stalled(context);
-        let is_live_peer = |voter: &Member| context.peers.get_live_member(voter).is_some();
+        let is_live_peer = |voter: &GroupMember| context.peers.get_live_member(voter).is_some();
         if context.has_slow_appends && can_lead && !self.configuration.has_quorum(is_live_peer) {
             return;
         }

@@ -8,7 +8,7 @@ use super::{Action, Context, Group};
 use crate::log::LogEntry;
 use crate::log_writer::BatchNumber;
 use crate::wire::{Body, Envelope};
-use crate::{Member, ReplicaId};
+use crate::{GroupMember, ReplicaId};
 
 const MAX_UNLISTED_SENDERS: usize = 8;
 /// A probe is likely to be rejected or repeated, so it carries no more entries than this.
@@ -17,7 +17,7 @@ const MAX_PROBE_BYTES: u64 = 64 << 10;
 /// A message that waits for a WAL batch.
 pub(super) struct HeldMessage {
     batch: BatchNumber,
-    recipient: Member,
+    recipient: GroupMember,
     envelope: Envelope,
 }
 
@@ -30,13 +30,13 @@ fn select_lane(body: &Body) -> Lane {
 }
 
 impl Group {
-    pub(super) fn find_route(&self, replica: ReplicaId) -> Option<&Member> {
+    pub(super) fn find_route(&self, replica: ReplicaId) -> Option<&GroupMember> {
         let find_unlisted = || self.unlisted_senders.iter().find(|member| member.replica == replica);
         self.configuration.find_member(replica).or_else(find_unlisted)
     }
 
     /// Returns whether `sender` has the node and the disk that its replica id is bound to.
-    fn accept_sender(&mut self, sender: Member) -> bool {
+    fn accept_sender(&mut self, sender: GroupMember) -> bool {
         if let Some(member) = self.find_route(sender.replica) {
             return *member == sender;
         }
@@ -48,7 +48,7 @@ impl Group {
     }
 
     /// Handles a message for this replica. Returns whether the group must be processed.
-    pub fn receive(&mut self, context: &mut Context, sender: Member, envelope: Envelope) -> bool {
+    pub fn receive(&mut self, context: &mut Context, sender: GroupMember, envelope: Envelope) -> bool {
         if !self.accept_sender(sender) {
             return false;
         }
@@ -111,7 +111,7 @@ impl Group {
     }
 
     /// Sends a message that depends on nothing in the WAL.
-    pub(super) fn send_now(&self, context: &mut Context, recipient: &Member, lane: Lane, body: Body) {
+    pub(super) fn send_now(&self, context: &mut Context, recipient: &GroupMember, lane: Lane, body: Body) {
         context.peers.send_to_member(recipient, lane, &self.create_envelope(recipient.replica, body));
     }
 

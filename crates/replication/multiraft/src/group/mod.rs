@@ -28,7 +28,7 @@ use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::{Instant, SpaceStatus};
 
 use self::compaction::Checkpoints;
-pub(crate) use self::compaction::Horizons;
+pub(crate) use self::compaction::CompactionLimits;
 use self::election::Election;
 pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
@@ -43,7 +43,7 @@ use crate::peers::Peers;
 use crate::record::ReplicaRecord;
 use crate::shared::Shared;
 use crate::wire::{Position, SnapshotAdvice};
-use crate::{Configuration, DiskId, GroupId, Member, ReplicaHandle, ReplicaId, Target};
+use crate::{Configuration, DiskId, GroupId, GroupMember, ReplicaHandle, ReplicaId, Target};
 
 const MAX_INFLIGHT_APPENDS: usize = 256;
 /// A group is quiescent once it has not been processed for this many ticks.
@@ -143,7 +143,7 @@ pub(crate) struct Group {
     /// The index of the last configuration that made this replica verify its files, and whether they have passed.
     verification: Option<(u64, Arc<AtomicBool>)>,
     /// Recent senders that `configuration` does not list, so that they can be answered.
-    unlisted_senders: Vec<Member>,
+    unlisted_senders: Vec<GroupMember>,
     durability: Durability,
     held_messages: Vec<HeldMessage>,
     checkpoints: Checkpoints,
@@ -379,7 +379,7 @@ impl Group {
     }
 
     fn has_quorum_contact(&self, context: &Context) -> bool {
-        let is_reachable = |member: &Member| member.replica == self.raft.id || context.peers.is_reachable(member);
+        let is_reachable = |member: &GroupMember| member.replica == self.raft.id || context.peers.is_reachable(member);
         match &self.leadership {
             _ if self.handle.is_halted() => false,
             Some(leadership) => self

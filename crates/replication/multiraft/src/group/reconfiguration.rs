@@ -15,10 +15,10 @@ use crate::handle::ABSENT;
 use crate::membership::{ClusterView, is_target_reached, plan_next_configuration};
 use crate::record::{ReplicaRecord, encode_value};
 use crate::wire::Body;
-use crate::{Configuration, DiskId, GroupId, Member, ReplicaId, Target};
+use crate::{Configuration, DiskId, GroupId, GroupMember, ReplicaId, Target};
 
 pub(super) fn create_raft_state(record: &ReplicaRecord) -> RaftState {
-    let list_ids = |members: &[Member]| members.iter().map(|member| member.replica).collect();
+    let list_ids = |members: &[GroupMember]| members.iter().map(|member| member.replica).collect();
     let (configuration, state) = (&record.checkpoint.configuration, record.hard_state);
     RaftState {
         hard_state: raft::eraftpb::HardState {
@@ -38,7 +38,7 @@ pub(super) fn create_raft_state(record: &ReplicaRecord) -> RaftState {
 
 /// Returns the changes that take `raft-rs` from `current` to `next`, which must be one step apart.
 fn list_raft_changes(current: &Configuration, next: &Configuration) -> Vec<ConfChangeV2> {
-    let list_missing = |members: &[Member], others: &[Member], change_type| -> Vec<ConfChangeSingle> {
+    let list_missing = |members: &[GroupMember], others: &[GroupMember], change_type| -> Vec<ConfChangeSingle> {
         let missing = members.iter().filter(|member| !others.contains(member));
         missing.map(|member| ConfChangeSingle { change_type, node_id: member.replica, ..Default::default() }).collect()
     };
@@ -71,7 +71,7 @@ impl ClusterView for LeaderView<'_> {
         self.context.find_disk(node)
     }
 
-    fn is_caught_up(&self, member: &Member) -> bool {
+    fn is_caught_up(&self, member: &GroupMember) -> bool {
         let Group { id, handle, configuration, .. } = self.group;
         let is_node_reported = *id == GroupId::METADATA
             || handle.reported_configuration_index.load(Relaxed) >= configuration.index
@@ -110,7 +110,7 @@ impl Group {
     /// Returns false if `next` has fewer voters, until a quorum of it has stored the entry with its target. In an idle group,
     /// a voter whose disk hangs passes for caught up, and the smaller group might have no majority without it.
     pub(super) fn may_reduce_voters(&self, next: &Configuration) -> bool {
-        let has_stored_target = |voter: &Member| {
+        let has_stored_target = |voter: &GroupMember| {
             self.raft.prs().get(voter.replica).is_some_and(|progress| progress.matched >= self.configuration.index)
         };
         next.voters.len() >= self.configuration.voters.len()
@@ -171,9 +171,10 @@ impl Group {
     }
 
     /// Steps down, and lets the voter with the longest log campaign at once.
-    pub(super) fn resign_to(&mut self, context: &mut Context, voters: &[Member]) {
+    pub(super) fn resign_to(&mut self, context: &mut Context, voters: &[GroupMember]) {
         self.send_heartbeats(context);
-        let get_matched_index = |voter: &&Member| self.raft.prs().get(voter.replica).map(|progress| progress.matched);
+        let get_matched_index =
+            |voter: &&GroupMember| self.raft.prs().get(voter.replica).map(|progress| progress.matched);
         if let Some(successor) = voters.iter().max_by_key(get_matched_index) {
             self.send_now(context, successor, Lane::Control, Body::TimeoutNow);
         }

@@ -12,8 +12,8 @@ use super::{Action, Context, Group};
 use crate::driver::Proposal;
 use crate::handle::ABSENT;
 use crate::log::LogEntry;
-use crate::wire::{Body, Envelope, NodeHealth, SnapshotAdvice};
-use crate::{EntryClass, GroupId, Member, ProposeError, ReplicaId};
+use crate::wire::{Body, Envelope, ReportedHealth, SnapshotAdvice};
+use crate::{EntryClass, GroupId, GroupMember, ProposeError, ReplicaId};
 
 /// Bulk writes wait while the unapplied bytes exceed the headroom divided by this. An entry takes space in the log and
 /// again in a segment, and other leaders fill the same disk at the same time.
@@ -105,7 +105,7 @@ impl Context {
 
 impl Group {
     /// Returns `None` if `member` is not live.
-    fn find_member_health(&self, context: &Context, member: &Member) -> Option<NodeHealth> {
+    fn find_member_health(&self, context: &Context, member: &GroupMember) -> Option<ReportedHealth> {
         if member.replica == self.raft.id {
             return Some(context.peers.own_health);
         }
@@ -114,7 +114,7 @@ impl Group {
 
     fn has_quorum_with_space(&self, context: &Context) -> bool {
         let has_space =
-            |voter: &Member| self.find_member_health(context, voter).is_some_and(|health| !health.is_disk_full);
+            |voter: &GroupMember| self.find_member_health(context, voter).is_some_and(|health| !health.is_disk_full);
         self.configuration.has_quorum(has_space)
     }
 
@@ -216,7 +216,7 @@ impl Group {
         else {
             return false;
         };
-        let is_refusing = |voter: &Member| {
+        let is_refusing = |voter: &GroupMember| {
             leadership
                 .get_follower(voter.replica)
                 .is_some_and(|follower| follower.rejection_count >= MIN_REJECTION_COUNT)

@@ -8,7 +8,7 @@ use raftsearch_transport::Lane;
 
 use super::election::UNANIMITY_QUORUM_TIMEOUTS;
 use super::{Context, Group};
-use crate::Member;
+use crate::GroupMember;
 
 /// A follower lags once it may lack entries that were committed this many quorum timeouts ago. It outlasts a failover.
 const MAX_LAG_QUORUM_TIMEOUTS: u64 = 3;
@@ -93,13 +93,13 @@ impl Group {
     /// Returns whether it did.
     pub(super) fn resign_if_commit_is_stalled(&mut self, context: &mut Context) -> bool {
         let timeout = context.shared.tuning.heartbeat_interval * get_commit_timeout_ticks(context) as u32;
-        let is_transferring = |voter: &Member| {
-            let transport = context.peers.get_recovery().get_transport();
+        let is_transferring = |voter: &GroupMember| {
+            let transport = context.peers.get_identity().get_transport();
             transport
                 .get_last_transfer_time(voter.node, Lane::Replication)
                 .is_some_and(|time| context.now < time + timeout)
         };
-        let is_healthy_follower = |voter: &Member| {
+        let is_healthy_follower = |voter: &GroupMember| {
             self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         };

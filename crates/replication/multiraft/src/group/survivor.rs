@@ -1,4 +1,4 @@
-//! Lets a group replace one of two voters, whose disk is lost. See `journal/few-replicas.md`.
+//! Lets a group replace one of two voters, whose disk is lost. See `journal/design/few-replicas.md`.
 //!
 //! Every majority of two voters includes both, so the survivor's log has every entry that they have committed. The
 //! survivor alone then counts as their majority. It intersects every other one, also if the lost disk returns. Proposals
@@ -22,7 +22,7 @@ use raft::eraftpb::{Message, MessageType};
 use raftsearch_model::{LogIndex, NodeId};
 
 use super::{Context, Group};
-use crate::{Configuration, DiskId, Member};
+use crate::{Configuration, DiskId, GroupMember};
 
 impl Configuration {
     /// Returns the voter that may be replaced without its vote, of `voters` and of `outgoing_voters`. It is one of exactly
@@ -31,19 +31,23 @@ impl Configuration {
         &self,
         find_disk: impl Fn(NodeId) -> Option<DiskId>,
         is_confirmed: impl Fn() -> bool,
-    ) -> [Option<Member>; 2] {
-        let is_lost = |voter: &Member| {
+    ) -> [Option<GroupMember>; 2] {
+        let is_lost = |voter: &GroupMember| {
             let is_member = |disk| self.iter_members().any(|member| (member.node, member.disk) == (voter.node, disk));
             find_disk(voter.node).is_some_and(|disk| disk != voter.disk && (is_member(disk) || is_confirmed()))
         };
         [&self.voters, &self.outgoing_voters]
-            .map(|voters| <[Member; 2]>::try_from(&voters[..]).ok()?.into_iter().find(is_lost))
+            .map(|voters| <[GroupMember; 2]>::try_from(&voters[..]).ok()?.into_iter().find(is_lost))
     }
 
     /// Returns whether there are `lost_voters`, and the voters that satisfy `predicate` are a quorum without them. In the
     /// other half of a joint configuration, a lost voter counts as absent.
-    pub fn has_survivor_quorum(&self, lost_voters: [Option<Member>; 2], predicate: impl Fn(&Member) -> bool) -> bool {
-        let has_majority = |(voters, lost): (&Vec<Member>, Option<Member>)| {
+    pub fn has_survivor_quorum(
+        &self,
+        lost_voters: [Option<GroupMember>; 2],
+        predicate: impl Fn(&GroupMember) -> bool,
+    ) -> bool {
+        let has_majority = |(voters, lost): (&Vec<GroupMember>, Option<GroupMember>)| {
             let count = voters.iter().filter(|&voter| lost == Some(*voter) || predicate(voter)).count();
             voters.is_empty() || count * 2 > voters.len()
         };
@@ -55,7 +59,7 @@ impl Configuration {
 impl Group {
     /// Notes that the replica has every committed entry.
     pub(super) fn confirm_log_is_current(&self, context: &Context) {
-        self.handle.confirmed_other_disk_count.store(context.peers.get_recovery().count_other_disks(), Relaxed);
+        self.handle.confirmed_other_disk_count.store(context.peers.get_identity().count_other_disks(), Relaxed);
     }
 
     /// Takes over the confirmation of `previous`, whose log this replica continues in the same process.
@@ -66,18 +70,18 @@ impl Group {
     /// Confirms the empty log of a new group if the disks of the other voters have checked this process.
     pub fn confirm_initial_log(&self, context: &Context) {
         let has_checked =
-            |voter: &Member| voter.replica == self.raft.id || context.peers.known_disks.contains(&voter.disk);
+            |voter: &GroupMember| voter.replica == self.raft.id || context.peers.known_disks.contains(&voter.disk);
         if self.configuration.voters.iter().all(has_checked) {
             self.confirm_log_is_current(context);
         }
     }
 
-    pub(super) fn list_lost_voters(&self, context: &Context) -> [Option<Member>; 2] {
-        let is_confirmed = || self.handle.is_confirmed_current(context.peers.get_recovery());
+    pub(super) fn list_lost_voters(&self, context: &Context) -> [Option<GroupMember>; 2] {
+        let is_confirmed = || self.handle.is_confirmed_current(context.peers.get_identity());
         self.configuration.list_lost_voters(|node| context.find_disk(node), is_confirmed)
     }
 
-    pub(super) fn has_survivor_quorum(&self, context: &Context, predicate: impl Fn(&Member) -> bool) -> bool {
+    pub(super) fn has_survivor_quorum(&self, context: &Context, predicate: impl Fn(&GroupMember) -> bool) -> bool {
         self.configuration.has_survivor_quorum(self.list_lost_voters(context), predicate)
     }
 
@@ -87,7 +91,7 @@ impl Group {
             (StateRole::PreCandidate, MessageType::MsgRequestPreVoteResponse, 1),
             (StateRole::Candidate, MessageType::MsgRequestVoteResponse, 0),
         ] {
-            let has_voted = |voter: &Member| self.raft.prs().votes().get(&voter.replica) == Some(&true);
+            let has_voted = |voter: &GroupMember| self.raft.prs().votes().get(&voter.replica) == Some(&true);
             if self.raft.state == state && self.is_log_durable() && self.has_survivor_quorum(context, has_voted) {
                 let (to, term) = (self.raft.id, self.raft.term + term_offset);
                 for voter in self.list_lost_voters(context).into_iter().flatten() {
@@ -107,7 +111,7 @@ impl Group {
         }
         self.handle.update_tail(|tail| tail.abandon_proposals_above(self.raft.raft_log.committed));
         let get_matched_index =
-            |voter: &Member| self.raft.prs().get(voter.replica).map_or(0, |progress| progress.matched);
+            |voter: &GroupMember| self.raft.prs().get(voter.replica).map_or(0, |progress| progress.matched);
         let is_replicated =
             |&index: &LogIndex| self.has_survivor_quorum(context, |voter| get_matched_index(voter) >= index);
         let index = self.configuration.iter_voters().map(get_matched_index).filter(is_replicated).max().unwrap_or(0);

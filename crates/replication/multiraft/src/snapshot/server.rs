@@ -12,7 +12,7 @@ use super::{Chunk, Operation, RateLimiter, SnapshotCall, decode_message, encode_
 use crate::driver::Command;
 use crate::shared::Shared;
 use crate::wire::SNAPSHOT_SERVICE;
-use crate::{GroupId, Member, ReplicaHandle, ReplicaId};
+use crate::{GroupId, GroupMember, ReplicaHandle, ReplicaId};
 
 struct Server {
     shared: Arc<Shared>,
@@ -39,7 +39,7 @@ impl Server {
         let response = match operation {
             Operation::Lease { disk, min_index } => {
                 let (sender, receiver) = oneshot::channel();
-                let recipient = Member { replica, node, disk };
+                let recipient = GroupMember { replica, node, disk };
                 self.shared.send(Command::LeaseSnapshot { group, recipient, min_index, sender });
                 encode_message(&receiver.await.ok())
             }

@@ -35,7 +35,8 @@ fn crash_at_every_operation(path_substring: &str, scenario: impl AsyncFn(&Cluste
 
 /// Checks that node 3 recovers with its own disk and its own files, not through a repair.
 async fn check_restart(cluster: &Cluster) {
-    let founder_disk = cluster.find_node(1).unwrap().get_recovery().get_genesis().founders[&3].disk_id;
+    let initial_member_disk =
+        cluster.find_node(1).unwrap().get_identity().get_bootstrap_record().initial_members[&3].disk_id;
     cluster.start(3);
     let is_ready = || {
         let replica = cluster.find_replica(3, GROUP);
@@ -43,7 +44,7 @@ async fn check_restart(cluster: &Cluster) {
     };
     cluster.wait_until("node 3 is ready", is_ready).await;
     cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
-    assert_eq!(cluster.find_node(3).unwrap().get_recovery().get_disk_id(), founder_disk);
+    assert_eq!(cluster.find_node(3).unwrap().get_identity().get_disk_id(), initial_member_disk);
 }
 
 async fn write_large_commands(cluster: &Cluster, count: usize) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_multiraft::{
-    DiskId, GroupId, MultiRaft, MultiRaftConfig, ProposeError, RecoveryConfig, ReplicaHandle, Target, Tuning,
+    DiskId, GroupId, IdentityConfig, MultiRaft, MultiRaftConfig, ProposeError, ReplicaHandle, Target, Tuning,
 };
 use raftsearch_simulation::{Host, Simulation, initialize_logging};
 
@@ -83,14 +83,14 @@ impl Cluster {
     pub fn start(&self, node: u64) {
         self.nodes.lock().remove(&node);
         let runtime = self.get_host(node).start();
-        let recovery = RecoveryConfig {
+        let identity = IdentityConfig {
             node_id: node,
             data_directory: "/data".into(),
             listen_address: format!("n{node}:7801"),
             initial_cluster: self.list_nodes().map(|node| (node, format!("n{node}:7801"))).collect(),
-            ..RecoveryConfig::default()
+            ..IdentityConfig::default()
         };
-        let config = MultiRaftConfig { recovery, tuning: self.tuning.clone() };
+        let config = MultiRaftConfig { identity, tuning: self.tuning.clone() };
         let (nodes, plans) = (self.nodes.clone(), self.plans.clone());
         runtime.clone().spawn(async move {
             let factory = Arc::new(ListFactory { runtime: runtime.clone() });
@@ -107,7 +107,7 @@ impl Cluster {
             };
             tokio::select! {
                 biased;
-                () = multi_raft.get_recovery().wait_until_disk_rejected() => runtime.tasks.abort_process("disk rejected"),
+                () = multi_raft.get_identity().wait_until_disk_rejected() => runtime.tasks.abort_process("disk rejected"),
                 _ = repeat_plans => {}
             }
         });
@@ -141,7 +141,7 @@ impl Cluster {
     }
 
     pub fn create_group(&self, group: GroupId, nodes: &[u64], preferred_leader: u64) {
-        let get_disk = |node| self.find_node(node).unwrap().get_recovery().get_disk_id();
+        let get_disk = |node| self.find_node(node).unwrap().get_identity().get_disk_id();
         let members = nodes.iter().map(|&node| (node, get_disk(node))).collect();
         self.update_plan(group, GroupPlan { members, preferred_leader, target: None });
     }

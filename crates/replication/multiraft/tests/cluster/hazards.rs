@@ -216,7 +216,7 @@ fn malformed_frames_are_dropped() {
                 0 => vec![START_GROUP_TAG; 1 << 20],
                 _ => (0..generator.random_range(0..60)).map(|_| generator.random::<u8>() >> (round % 8)).collect(),
             };
-            let watermark = sender.get_recovery().create_watermark(1).unwrap();
+            let watermark = sender.get_identity().create_watermark(1).unwrap();
             let frame = [&watermark[..], &[1, 0], &body].concat();
             sender.get_transport().send(1, Lane::Replication, FRAME_SERVICE, &frame).unwrap();
             sender.get_transport().send(1, Lane::Bulk, SNAPSHOT_SERVICE, &[&[1], &body[..]].concat()).unwrap();

@@ -1,6 +1,6 @@
 //! Outdated disks that no watermark exposes, in elections and in the repair of two replicas.
 
-use raftsearch_multiraft::{ProposeError, RecoveryConfig, Tuning};
+use raftsearch_multiraft::{IdentityConfig, ProposeError, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{DiskImage, LinkConditions};
 
@@ -214,14 +214,14 @@ fn a_paused_process_whose_disk_was_replaced_meanwhile_is_no_survivor() {
         cluster.get_host(2).pause();
         cluster.sleep(5_000).await;
         let replacement = cluster.simulation.add_host("replacement");
-        let config = RecoveryConfig {
+        let config = IdentityConfig {
             node_id: 2,
             data_directory: "/data".into(),
             listen_address: "replacement:7801".into(),
             join_addresses: vec!["n3:7801".into()],
-            ..RecoveryConfig::default()
+            ..IdentityConfig::default()
         };
-        let startup = raftsearch_recovery::Startup::open(replacement.start(), config);
+        let startup = raftsearch_identity::Startup::open(replacement.start(), config);
         replacement.run(async { drop(startup.await.unwrap().finish().await.unwrap()) }).await;
         cluster.sleep(1_000).await;
         replacement.kill();

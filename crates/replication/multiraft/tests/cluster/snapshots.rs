@@ -233,7 +233,7 @@ fn retries_of_failed_checkpoints_do_not_keep_a_disk_from_counting_as_full() {
         cluster.write_many(GROUP, 300).await;
         // The headroom is just below zero, and a checkpoint would free more than that.
         host.get_disk().set_available_bytes(Some((192 << 20) - 1000));
-        let log = cluster.find_node(3).unwrap().get_recovery().get_log().clone();
+        let log = cluster.find_node(3).unwrap().get_identity().get_log().clone();
         cluster.wait_until("the disk is full", || log.is_disk_full()).await;
     });
 }

@@ -38,7 +38,7 @@ struct CombinedView {
 }
 
 /// Speeds up the searches of a node that has many shards of one collection. It combines small shards completely, and
-/// of large ones only their quantized vectors. See journal/combined-index.md and journal/vector-copy.md.
+/// of large ones only their quantized vectors. See journal/design/combined-index.md and journal/design/vector-copy.md.
 pub struct CombinedIndex {
     settings: CollectionSettings,
     options: IndexOptions,

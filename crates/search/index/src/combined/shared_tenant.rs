@@ -1,7 +1,7 @@
 //! Searches two tenants in the same views, under the sum of their statistics.
 //!
 //! Each tenant gets an ordinary search. The first pauses when it has its statistics, and the second runs meanwhile, so
-//! that no posting list is looked up twice. See journal/shared-tenant.md.
+//! that no posting list is looked up twice. See journal/design/shared-tenant.md.
 
 use std::cell::RefCell;
 

@@ -5,13 +5,13 @@
 
 pub(crate) mod compression;
 pub(crate) mod dictionary;
-pub(crate) mod evidence;
 pub(crate) mod format;
 mod id_order;
 mod length_cache;
 pub(crate) mod list;
 pub(crate) mod list_encoder;
 pub(crate) mod record;
+pub(crate) mod replica_checksum;
 mod varint;
 pub(crate) mod vocabulary;
 
@@ -28,11 +28,11 @@ use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
-use evidence::Evidence;
 use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
 use id_order::IdOrders;
 use length_cache::LengthCache;
 use list::PostingList;
+use replica_checksum::ReplicaChecksum;
 use vocabulary::Vocabulary;
 
 /// The fields that every search reads come first.
@@ -59,7 +59,7 @@ pub(crate) struct Segment {
     pub language_lengths: parking_lot::Mutex<std::collections::BTreeMap<(u32, u64), u64>>,
     pub visible_lengths: LengthCache,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
-    evidence: OnceLock<Result<Evidence, Corruption>>,
+    checksums: OnceLock<Result<ReplicaChecksum, Corruption>>,
     pub format_version: FormatVersion,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the blocks.
@@ -104,7 +104,7 @@ impl Segment {
             language_lengths: Default::default(),
             visible_lengths: LengthCache::default(),
             version_order: OnceLock::new(),
-            evidence: OnceLock::new(),
+            checksums: OnceLock::new(),
             format_version,
             blocks,
             file,

@@ -2,7 +2,7 @@
 //!
 //! It is derived state in memory, and never follows a write. The masks of the searched views decide which of its rows
 //! are live and match, exact scores come from the segments, and every source that it lacks is searched directly under
-//! the same threshold. It is rebuilt once merges have replaced enough of its segments. See journal/vector-copy.md.
+//! the same threshold. It is rebuilt once merges have replaced enough of its segments. See journal/design/vector-copy.md.
 
 mod build;
 mod maintenance;

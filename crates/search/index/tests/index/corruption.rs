@@ -146,15 +146,15 @@ fn forge_segment(subject: &Subject, checkpoint: &Checkpoint, sections: &[(String
 }
 
 #[test]
-fn evidence_tells_a_wrong_index_from_other_documents() {
+fn checksums_tells_a_wrong_index_from_other_documents() {
     let (mut subject, checkpoint) = create_subject(9, 600);
-    let original = subject.replica.get_view().list_segment_evidence(false).unwrap();
+    let original = subject.replica.get_view().list_segment_checksums(false).unwrap();
     for (name, is_index) in [("postings", true), ("mixed_keys", true), ("term_hashes", true), ("records", false)] {
         let mut sections = read_sections(&subject, &checkpoint);
         sections.iter_mut().find(|section| section.0 == name).unwrap().1[0] ^= 1;
         subject.replica.restart(&forge_segment(&subject, &checkpoint, &sections)).unwrap();
-        let evidence = subject.replica.get_view().list_segment_evidence(false).unwrap();
-        let (actual, expected) = evidence.iter().zip(&original).find(|(actual, expected)| actual != expected).unwrap();
+        let checksums = subject.replica.get_view().list_segment_checksums(false).unwrap();
+        let (actual, expected) = checksums.iter().zip(&original).find(|(actual, expected)| actual != expected).unwrap();
         assert_eq!(actual.input_hash == expected.input_hash, is_index, "section {name}");
     }
 }

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::{Fault, FaultInjector};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::scenario::choose;
-use crate::{Member, convert_millis};
+use crate::{SimulatedNode, convert_millis};
 
 /// Flips a bit, zeroes a range or truncates.
 fn corrupt_bytes(generator: &mut Generator, bytes: &mut Vec<u8>) {
@@ -28,7 +28,7 @@ fn corrupt_bytes(generator: &mut Generator, bytes: &mut Vec<u8>) {
 
 impl FaultInjector<'_> {
     /// Delays the jobs of one pool: log appends, checkpoints and transfers, searches, or index builds.
-    pub(super) async fn slow_disk(&self, member: &Member) {
+    pub(super) async fn slow_disk(&self, member: &SimulatedNode) {
         let pools = [Pool::Log, Pool::Log, Pool::Disk, Pool::Compute, Pool::Bulk, Pool::Background];
         let pool = choose(&mut self.cluster.get_generator(), &pools);
         let latency = choose(&mut self.cluster.get_generator(), &[0..=20, 20..=200, 500..=2000]);
@@ -37,17 +37,17 @@ impl FaultInjector<'_> {
         self.reset_pool_latencies(member);
     }
 
-    pub fn reset_pool_latencies(&self, member: &Member) {
+    pub fn reset_pool_latencies(&self, member: &SimulatedNode) {
         for pool in [Pool::Log, Pool::Disk, Pool::Compute, Pool::Bulk, Pool::Background] {
             member.host.set_pool_latency(pool, self.scenario.pool_latency.clone());
         }
     }
 
     /// Fills the disk of `member`, or all disks.
-    pub(super) async fn fill_disks(&self, member: &Rc<Member>) {
+    pub(super) async fn fill_disks(&self, member: &Rc<SimulatedNode>) {
         let fills_all = !self.scenario.expects_availability && self.cluster.sample_event(0.3);
         let members = if fills_all { self.cluster.list_members() } else { vec![member.clone()] };
-        let fill_disk = async |member: &Rc<Member>| {
+        let fill_disk = async |member: &Rc<SimulatedNode>| {
             let available_bytes = choose(&mut self.cluster.get_generator(), &[0, 0, 1000, 20_000]);
             member.host.get_disk().set_available_bytes(Some(available_bytes));
             member.full_disks.count_during(self.sleep_during_fault()).await;
@@ -57,7 +57,7 @@ impl FaultInjector<'_> {
     }
 
     /// Makes syncs, writes or reads fail. A replica that cannot be read is rebuilt, so that counts as damage.
-    pub(super) async fn fail_disk(&self, member: &Member) {
+    pub(super) async fn fail_disk(&self, member: &SimulatedNode) {
         let operations = [DiskOperation::Sync, DiskOperation::Write, DiskOperation::Read];
         let mut operation = choose(&mut self.cluster.get_generator(), &operations);
         if operation == DiskOperation::Read && !self.mark_damaged(member) {
@@ -75,7 +75,7 @@ impl FaultInjector<'_> {
         join_all(members.iter().map(|member| self.fail_operation(member, DiskOperation::Read, path_substring))).await;
     }
 
-    async fn fail_operation(&self, member: &Member, operation: DiskOperation, path_substring: &str) {
+    async fn fail_operation(&self, member: &SimulatedNode, operation: DiskOperation, path_substring: &str) {
         member.host.get_disk().set_failing_paths(path_substring);
         member.host.get_disk().set_failing_operation(Some(operation));
         member.disk_faults.count_during(self.sleep_during_fault()).await;
@@ -84,7 +84,7 @@ impl FaultInjector<'_> {
 
     /// Returns whether `member` may be damaged. Damage can stay unnoticed, so no other node loses state until the disk
     /// of `member` is wiped.
-    fn mark_damaged(&self, member: &Member) -> bool {
+    fn mark_damaged(&self, member: &SimulatedNode) -> bool {
         // Damage that is noticed during a later fault would make that a second one.
         if !self.scenario.expects_availability && self.can_lose_state(member) {
             self.note_overlap();
@@ -94,7 +94,7 @@ impl FaultInjector<'_> {
     }
 
     /// Damages one or many files, of any kind or of replicas, under a running node or before a restart.
-    pub(super) async fn corrupt_files(&self, member: &Rc<Member>) -> bool {
+    pub(super) async fn corrupt_files(&self, member: &Rc<SimulatedNode>) -> bool {
         let (directory, file_count) =
             choose(&mut self.cluster.get_generator(), &[("/", 1), ("/node/data/groups", 1), ("/node/data/groups", 20)]);
         let mut files = member.host.get_disk().list_files();
@@ -116,7 +116,7 @@ impl FaultInjector<'_> {
 
     /// Damages every replica file, or every file, of a running node: it flips bits in one section or in all of them, or
     /// makes a byte unreadable.
-    pub(super) fn damage_files_in_use(&self, member: &Member) -> bool {
+    pub(super) fn damage_files_in_use(&self, member: &SimulatedNode) -> bool {
         if !member.host.is_running() || !self.mark_damaged(member) {
             return false;
         }
@@ -150,7 +150,7 @@ impl FaultInjector<'_> {
         true
     }
 
-    pub(super) async fn wipe_disk(&self, member: &Rc<Member>) -> bool {
+    pub(super) async fn wipe_disk(&self, member: &Rc<SimulatedNode>) -> bool {
         let is_allowed = self.can_lose_disk(member) && !member.is_leaving.get();
         if is_allowed {
             self.note_state_loss();
@@ -169,7 +169,7 @@ impl FaultInjector<'_> {
     }
 
     /// Wipes two other disks while `member` is cut off, so that it may lack acknowledged writes.
-    pub(super) async fn wipe_other_disks(&self, member: &Rc<Member>) -> bool {
+    pub(super) async fn wipe_other_disks(&self, member: &Rc<SimulatedNode>) -> bool {
         let others = self.cluster.list_members().into_iter().filter(|other| other.id != member.id);
         let others = others.choose_multiple(&mut *self.cluster.get_generator(), 2);
         let wipe_disks = async {
@@ -181,7 +181,7 @@ impl FaultInjector<'_> {
 
     /// Copies a disk and restores the copy later. No protocol can detect that while the peers that know better are
     /// unreachable, so no other fault is in effect until the node has met its peers.
-    pub(super) async fn roll_back_disk(&self, member: &Member) -> Result<bool, String> {
+    pub(super) async fn roll_back_disk(&self, member: &SimulatedNode) -> Result<bool, String> {
         if !self.disk_images.borrow().contains_key(&member.id) || self.cluster.sample_event(0.3) {
             self.disk_images.borrow_mut().insert(member.id, member.host.get_disk().create_image());
             self.sleep_during_fault().await;

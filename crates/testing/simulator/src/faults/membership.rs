@@ -1,7 +1,7 @@
 //! Nodes that join, are drained, or fail for good.
 
 use super::FaultInjector;
-use crate::Member;
+use crate::SimulatedNode;
 use crate::convergence::PROGRESS_TIMEOUT;
 
 const MAX_NODE_COUNT: usize = 7;
@@ -13,7 +13,7 @@ impl FaultInjector<'_> {
     }
 
     /// Returns whether enough nodes stay if `member` goes. If not, it adds a node for a later attempt.
-    fn prepare_departure(&self, member: &Member) -> bool {
+    fn prepare_departure(&self, member: &SimulatedNode) -> bool {
         let required_count = self.scenario.collection.replicas.unwrap_or(1) as usize;
         let members = self.cluster.list_members();
         let others = || members.iter().filter(|other| other.id != member.id && !other.is_leaving.get());
@@ -24,7 +24,7 @@ impl FaultInjector<'_> {
         self.are_lasting_faults_allowed.get() && !member.is_leaving.get() && others().all(|other| other.is_ready())
     }
 
-    pub(super) async fn drain_node(&self, member: &Member) -> bool {
+    pub(super) async fn drain_node(&self, member: &SimulatedNode) -> bool {
         let is_allowed = member.is_ready() && self.prepare_departure(member);
         if is_allowed {
             // `finish_drains` repeats a request that fails.
@@ -34,7 +34,7 @@ impl FaultInjector<'_> {
     }
 
     /// Stops a node for good. Its replicas are replaced after the delay, or sooner if the operator drains it.
-    pub(super) async fn destroy_node(&self, member: &Member) -> bool {
+    pub(super) async fn destroy_node(&self, member: &SimulatedNode) -> bool {
         // One of two replicas is replaced only when its node returns with another disk.
         let has_majority = self.scenario.collection.replicas >= Some(3);
         let is_allowed = has_majority && self.can_lose_disk(member) && self.prepare_departure(member);

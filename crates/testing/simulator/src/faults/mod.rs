@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::RwLock;
 
 use crate::scenario::choose;
-use crate::{Cluster, Member, Scenario};
+use crate::{Cluster, Scenario, SimulatedNode};
 
 /// For this long a lost disk may still become a voter, because its peers have not noticed the loss.
 const LOSS_DETECTION_DELAY: Duration = Duration::from_millis(1500);
@@ -88,7 +88,7 @@ impl Fault {
     ];
 
     /// Returns whether the fault can be confined to one node, and is over when that node has recovered.
-    pub fn strikes_one_node(self) -> bool {
+    pub fn affects_single_node(self) -> bool {
         !matches!(
             self,
             Self::ClusterPowerLoss
@@ -158,7 +158,7 @@ impl<'a> FaultInjector<'a> {
         self.cluster.sleep_millis(0..=3).await;
     }
 
-    async fn run_fault(&self, member: &Rc<Member>) -> Result<(), String> {
+    async fn run_fault(&self, member: &Rc<SimulatedNode>) -> Result<(), String> {
         let fault = choose(&mut self.cluster.get_generator(), &self.scenario.faults);
         if self.inject_fault(fault, member).await? {
             metrics::counter!("simulator_faults_total", "fault" => format!("{fault:?}")).increment(1);
@@ -169,7 +169,7 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    async fn inject_fault(&self, fault: Fault, member: &Rc<Member>) -> Result<bool, String> {
+    async fn inject_fault(&self, fault: Fault, member: &Rc<SimulatedNode>) -> Result<bool, String> {
         if fault == Fault::Rollback {
             return self.roll_back_disk(member).await;
         }
@@ -217,7 +217,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Returns a random node, with a preference for leaders.
-    fn choose_victim(&self) -> Rc<Member> {
+    fn choose_victim(&self) -> Rc<SimulatedNode> {
         let member = self.cluster.choose_member();
         let replicas = self.cluster.list_replicas(&member);
         let leader = replicas.choose(&mut self.cluster.get_generator()).and_then(|replica| replica.get_leader());
@@ -252,28 +252,28 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Returns whether `member` may lose its durable state now, apart from the state of the other replicas.
-    fn is_state_loss_enabled(&self, member: &Member) -> bool {
+    fn is_state_loss_enabled(&self, member: &SimulatedNode) -> bool {
         self.are_lasting_faults_allowed.get()
             && self.scenario.collection.replicas >= Some(2)
             && self.cluster.list_members().iter().all(|other| other.id == member.id || !other.is_damaged.get())
     }
 
     /// Returns whether every voter is intact, so that `member` may be damaged or rolled back.
-    fn can_lose_state(&self, member: &Member) -> bool {
+    fn can_lose_state(&self, member: &SimulatedNode) -> bool {
         self.is_state_loss_enabled(member) && self.cluster.check_redundancy().is_ok()
     }
 
     /// Returns whether `member` may lose its whole disk. One founder keeps its own, or they would found a new cluster.
-    fn can_lose_disk(&self, member: &Member) -> bool {
-        let is_remaining_founder = |other: &Rc<Member>| {
+    fn can_lose_disk(&self, member: &SimulatedNode) -> bool {
+        let is_remaining_initial_member = |other: &Rc<SimulatedNode>| {
             other.id != member.id
-                && other.id <= self.scenario.founder_count
+                && other.id <= self.scenario.initial_member_count
                 && other.is_ready()
                 && !other.is_leaving.get()
         };
         self.can_lose_state(member)
             || (self.scenario.has_overlapping_losses
                 && self.is_state_loss_enabled(member)
-                && self.cluster.list_members().iter().any(is_remaining_founder))
+                && self.cluster.list_members().iter().any(is_remaining_initial_member))
     }
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 use raftsearch_simulation::{Host, LinkConditions};
 
 use super::{Fault, FaultInjector};
-use crate::Member;
+use crate::SimulatedNode;
 use crate::scenario::choose;
 
 impl FaultInjector<'_> {
     /// Cuts links. Their frames are either held until the partition ends or lost.
-    pub(super) async fn partition_network(&self, fault: Fault, member: &Member) {
+    pub(super) async fn partition_network(&self, fault: Fault, member: &SimulatedNode) {
         let network = self.cluster.simulation.get_network();
         // TCP never loses a frame of a connection that stays open, so a request may wait for one until its deadline.
         let are_frames_held = self.scenario.expects_availability || self.cluster.sample_event(0.7);
@@ -44,7 +44,7 @@ impl FaultInjector<'_> {
     }
 
     /// Cuts the link between `member` and one other node. Every third node still reaches all leaders.
-    pub(super) async fn cut_one_link(&self, member: &Member) {
+    pub(super) async fn cut_one_link(&self, member: &SimulatedNode) {
         let (network, other) = (self.cluster.simulation.get_network(), self.cluster.choose_member());
         network.partition(std::slice::from_ref(&member.host), std::slice::from_ref(&other.host));
         other.faults.count_during(self.sleep_during_fault()).await;

@@ -12,7 +12,7 @@ use crate::cluster::POLL_INTERVAL;
 use crate::convergence::{PROGRESS_TIMEOUT, REQUEST_TIMEOUT};
 use crate::faults::FaultInjector;
 use crate::workload::Workload;
-use crate::{Member, convert_millis};
+use crate::{SimulatedNode, convert_millis};
 
 /// A failed sync leaves lost sectors readable in only a part of the cases, and only a majority's loss shows.
 const FAILED_SYNC_ROUND_COUNT: usize = 5;
@@ -30,7 +30,7 @@ impl Workload<'_> {
     /// acknowledge further writes, and lose power.
     pub(super) async fn fail_syncs_before_power_loss(&self) -> Result<(), String> {
         let cluster = self.client.cluster;
-        let fail_syncs = async |member: Rc<Member>| {
+        let fail_syncs = async |member: Rc<SimulatedNode>| {
             let disk = member.host.get_disk();
             disk.set_failing_paths("");
             disk.set_failing_operation(Some(DiskOperation::Sync));
@@ -153,26 +153,26 @@ impl Workload<'_> {
     /// Grows a cluster of one node to three replicas, rolls that node back to when it was alone, and reads through it.
     pub(super) async fn roll_back_before_growth(&self) -> Result<(), String> {
         let (client, cluster) = (self.client, self.client.cluster);
-        let founder = cluster.choose_member();
-        let image = founder.host.get_disk().create_image();
+        let initial_member = cluster.choose_member();
+        let image = initial_member.host.get_disk().create_image();
         for _ in 0..2 {
             cluster.join_node();
             client.wait_until_converged().await?;
         }
         client.set_replica_count(3).await?;
         client.wait_until_converged().await?;
-        self.write_until_acknowledged(&founder, 0).await?;
+        self.write_until_acknowledged(&initial_member, 0).await?;
         cluster.wait_until_healthy().await?;
-        founder.restore_disk(&image, cluster.sample_event(0.5));
-        cluster.keep_stopped(&founder, cluster.sleep_millis(0..=2000)).await;
+        initial_member.restore_disk(&image, cluster.sample_event(0.5));
+        cluster.keep_stopped(&initial_member, cluster.sleep_millis(0..=2000)).await;
         let end = cluster.simulation.get_elapsed() + START_DURATION;
         let read_during_start = async {
             while cluster.simulation.get_elapsed() < end {
-                client.get_document(&founder, self.find_key(0), REQUEST_TIMEOUT).await;
+                client.get_document(&initial_member, self.find_key(0), REQUEST_TIMEOUT).await;
                 cluster.simulation.sleep(POLL_INTERVAL / 5).await;
             }
         };
-        founder.disk_faults.count_during(read_during_start).await;
+        initial_member.disk_faults.count_during(read_during_start).await;
         Ok(())
     }
 }

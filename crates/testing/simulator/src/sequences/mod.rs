@@ -25,9 +25,9 @@ pub(crate) enum FaultSequence {
 
 impl FaultSequence {
     /// Samples the sequence of a run, if it has one.
-    pub fn sample(generator: &mut Generator, founder_count: u64) -> Option<Self> {
+    pub fn sample(generator: &mut Generator, initial_member_count: u64) -> Option<Self> {
         let mut sequences = vec![Self::FailedSync, Self::OldExternalVersions];
-        match founder_count {
+        match initial_member_count {
             1 => sequences.extend([Self::RollbackBeforeGrowth; 4]),
             _ => sequences.extend([
                 Self::FailedSnapshotSync,

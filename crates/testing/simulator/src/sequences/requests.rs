@@ -20,7 +20,7 @@ use rand::seq::IteratorRandom;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::{PROGRESS_TIMEOUT, REQUEST_TIMEOUT};
 use crate::faults::FaultInjector;
-use crate::{Cluster, Member};
+use crate::{Cluster, SimulatedNode};
 
 /// The collection or alias of a sequence.
 const NAME: &str = "sequence";
@@ -163,12 +163,12 @@ impl Cluster {
         self.drop_single_shard().await
     }
 
-    fn choose_matching_member(&self, predicate: impl Fn(&Member) -> bool) -> Rc<Member> {
+    fn choose_matching_member(&self, predicate: impl Fn(&SimulatedNode) -> bool) -> Rc<SimulatedNode> {
         let members = self.list_members().into_iter().filter(|member| predicate(member));
         members.choose(&mut *self.get_generator()).expect("one of at least three members matches")
     }
 
-    async fn wait_for_leader(&self, group: GroupId) -> Result<(Rc<Member>, Arc<ReplicaHandle>), String> {
+    async fn wait_for_leader(&self, group: GroupId) -> Result<(Rc<SimulatedNode>, Arc<ReplicaHandle>), String> {
         let find_leader = async || {
             let member = self.choose_member();
             let replica = self.find_replica(member.id, group).filter(|replica| replica.is_leader());

@@ -5,23 +5,23 @@ use std::time::Duration;
 use raftsearch_model::{Action, ApiKey, ErrorCode, Grant};
 use raftsearch_node::{Node, Tuning};
 use raftsearch_simulation::Simulation;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-async fn create_api_key(member: &Member, id: &str) {
+async fn create_api_key(member: &SimulatedNode, id: &str) {
     let grant = Grant { actions: vec![Action::Search], ..Grant::default() };
     let key = ApiKey { id: id.to_owned(), secret_hash: [0; 32], grant };
     member.call(TIMEOUT, |node| async move { node.create_key(&key).await }).await.unwrap().unwrap();
 }
 
-async fn revoke_api_key(member: &Member, id: &'static str) {
+async fn revoke_api_key(member: &SimulatedNode, id: &'static str) {
     member.call(TIMEOUT, |node| async move { node.revoke_key(id).await }).await.unwrap().unwrap();
 }
 
-async fn is_key_accepted(member: &Member, id: &'static str) -> Result<bool, ErrorCode> {
+async fn is_key_accepted(member: &SimulatedNode, id: &'static str) -> Result<bool, ErrorCode> {
     let key = member.call(TIMEOUT, |node| async move { node.find_key(id).await }).await.unwrap();
     key.map(|key| key.is_some()).map_err(|error| error.code)
 }
@@ -47,13 +47,13 @@ fn keys_work_without_the_metadata_group_on_a_majority_of_nodes_that_missed_no_re
     run_scenario(0..2, (1, 3), async |harness| {
         let joiners = [(); 8].map(|()| harness.cluster.join_node());
         harness.converge().await;
-        let (founder, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
-        create_api_key(&founder, "kept").await;
-        create_api_key(&founder, "revoked").await;
+        let (initial_member, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
+        create_api_key(&initial_member, "kept").await;
+        create_api_key(&initial_member, "revoked").await;
         harness.sleep_millis(2000).await;
         let [outdated, .., current] = &joiners[3..] else { unreachable!() };
         harness.cluster.isolate_member(outdated);
-        revoke_api_key(&founder, "revoked").await;
+        revoke_api_key(&initial_member, "revoked").await;
 
         network.heal();
         let hosts = harness.cluster.list_hosts();
@@ -115,8 +115,8 @@ fn revocation_waits_for_a_majority_of_a_member_list_that_is_still_in_use() {
     run_scenario(0..1, (1, 3), async |harness| {
         let [.., outdated] = [(); 4].map(|()| harness.cluster.join_node());
         harness.converge().await;
-        let (founder, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
-        create_api_key(&founder, "a").await;
+        let (initial_member, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
+        create_api_key(&initial_member, "a").await;
         harness.sleep_millis(3000).await;
         let outdated_hosts = harness.cluster.list_hosts().split_off(3);
         let mut hosts = harness.cluster.list_hosts()[..3].to_vec();
@@ -125,17 +125,17 @@ fn revocation_waits_for_a_majority_of_a_member_list_that_is_still_in_use() {
         harness.sleep_millis(10_000).await;
         // 5 of 9 nodes apply the revocation, while the others are 4 of the 7 that they know.
         let revoke = |node: Node| async move { node.revoke_key("a").await.map_err(|error| error.code) };
-        let result = founder.call(TIMEOUT, revoke).await.unwrap();
+        let result = initial_member.call(TIMEOUT, revoke).await.unwrap();
         assert_eq!((result, is_key_accepted(&outdated, "a").await), (Err(ErrorCode::OutcomeUnknown), Ok(true)));
         network.heal();
-        assert_eq!(founder.call(TIMEOUT, revoke).await.unwrap(), Err(ErrorCode::NotFound));
+        assert_eq!(initial_member.call(TIMEOUT, revoke).await.unwrap(), Err(ErrorCode::NotFound));
         assert_eq!(is_key_accepted(&outdated, "a").await, Ok(false));
 
         harness.converge().await;
-        create_api_key(&founder, "b").await;
+        create_api_key(&initial_member, "b").await;
         harness.sleep_millis(3000).await;
         [2, 3].into_iter().for_each(|node| harness.cluster.isolate_member(&harness.cluster.get_member(node)));
-        revoke_api_key(&founder, "b").await;
+        revoke_api_key(&initial_member, "b").await;
         network.heal();
     });
 }
@@ -143,16 +143,16 @@ fn revocation_waits_for_a_majority_of_a_member_list_that_is_still_in_use() {
 #[test]
 fn revocation_waits_for_the_lease_of_a_node_that_was_just_removed() {
     run_scenario(0..1, (1, 3), async |harness| {
-        let (founder, removed) = (harness.cluster.get_member(1), harness.cluster.join_node());
+        let (initial_member, removed) = (harness.cluster.get_member(1), harness.cluster.join_node());
         harness.converge().await;
-        create_api_key(&founder, "a").await;
+        create_api_key(&initial_member, "a").await;
         harness.sleep_millis(7000).await;
         harness.cluster.isolate_member(&removed);
-        founder.call(TIMEOUT, async |node| node.drain_node(4).await).await.unwrap().unwrap();
-        while founder.call(TIMEOUT, async |node| node.get_nodes().await).await.unwrap().unwrap().len() == 4 {
+        initial_member.call(TIMEOUT, async |node| node.drain_node(4).await).await.unwrap().unwrap();
+        while initial_member.call(TIMEOUT, async |node| node.get_nodes().await).await.unwrap().unwrap().len() == 4 {
             harness.sleep_millis(10).await;
         }
-        revoke_api_key(&founder, "a").await;
+        revoke_api_key(&initial_member, "a").await;
         assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
         harness.cluster.drain_member(&removed).await.ok();
         harness.cluster.simulation.get_network().heal();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, Operation, SearchRequest, WriteOptions};
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::*;
 
@@ -17,21 +17,21 @@ const LINE_COUNT: usize = 100;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns a node that will serve searches, and one that will not.
-pub async fn create_collection(harness: &Harness<'_>) -> [Rc<Member>; 2] {
+pub async fn create_collection(harness: &Harness<'_>) -> [Rc<SimulatedNode>; 2] {
     let [_, busy, idle] = harness.list_roles().await;
     let request = CollectionRequest { shards: Some(1), ..CollectionRequest::new(2) };
     idle.call(TIMEOUT, |node| async move { node.create_collection(COLLECTION, request).await }).await.unwrap().unwrap();
     [busy, idle]
 }
 
-async fn list_tickets(member: &Member) -> Vec<usize> {
+async fn list_tickets(member: &SimulatedNode) -> Vec<usize> {
     let request = create_search(Consistency::Linearizable);
     let response = member.call(TIMEOUT, |node| async move { node.search(COLLECTION, request).await }).await;
     list_ids(&response.unwrap().unwrap().hits)
 }
 
 /// Returns each line's version or error. A line fails if it is applied twice.
-async fn insert_tickets(member: &Member, first_id: usize, status: &str) -> Vec<Result<u64, ErrorCode>> {
+async fn insert_tickets(member: &SimulatedNode, first_id: usize, status: &str) -> Vec<Result<u64, ErrorCode>> {
     let create_insert = |id| Operation { if_version: Some(0), ..create_put(id, status) };
     let operations = (first_id..first_id + LINE_COUNT).map(create_insert).collect();
     let options = WriteOptions { idempotency_key: Some(first_id.to_string()), timeout: Duration::from_secs(5) };
@@ -44,7 +44,7 @@ async fn insert_tickets(member: &Member, first_id: usize, status: &str) -> Vec<R
 }
 
 /// Runs `action` while `member` serves enough searches to throttle its bulk writes.
-async fn run_beside_searches<T>(harness: &Harness<'_>, member: &Member, action: impl Future<Output = T>) -> T {
+async fn run_beside_searches<T>(harness: &Harness<'_>, member: &SimulatedNode, action: impl Future<Output = T>) -> T {
     let searches = async {
         loop {
             harness.search(member, SearchRequest { limit: 1, ..create_search(Consistency::Local) }).await;

@@ -7,13 +7,13 @@ use raftsearch_blockfile::locate_parts;
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::{Harness, create_put, run_scenario};
 
 const DAMAGE_COUNTER: &str = "raftsearch_raft_damaged_replicas_total";
 
-fn list_files(member: &Member, extension: &str) -> Vec<PathBuf> {
+fn list_files(member: &SimulatedNode, extension: &str) -> Vec<PathBuf> {
     let paths = member.host.get_disk().list_files().into_iter().map(|(path, _)| path);
     let paths = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|found| found == extension)));
     assert!(!paths.is_empty(), "node {} has no {extension} file", member.id);
@@ -21,7 +21,7 @@ fn list_files(member: &Member, extension: &str) -> Vec<PathBuf> {
 }
 
 /// Flips a bit at `get_offset(content)` in each file with `extension`.
-fn flip_bits(member: &Member, extension: &str, get_offset: fn(&[u8]) -> usize) {
+fn flip_bits(member: &SimulatedNode, extension: &str, get_offset: fn(&[u8]) -> usize) {
     for path in list_files(member, extension) {
         let offset = get_offset(&member.host.get_disk().read_file(&path).unwrap());
         member.host.get_disk().modify_file(&path, |content| content[offset] ^= 1).unwrap();
@@ -113,7 +113,7 @@ fn files_have_parity_before_the_other_replicas_are_removed() {
         };
         set_build_delay(Duration::from_secs(2));
         harness.set_replica_count(1).await.unwrap();
-        let is_only_replica = |member: &Member| {
+        let is_only_replica = |member: &SimulatedNode| {
             let replica = member.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId(1));
             replica
                 .is_some_and(|replica| replica.is_leader() && replica.get_configuration().iter_members().count() == 1)

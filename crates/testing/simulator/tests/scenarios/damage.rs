@@ -9,14 +9,14 @@ use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_node::{Node, Tuning};
 use raftsearch_shard::ShardReader;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::{create_key, create_put, create_search, list_ids, run_scenario, run_scenario_on};
 
 const SNAPSHOT_COUNTER: &str = "raftsearch_raft_snapshots_installed_total";
 
 /// Makes the first block unreadable in each file whose path contains one of `substrings`.
-fn make_unreadable(member: &Member, substrings: &[&str]) {
+fn make_unreadable(member: &SimulatedNode, substrings: &[&str]) {
     let mut files = member.host.get_disk().list_files();
     files.retain(|(path, _)| substrings.iter().any(|substring| path.to_string_lossy().contains(substring)));
     assert!(!files.is_empty(), "node {} has no file of {substrings:?}", member.id);

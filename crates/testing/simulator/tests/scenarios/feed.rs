@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use raftsearch_model::{Change, ChangesPage, ChangesRequest, Content, ErrorCode, FeedStart, Operation, Result, Text};
 use raftsearch_runtime::Pool;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::*;
 
-async fn read_changes(member: &Member, start: FeedStart) -> Result<ChangesPage> {
+async fn read_changes(member: &SimulatedNode, start: FeedStart) -> Result<ChangesPage> {
     let request = ChangesRequest { start, limit: 40, ..ChangesRequest::default() };
     member.call(2 * request.timeout, |node| async move { node.read_changes("main", request).await }).await.unwrap()
 }

@@ -12,32 +12,36 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 use crate::reindex::request_shards;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-pub async fn recover_groups(member: &Member, lost_nodes: &[NodeId], accept_data_loss: bool) -> Result<RecoveryReport> {
+pub async fn recover_groups(
+    member: &SimulatedNode,
+    lost_nodes: &[NodeId],
+    accept_data_loss: bool,
+) -> Result<RecoveryReport> {
     let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, ..Default::default() };
     send_recovery_request(member, request).await
 }
 
-async fn send_recovery_request(member: &Member, request: RecoveryRequest) -> Result<RecoveryReport> {
+async fn send_recovery_request(member: &SimulatedNode, request: RecoveryRequest) -> Result<RecoveryReport> {
     member.call(TIMEOUT, |node: Node| async move { node.force_recovery(&request).await }).await.unwrap()
 }
 
 impl Harness<'_> {
     /// Sends the request while `member` waits for its peers.
-    async fn restart_and_recover(&self, member: &Member, lost_nodes: &[NodeId]) -> Result<RecoveryReport> {
+    async fn restart_and_recover(&self, member: &SimulatedNode, lost_nodes: &[NodeId]) -> Result<RecoveryReport> {
         member.start();
         self.sleep_millis(1_000).await;
         recover_groups(member, lost_nodes, true).await
     }
 
     /// Isolates `absent`, and creates the collection "later" through node 1.
-    async fn create_collection_without(&self, absent: &Member, (shards, replicas): (u32, u32)) {
+    async fn create_collection_without(&self, absent: &SimulatedNode, (shards, replicas): (u32, u32)) {
         self.cluster.isolate_member(absent);
         // The restart discards the frames that the partition holds.
         absent.start();
@@ -56,19 +60,20 @@ impl Harness<'_> {
     }
 
     /// Kills `members`, and keeps them stopped during `future`.
-    pub async fn kill_during<T>(&self, members: [&Member; 2], future: impl Future<Output = T>) -> T {
+    pub async fn kill_during<T>(&self, members: [&SimulatedNode; 2], future: impl Future<Output = T>) -> T {
         members.iter().for_each(|member| member.host.kill());
         self.cluster.keep_stopped(members[0], self.cluster.keep_stopped(members[1], future)).await
     }
 }
 
 #[test]
-fn starting_founder_waits_for_the_nodes_that_joined_it() {
+fn starting_initial_member_waits_for_the_nodes_that_joined_it() {
     let create_cluster = |simulation| Cluster::new(simulation, 1, 0, Tuning::create_for_simulation());
     run_scenario_on(0..2, create_cluster, (1, 1), async |harness| {
-        let (founder, joined) = (harness.cluster.get_member(1), [(); 2].map(|()| harness.cluster.join_node()));
+        let (initial_member, joined) = (harness.cluster.get_member(1), [(); 2].map(|()| harness.cluster.join_node()));
         harness.converge().await;
-        let result = harness.kill_during([&joined[0], &joined[1]], harness.restart_and_recover(&founder, &[])).await;
+        let result =
+            harness.kill_during([&joined[0], &joined[1]], harness.restart_and_recover(&initial_member, &[])).await;
         let error = result.unwrap_err();
         assert!(error.code == ErrorCode::InvalidRequest && error.message.contains("[2, 3]"), "{error:?}");
     });
@@ -185,7 +190,7 @@ fn removed_replica_is_kept_only_on_request() {
 }
 
 /// Overwrites the segment files of shard 0 on `member`, which notices that only when it reads them from its disk.
-fn damage_first_shard(member: &Member) {
+fn damage_first_shard(member: &SimulatedNode) {
     let mut files = member.host.get_disk().list_files();
     files.retain(|(path, _)| path.starts_with("/node/data/groups/1") && path.to_string_lossy().ends_with(".segment"));
     assert!(!files.is_empty());
@@ -310,7 +315,7 @@ fn restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one() {
     run_scenario_on(0..2, create_cluster, (1, 7), async |harness| {
         let cluster = harness.cluster;
         let voters = get_metadata_replica(&cluster.get_member(1)).get_configuration().voters.clone();
-        let is_voter = |member: &Rc<Member>| voters.iter().any(|voter| voter.node == member.id);
+        let is_voter = |member: &Rc<SimulatedNode>| voters.iter().any(|voter| voter.node == member.id);
         let (voters, learners): (Vec<_>, Vec<_>) = cluster.list_members().into_iter().partition(is_voter);
         let (source, interrupted, current) = (&voters[1], &learners[0], &learners[1]);
         let create = |first_epoch| {
@@ -354,7 +359,7 @@ fn restored_collection_is_not_taken_for_a_reindex_of_a_dropped_one() {
 }
 
 impl Harness<'_> {
-    async fn restart_after_power_loss(&self, members: &[&Rc<Member>]) {
+    async fn restart_after_power_loss(&self, members: &[&Rc<SimulatedNode>]) {
         members.iter().for_each(|member| member.host.cut_power());
         members.iter().for_each(|member| member.start());
         self.sleep_millis(10_000).await;
@@ -368,7 +373,7 @@ fn recover_after_two_missed_reindexes(is_interrupted: bool) {
     let create_cluster = |simulation| Cluster::new(simulation, 7, 0, tuning.clone());
     run_scenario_on(0..1, create_cluster, (7, 3), async |harness| {
         let (cluster, source) = (harness.cluster, harness.cluster.get_member(7));
-        let reindex_without = async |absent: &Member, shard_count| {
+        let reindex_without = async |absent: &SimulatedNode, shard_count| {
             cluster.isolate_member(absent);
             absent.start();
             harness.sleep_millis(5_000).await;
@@ -438,7 +443,7 @@ fn recovery_begins_a_new_epoch_if_the_survivor_was_lost_during_the_previous_one(
     let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
     run_scenario_on(0..1, create_cluster, (1, 2), async |harness| {
         let cluster = harness.cluster;
-        let find_replica = |member: &Member| member.get_node()?.get_multiraft()?.get_replica(GroupId(1));
+        let find_replica = |member: &SimulatedNode| member.get_node()?.get_multiraft()?.get_replica(GroupId(1));
         let (holders, others): (Vec<_>, Vec<_>) =
             cluster.list_members().into_iter().partition(|member| find_replica(member).is_some());
         let (survivor, lost, observer) = (&holders[0], &holders[1], &others[0]);
@@ -545,7 +550,7 @@ fn listed_node_that_stalls_keeps_its_intact_shard() {
 }
 
 #[test]
-fn shard_whose_only_remaining_founder_never_created_it_is_reported_as_lost() {
+fn shard_whose_only_remaining_initial_member_never_created_it_is_reported_as_lost() {
     let create_cluster = |simulation| Cluster::new(simulation, 4, 3, Tuning::create_for_simulation());
     run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
         // The nodes 1 and 4 share a zone, so each shard is on one of them, and on the nodes 2 and 3.

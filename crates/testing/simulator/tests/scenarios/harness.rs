@@ -12,7 +12,7 @@ use raftsearch_model::{
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_node::Tuning;
 use raftsearch_simulation::{Simulation, initialize_logging};
-use raftsearch_simulator::{Client, Cluster, Counters, Member};
+use raftsearch_simulator::{Client, Cluster, Counters, SimulatedNode};
 use serde_json::json;
 
 /// A client of a converged cluster.
@@ -89,7 +89,7 @@ pub fn create_search(consistency: Consistency) -> SearchRequest {
     SearchRequest { text: Some("ticket".into()), limit: 1000, rank_window: 1000, consistency, ..Default::default() }
 }
 
-pub fn get_metadata_replica(member: &Member) -> Arc<ReplicaHandle> {
+pub fn get_metadata_replica(member: &SimulatedNode) -> Arc<ReplicaHandle> {
     member.get_node().unwrap().get_multiraft().unwrap().get_replica(GroupId::METADATA).unwrap()
 }
 
@@ -120,20 +120,20 @@ impl Harness<'_> {
     }
 
     /// Returns the leader of shard 0 and the two other nodes.
-    pub async fn list_roles(&self) -> [Rc<Member>; 3] {
+    pub async fn list_roles(&self) -> [Rc<SimulatedNode>; 3] {
         let find_leader = async || self.get_shards(&self.cluster.get_member(1)).await?[0].leader.ok_or("none".into());
         let leader = self.cluster.wait_until(Duration::from_secs(1), find_leader).await.unwrap();
         [0, 1, 2].map(|offset| self.cluster.get_member((leader + offset - 1) % 3 + 1))
     }
 
     /// Returns the leader of the metadata group and the two other nodes.
-    pub fn list_metadata_roles(&self) -> [Rc<Member>; 3] {
+    pub fn list_metadata_roles(&self) -> [Rc<SimulatedNode>; 3] {
         let leader = get_metadata_replica(&self.cluster.get_member(1)).get_leader().unwrap();
         [0, 1, 2].map(|offset| self.cluster.get_member((leader + offset - 1) % 3 + 1))
     }
 
     /// Commits each of `operations` through `member`, and returns the last token.
-    pub async fn commit(&self, member: &Member, operations: impl IntoIterator<Item = Operation>) -> Token {
+    pub async fn commit(&self, member: &SimulatedNode, operations: impl IntoIterator<Item = Operation>) -> Token {
         let mut token = None;
         for operation in operations {
             token = Some(self.write(member, operation, WriteOptions::default()).await.unwrap().unwrap().token);
@@ -141,7 +141,7 @@ impl Harness<'_> {
         token.unwrap()
     }
 
-    pub async fn find_hits(&self, member: &Member, request: SearchRequest) -> Vec<Hit> {
+    pub async fn find_hits(&self, member: &SimulatedNode, request: SearchRequest) -> Vec<Hit> {
         self.search(member, request).await.unwrap().unwrap().hits
     }
 

@@ -7,17 +7,17 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{DiskOperation, LinkConditions};
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 use crate::loading::*;
 use crate::reindex::request_shards;
 
-async fn get_status(member: &Member) -> Option<HealthStatus> {
+async fn get_status(member: &SimulatedNode) -> Option<HealthStatus> {
     Some(member.call(TIMEOUT, |node| async move { node.get_health().await }).await?.ok()?.status)
 }
 
-pub async fn is_safe_to_stop(member: &Member) -> bool {
+pub async fn is_safe_to_stop(member: &SimulatedNode) -> bool {
     let id = member.id;
     member.call(TIMEOUT, |node| async move { node.get_stop_safety(id).await }).await.unwrap().unwrap().safe_to_stop
 }

@@ -7,11 +7,11 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{DiskOperation, Host};
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 
-fn count_replicas(member: &Member) -> usize {
+fn count_replicas(member: &SimulatedNode) -> usize {
     member.get_node().and_then(|node| node.get_multiraft()).map_or(0, |multiraft| multiraft.list_groups().len())
 }
 
@@ -119,42 +119,47 @@ fn drain_keeps_the_receiver_of_a_move_that_was_cut_off_from_the_metadata() {
 
 /// Only the metadata introduces them to each other.
 #[test]
-fn drained_founders_that_join_at_once_on_empty_directories_reach_each_other() {
+fn drained_initial_members_that_join_at_once_on_empty_directories_reach_each_other() {
     run_scenario(0..3, (1, 1), async |harness| {
-        let (cluster, founders) = (harness.cluster, harness.cluster.list_members());
+        let (cluster, initial_members) = (harness.cluster, harness.cluster.list_members());
         let member = cluster.join_node();
         harness.converge().await;
         harness.commit(&member, [create_put(0, "open")]).await;
-        let drain_founders = async || {
-            for founder in &founders {
+        let drain_initial_members = async || {
+            for initial_member in &initial_members {
                 cluster
-                    .wait_until(Duration::from_secs(20), async || cluster.drain_member(founder).await)
+                    .wait_until(Duration::from_secs(20), async || cluster.drain_member(initial_member).await)
                     .await
                     .unwrap();
-                assert!(cluster.simulation.wait_until(Duration::from_secs(40), || !founder.host.is_running()).await);
+                assert!(
+                    cluster.simulation.wait_until(Duration::from_secs(40), || !initial_member.host.is_running()).await
+                );
             }
         };
-        drain_founders().await;
+        drain_initial_members().await;
         harness.sleep_millis(10_000).await;
-        for founder in &founders {
-            founder.host.get_disk().wipe();
-            founder.start();
+        for initial_member in &initial_members {
+            initial_member.host.get_disk().wipe();
+            initial_member.start();
         }
         harness.sleep_millis(20_000).await;
         // The member could relay their frames.
         cluster.simulation.get_network().partition(
             std::slice::from_ref(&member.host),
-            &Vec::from_iter(founders.iter().map(|founder| founder.host.clone())),
+            &Vec::from_iter(initial_members.iter().map(|initial_member| initial_member.host.clone())),
         );
         harness.sleep_millis(3000).await;
-        for founder in &founders {
-            let nodes =
-                founder.call(Duration::from_secs(5), async |node| node.get_nodes().await).await.unwrap().unwrap();
+        for initial_member in &initial_members {
+            let nodes = initial_member
+                .call(Duration::from_secs(5), async |node| node.get_nodes().await)
+                .await
+                .unwrap()
+                .unwrap();
             let up_nodes = nodes.iter().filter(|node| node.state == NodeState::Up).map(|node| node.id);
-            assert_eq!(Vec::from_iter(up_nodes), [1, 2, 3], "node {}", founder.id);
+            assert_eq!(Vec::from_iter(up_nodes), [1, 2, 3], "node {}", initial_member.id);
         }
         cluster.simulation.get_network().heal();
-        drain_founders().await;
+        drain_initial_members().await;
         harness.assert_tickets(0..1).await;
     });
 }

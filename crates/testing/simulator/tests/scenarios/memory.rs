@@ -6,25 +6,25 @@ use std::time::Duration;
 use raftsearch_model::{Change, DocumentKey, ErrorCode, Operation, WriteOptions};
 use raftsearch_node::Node;
 use raftsearch_runtime::{MemoryBudget, MemoryUse, Pool, Reservation};
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 
 use crate::bulk::{COLLECTION, create_collection};
 use crate::harness::*;
 
-fn get_budget(member: &Member) -> MemoryBudget {
+fn get_budget(member: &SimulatedNode) -> MemoryBudget {
     member.get_node().unwrap().get_runtime().memory.clone()
 }
 
 /// Leaves `free_bytes` of each node's share, as other collections would.
 fn fill_share(harness: &Harness<'_>, memory_use: MemoryUse, free_bytes: u64) -> Vec<Reservation> {
-    let reserve = |member: &Rc<Member>| {
+    let reserve = |member: &Rc<SimulatedNode>| {
         let memory = get_budget(member);
         memory.charge(memory_use, memory.get_share_bytes(memory_use) - memory.get_used_bytes(memory_use) - free_bytes)
     };
     harness.cluster.list_members().iter().map(reserve).collect()
 }
 
-async fn write_lines(member: &Member, operations: Vec<Operation>, key: Option<usize>) -> Result<(), ErrorCode> {
+async fn write_lines(member: &SimulatedNode, operations: Vec<Operation>, key: Option<usize>) -> Result<(), ErrorCode> {
     let options = WriteOptions { idempotency_key: key.map(|key| key.to_string()), ..WriteOptions::default() };
     let timeout = 2 * options.timeout;
     let request = move |node: Node| async move { node.write_bulk(COLLECTION, operations, options).await };

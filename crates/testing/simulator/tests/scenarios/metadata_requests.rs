@@ -9,7 +9,7 @@ use raftsearch_model::{
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, RequestScope, Tuning};
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 use serde_json::json;
 
 use crate::harness::*;
@@ -60,12 +60,12 @@ impl Setting {
         }
     }
 
-    async fn set_value(self, member: &Member, is_on: bool, scope: RequestScope) -> Result<(), ErrorCode> {
+    async fn set_value(self, member: &SimulatedNode, is_on: bool, scope: RequestScope) -> Result<(), ErrorCode> {
         let result = member.call(TIMEOUT, |node| self.write_value(node.with_scope(scope), is_on)).await;
         result.unwrap().map_err(|error| error.code)
     }
 
-    async fn is_on(self, member: &Member) -> bool {
+    async fn is_on(self, member: &SimulatedNode) -> bool {
         let read_value = |node: Node| async move {
             match self {
                 Self::Key => !node.list_keys().await.unwrap().is_empty(),
@@ -146,7 +146,7 @@ fn delayed_deletion_spares_what_was_written_after_another_attempt_returned() {
                     async move |node: Node| node.write("other", create_put(id, "open"), Default::default()).await;
                 second.call(TIMEOUT, write).await.unwrap().unwrap()
             };
-            let delete_tickets = async |member: &Member| {
+            let delete_tickets = async |member: &SimulatedNode| {
                 let selection =
                     SearchRequest { text: Some("ticket".into()), timeout: TIMEOUT, ..SearchRequest::default() };
                 let request = DeletionRequest { selection, is_dry_run: false };
@@ -216,7 +216,7 @@ fn a_late_attempt_does_not_apply_in_the_collection_that_its_alias_has_left() {
             node.create_collection("other", request).await
         };
         call_node(harness, create_other).await.unwrap();
-        let write_ticket = async |member: &Member, id: usize| {
+        let write_ticket = async |member: &SimulatedNode, id: usize| {
             let options = WriteOptions { idempotency_key: Some(id.to_string()), timeout: TIMEOUT };
             let write = async move |node: Node| match id % 2 {
                 0 => node.write("alias", create_put(id, "open"), options).await,

@@ -11,19 +11,19 @@ use raftsearch_model::{
 };
 use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_simulation::LinkConditions;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 use serde_json::json;
 
 use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-async fn create_other_collection(member: &Member, dimensions: u32) {
+async fn create_other_collection(member: &SimulatedNode, dimensions: u32) {
     let create = async move |node: Node| node.create_collection("other", CollectionRequest::new(dimensions)).await;
     member.call(TIMEOUT, create).await.unwrap().unwrap();
 }
 
-async fn drop_other_collection(member: &Member) {
+async fn drop_other_collection(member: &SimulatedNode) {
     member.call(TIMEOUT, async |node| node.drop_collection("other").await).await.unwrap().unwrap();
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use raftsearch_model::{Consistency, HealthCode};
 use raftsearch_node::Tuning;
 use raftsearch_simulation::Simulation;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 use crate::health::is_safe_to_stop;
@@ -16,7 +16,7 @@ fn create_cluster(simulation: Simulation) -> Cluster {
 }
 
 impl Harness<'_> {
-    async fn cut_link_and_wait(&self, left: &Member, right: &Member) {
+    async fn cut_link_and_wait(&self, left: &SimulatedNode, right: &SimulatedNode) {
         self.cluster
             .simulation
             .get_network()

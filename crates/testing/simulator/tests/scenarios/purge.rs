@@ -8,7 +8,7 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::{Harness, create_delete, create_put, run_scenario};
 
@@ -17,13 +17,13 @@ const SECRET_COUNT: usize = 9;
 /// The status of the first [`SECRET_COUNT`] tickets.
 const SECRET: &str = "passport7f3a9c";
 
-fn list_files_with_secret(member: &Member) -> Vec<PathBuf> {
+fn list_files_with_secret(member: &SimulatedNode) -> Vec<PathBuf> {
     let disk = member.host.get_disk();
     let paths = disk.list_files().into_iter().map(|(path, _)| path);
     paths.filter(|path| String::from_utf8_lossy(&disk.read_file(path).unwrap()).contains(SECRET)).collect()
 }
 
-fn delay_builds(member: &Member, milliseconds: u64) {
+fn delay_builds(member: &SimulatedNode, milliseconds: u64) {
     let latency = Duration::from_millis(milliseconds);
     member.host.set_pool_latency(Pool::Background, latency..=latency);
 }
@@ -38,7 +38,7 @@ impl Harness<'_> {
     }
 
     /// Deletes the tickets with [`SECRET`] and purges. After a success, no file may hold it.
-    async fn purge_secret(&self, member: &Member) -> Result<(), String> {
+    async fn purge_secret(&self, member: &SimulatedNode) -> Result<(), String> {
         self.commit(member, (0..SECRET_COUNT).map(create_delete)).await;
         let purge = |node: Node| async move { node.purge("main", TIMEOUT).await };
         member.call(2 * TIMEOUT, purge).await.unwrap().map_err(|error| error.message)?;

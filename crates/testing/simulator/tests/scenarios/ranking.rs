@@ -5,7 +5,7 @@ use std::time::Duration;
 use raftsearch_model::{Change, Consistency, Content, Hit, Operation, SearchRequest, Text, Token};
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 
@@ -148,7 +148,7 @@ fn the_document_with_an_identifier_stays_first_if_a_replica_dies_during_its_look
         };
         for (round, victim) in (0..64).zip(harness.cluster.list_members().iter().cycle()) {
             harness.converge().await;
-            let search_repeatedly = async |member: &Member| {
+            let search_repeatedly = async |member: &SimulatedNode| {
                 for _ in 0..10 {
                     assert_eq!(list_ids(&harness.find_hits(member, request.clone()).await)[0], 0);
                 }

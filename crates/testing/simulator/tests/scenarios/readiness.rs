@@ -8,7 +8,7 @@ use raftsearch_model::{Consistency, HealthCode};
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::forced_recovery::recover_groups;
 use crate::harness::*;
@@ -39,12 +39,12 @@ fn replacing_each_disk_as_soon_as_the_last_node_is_ready_loses_nothing() {
 
 impl Harness<'_> {
     /// Restarts `members`, and returns when their shards have caught up. Their combined indexes then take 10 s.
-    async fn restart_cold(&self, members: &[Rc<Member>]) {
+    async fn restart_cold(&self, members: &[Rc<SimulatedNode>]) {
         for member in members {
             member.host.set_pool_latency(Pool::Disk, Duration::from_millis(200)..=Duration::from_millis(200));
             member.host.kill();
         }
-        let delay_builds = async |member: &Rc<Member>| {
+        let delay_builds = async |member: &Rc<SimulatedNode>| {
             let is_ready = || self.list_shard_replicas(member).iter().filter(|replica| replica.is_ready()).count() == 8;
             assert!(self.cluster.simulation.wait_until(Duration::from_secs(15), is_ready).await);
             member.host.set_pool_latency(Pool::Background, Duration::from_secs(10)..=Duration::from_secs(10));
@@ -56,7 +56,7 @@ impl Harness<'_> {
         }
     }
 
-    pub fn list_shard_replicas(&self, member: &Member) -> Vec<Arc<ReplicaHandle>> {
+    pub fn list_shard_replicas(&self, member: &SimulatedNode) -> Vec<Arc<ReplicaHandle>> {
         let Some(multiraft) = self.cluster.get_multiraft(member.id) else { return Vec::new() };
         let groups = multiraft.list_groups().into_iter().filter(|&group| group != GroupId::METADATA);
         groups.filter_map(|group| multiraft.get_replica(group)).collect()

@@ -7,7 +7,7 @@ use raftsearch_model::{Consistency, NodeId};
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{Exit, Simulation};
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::forced_recovery::recover_groups;
 use crate::harness::*;
@@ -31,7 +31,7 @@ impl Harness<'_> {
         leaders.any(|leader| leader.get_configuration().iter_voters().any(|voter| nodes.contains(&voter.node)))
     }
 
-    async fn wait_for_exit(&self, member: &Member) {
+    async fn wait_for_exit(&self, member: &SimulatedNode) {
         assert!(self.cluster.simulation.wait_until(TIMEOUT, || !member.host.is_running()).await);
         assert!(matches!(member.host.get_exit(), Some(Exit::Aborted(reason)) if reason.contains("left the cluster")));
     }
@@ -139,7 +139,7 @@ fn recover_beside_removed_node(is_member_behind: bool) {
     run_scenario_on(0..2, create_cluster(4, 600), (1, 3), async |harness| {
         let cluster = harness.cluster;
         let [leader, survivor, follower, removed] = [1, 2, 3, 4].map(|id| cluster.get_member(id));
-        let has_applied_removal = |member: &Member| {
+        let has_applied_removal = |member: &SimulatedNode| {
             let replica = get_metadata_replica(member);
             let state = replica.get_reader().unwrap().downcast_ref::<MetadataReader>().unwrap().get_state();
             state.removed_nodes.contains_key(&removed.id)
@@ -148,7 +148,7 @@ fn recover_beside_removed_node(is_member_behind: bool) {
         if is_member_behind {
             survivor.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
         }
-        let get_log_end = |member: &Member| get_metadata_replica(member).get_last_term_and_index();
+        let get_log_end = |member: &SimulatedNode| get_metadata_replica(member).get_last_term_and_index();
         while !has_applied_removal(&removed) || (!is_member_behind && get_log_end(&survivor) != get_log_end(&removed)) {
             cluster.simulation.sleep(Duration::from_micros(50)).await;
         }

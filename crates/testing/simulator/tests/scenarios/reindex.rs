@@ -8,7 +8,7 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 
@@ -43,7 +43,7 @@ fn no_request_fails_and_writes_pause_for_less_than_a_second_during_a_reindex() {
     run_scenario(0..3, (3, 3), async |harness| {
         let (members, is_running) = (harness.cluster.list_members(), Cell::new(true));
         harness.commit(&members[0], (0..60).map(|id| create_put(id, "open"))).await;
-        let run_client = async |member: &Member| {
+        let run_client = async |member: &SimulatedNode| {
             for round in (0..).take_while(|_| is_running.get()) {
                 let (id, start) = (round % 20 * 3 + member.id as usize - 1, harness.cluster.simulation.get_elapsed());
                 let operation = if round % 3 == 0 { create_delete(id) } else { create_put(id, "closed") };

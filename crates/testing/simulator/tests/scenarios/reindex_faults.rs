@@ -13,7 +13,7 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_shard::{Command, Fence, ShardReader};
 use raftsearch_simulation::{Simulation, initialize_logging};
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::forced_recovery::recover_groups;
 use crate::harness::*;
@@ -22,12 +22,12 @@ use crate::reindex::{TIMEOUT, request_shards, request_slowly};
 const COLLECTION: &str = "main";
 
 /// Returns the metadata leader and the two other nodes.
-fn list_metadata_roles(cluster: &Cluster) -> [Rc<Member>; 3] {
+fn list_metadata_roles(cluster: &Cluster) -> [Rc<SimulatedNode>; 3] {
     let leader = cluster.get_multiraft(1).unwrap().get_replica(GroupId::METADATA).unwrap().get_leader().unwrap();
     [0, 1, 2].map(|offset| cluster.get_member((leader + offset - 1) % 3 + 1))
 }
 
-fn cut_link(cluster: &Cluster, left: &Member, right: &Member) {
+fn cut_link(cluster: &Cluster, left: &SimulatedNode, right: &SimulatedNode) {
     cluster.simulation.get_network().partition(std::slice::from_ref(&left.host), std::slice::from_ref(&right.host));
 }
 
@@ -57,7 +57,7 @@ fn a_link_that_breaks_at_any_step_of_the_switch_blocks_no_write_through_the_thir
 /// Repeats `request` until it succeeds.
 async fn retry_call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     cluster: &Cluster,
-    member: &Member,
+    member: &SimulatedNode,
     request: impl Fn(Node) -> F,
 ) -> T {
     let call = async || member.call(TIMEOUT, &request).await.ok_or("no answer")?.map_err(|error| error.to_string());
@@ -90,20 +90,20 @@ async fn write_tickets(cluster: &Cluster) -> Vec<Token> {
     retry_call(cluster, &cluster.get_member(1), write).await
 }
 
-async fn finish_reindex(cluster: &Cluster, member: &Member, shard_count: u32) {
+async fn finish_reindex(cluster: &Cluster, member: &SimulatedNode, shard_count: u32) {
     let reindex = |node: Node| async move { node.begin_reindex(COLLECTION, request_shards(shard_count)).await };
     let check =
         async || retry_call(cluster, member, reindex).await.1.map_or(Ok(()), |status| Err(format!("{status:?}")));
     cluster.wait_until(TIMEOUT, check).await.unwrap();
 }
 
-async fn begin_slow_reindex(cluster: &Cluster, member: &Member) {
+async fn begin_slow_reindex(cluster: &Cluster, member: &SimulatedNode) {
     retry_call(cluster, member, |node| async move { node.begin_reindex(COLLECTION, request_slowly(3)).await }).await;
     cluster.simulation.sleep(Duration::from_secs(1)).await;
 }
 
 /// Erases the disks of one or two `lost_nodes`, which start again only after the recovery.
-async fn recover_from_loss(cluster: &Cluster, survivor: &Member, lost_nodes: &[NodeId]) {
+async fn recover_from_loss(cluster: &Cluster, survivor: &SimulatedNode, lost_nodes: &[NodeId]) {
     let recover = async {
         for member in lost_nodes.iter().map(|&node| cluster.get_member(node)) {
             member.host.cut_power();
@@ -123,7 +123,7 @@ async fn recover_from_loss(cluster: &Cluster, survivor: &Member, lost_nodes: &[N
     cluster.keep_stopped(&first, cluster.keep_stopped(&last, recover)).await;
 }
 
-async fn count_tickets(member: &Member, tokens: Vec<Token>) -> Result<usize, ErrorCode> {
+async fn count_tickets(member: &SimulatedNode, tokens: Vec<Token>) -> Result<usize, ErrorCode> {
     let search = |node: Node| async move {
         let tokens = node.resolve_tokens(COLLECTION, tokens).await?;
         node.search(COLLECTION, SearchRequest { tokens, ..create_search(Consistency::Linearizable) }).await
@@ -203,14 +203,14 @@ fn retired_shards_without_a_surviving_successor_start_empty() {
 }
 
 /// Returns the node of the only replica, and the two other nodes.
-fn list_replica_roles(cluster: &Cluster) -> [Rc<Member>; 3] {
+fn list_replica_roles(cluster: &Cluster) -> [Rc<SimulatedNode>; 3] {
     let mut members = [1, 2, 3].map(|node| cluster.get_member(node));
     members.sort_by_key(|member| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(1)).is_none());
     members
 }
 
 /// Returns the recovery epoch of the first write that `member` acknowledges.
-async fn get_write_epoch(cluster: &Cluster, member: &Member) -> u64 {
+async fn get_write_epoch(cluster: &Cluster, member: &SimulatedNode) -> u64 {
     let write = |node: Node| async move {
         node.write_bulk(COLLECTION, vec![create_put(0, "open")], WriteOptions::default()).await?.remove(0)
     };
@@ -241,7 +241,8 @@ fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contac
         cluster.simulation.sleep(Duration::from_secs(5)).await;
         recover_groups(&survivor, &[lost.id], true).await.unwrap();
         cluster.simulation.sleep(Duration::from_secs(10)).await;
-        let has_replica = |member: &Member| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(1)).is_some();
+        let has_replica =
+            |member: &SimulatedNode| cluster.get_multiraft(member.id).unwrap().get_replica(GroupId(1)).is_some();
         let holder = cluster.list_members().into_iter().find(|it| it.id != lost.id && has_replica(it)).unwrap();
         cluster.simulation.get_network().heal();
         cut_link(cluster, &lost, &holder);
@@ -258,7 +259,7 @@ fn a_retired_shard_that_a_forced_recovery_recreates_never_serves() {
         let [lost, survivor, _] = list_replica_roles(cluster);
         finish_reindex(cluster, &survivor, 3).await;
         lost.host.kill();
-        let get_leader_fence = |member: &Rc<Member>| {
+        let get_leader_fence = |member: &Rc<SimulatedNode>| {
             let replica = cluster
                 .get_multiraft(member.id)?
                 .get_replica(GroupId(1))

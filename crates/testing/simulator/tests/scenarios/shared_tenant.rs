@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use raftsearch_model::{CollectionRequest, Consistency, DocumentKey, Operation, SearchRequest, WriteOptions};
 use raftsearch_node::Node;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::*;
 
 const COLLECTION: &str = "tenants";
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-async fn commit(member: &Member, tenant: &str, mut operation: Operation) {
+async fn commit(member: &SimulatedNode, tenant: &str, mut operation: Operation) {
     operation.key = DocumentKey::new(tenant, operation.key.id.as_str());
     let write = |node: Node| async move { node.write(COLLECTION, operation, WriteOptions::default()).await };
     member.call(TIMEOUT, write).await.unwrap().unwrap();

@@ -12,7 +12,7 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_node::Node;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
-use raftsearch_simulator::Member;
+use raftsearch_simulator::SimulatedNode;
 use serde_json::json;
 
 use crate::harness::*;
@@ -142,7 +142,7 @@ fn create_synonyms(term: &str) -> SynonymSet {
 }
 
 /// Returns a node that has acknowledged synonyms after its last checkpoint of the metadata.
-async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<Member> {
+async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<SimulatedNode> {
     let [leader, member, _] = harness.list_roles().await;
     harness.commit(&leader, [create_put(0, "open")]).await;
     // The purge writes a checkpoint of the metadata. The later entries are too large to be applied inline.
@@ -159,7 +159,7 @@ async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<Member> {
 }
 
 /// Restarts `member` so that its replay of the metadata takes at least `replay_duration`.
-async fn restart_with_slow_replay(harness: &Harness<'_>, member: &Rc<Member>, replay_duration: Duration) {
+async fn restart_with_slow_replay(harness: &Harness<'_>, member: &Rc<SimulatedNode>, replay_duration: Duration) {
     let set_latency = |latency| member.host.set_pool_latency(Pool::Compute, latency..=latency);
     set_latency(replay_duration);
     member.start();
@@ -167,7 +167,7 @@ async fn restart_with_slow_replay(harness: &Harness<'_>, member: &Rc<Member>, re
     set_latency(Duration::ZERO);
 }
 
-async fn search_synonym(member: &Member, timeout: Duration) -> raftsearch_model::Result<Vec<usize>> {
+async fn search_synonym(member: &SimulatedNode, timeout: Duration) -> raftsearch_model::Result<Vec<usize>> {
     let request = SearchRequest { text: Some("refund".into()), timeout, ..create_search(Consistency::Linearizable) };
     let search = |node: Node| async move { node.search("main", request).await };
     member.call(timeout, search).await.unwrap().map(|response| list_ids(&response.hits))
@@ -238,7 +238,7 @@ fn restarted_node_searches_with_its_synonyms_although_its_replay_takes_8_s() {
 }
 
 /// Stores synonyms, and then runs `test` on a node whose disk hangs and that has applied a later change of the metadata.
-fn run_with_hung_disk(test: impl AsyncFn(&Member)) {
+fn run_with_hung_disk(test: impl AsyncFn(&SimulatedNode)) {
     run_scenario(0..1, (1, 3), async |harness| {
         let [leader, hung, _] = harness.list_metadata_roles();
         let set = |node: Node| async move { node.set_synonyms("main", "", create_synonyms("repayment")).await };

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use raftsearch_model::{Consistency, SearchRequest};
 use raftsearch_node::{SlotMode, Tuning};
 use raftsearch_simulation::{LinkConditions, Simulation};
-use raftsearch_simulator::{Cluster, Member};
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 
@@ -32,7 +32,7 @@ impl Harness<'_> {
 
     /// Starts `count` searches through `members` in turn, one per `interval_us`, and asserts that each finds every ticket.
     /// Returns by how much the counter `name` has risen.
-    async fn offer_searches(&self, members: &[Rc<Member>], count: u64, interval_us: u64, name: &str) -> u64 {
+    async fn offer_searches(&self, members: &[Rc<SimulatedNode>], count: u64, interval_us: u64, name: &str) -> u64 {
         let initial_value = self.get_counter(name);
         let search = async |index: u64| {
             self.cluster.simulation.sleep(Duration::from_micros(index * interval_us)).await;

@@ -129,9 +129,9 @@ impl Nemesis<'_> {
     }
 
     fn begin_network_fault(&mut self, fault: Fault) -> Repair {
-        let mut founders: Vec<_> = (1..=self.founder_count).collect();
-        founders.shuffle(&mut self.generator.0);
-        let (one, others) = founders.split_at(if fault == Fault::Split { founders.len() / 2 } else { 1 });
+        let mut initial_members: Vec<_> = (1..=self.initial_member_count).collect();
+        initial_members.shuffle(&mut self.generator.0);
+        let (one, others) = initial_members.split_at(if fault == Fault::Split { initial_members.len() / 2 } else { 1 });
         let others = if fault == Fault::PartialPartition { &others[..1] } else { others };
         let list_directions = |senders: &[NodeId], receivers: &[NodeId]| -> Vec<Direction> {
             senders.iter().flat_map(|&sender| receivers.iter().map(move |&receiver| (sender, receiver))).collect()
@@ -152,7 +152,7 @@ impl Nemesis<'_> {
     /// Begins a lasting fault in a healthy cluster. The cluster repairs it by itself.
     pub(super) fn begin_lasting_fault(&mut self, fault: Fault) -> Result<()> {
         match fault {
-            Fault::Join if self.members.len() as u64 <= self.founder_count => self.join_node(),
+            Fault::Join if self.members.len() as u64 <= self.initial_member_count => self.join_node(),
             Fault::Join | Fault::Drain => self.drain_node(),
             Fault::CorruptWhileRunning | Fault::CorruptSections | Fault::TruncateFiles => {
                 self.corrupt_running_node(fault)
@@ -171,7 +171,7 @@ impl Nemesis<'_> {
     }
 
     fn drain_node(&mut self) -> Result<()> {
-        if self.members.len() as u64 <= self.founder_count {
+        if self.members.len() as u64 <= self.initial_member_count {
             self.join_node()?;
             self.wait_until_healthy()?;
         }

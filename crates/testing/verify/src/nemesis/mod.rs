@@ -53,7 +53,7 @@ pub struct Nemesis<'a> {
     nodes: LocalCluster,
     network: Network,
     log: File,
-    founder_count: u64,
+    initial_member_count: u64,
     /// The nodes that have not left the cluster, in ascending order.
     members: Vec<NodeId>,
     paused_nodes: Vec<NodeId>,
@@ -73,7 +73,7 @@ impl<'a> Nemesis<'a> {
         cluster: &'a Cluster,
     ) -> Result<Self> {
         let mut generator = Generator::new(seed, 1);
-        let founder_count = arguments.nodes.unwrap_or(5 - 2 * (seed % 2));
+        let initial_member_count = arguments.nodes.unwrap_or(5 - 2 * (seed % 2));
         let binary = arguments.node_binary.clone().map_or_else(std::env::current_exe, Ok)?;
         // The previous release would refuse an unknown flag, but ignores the variable.
         let hold = ("RAFTSEARCH_HOLD_CLUSTER_VERSION".to_owned(), (u8::from(FormatVersion::LATEST) - 1).to_string());
@@ -85,7 +85,7 @@ impl<'a> Nemesis<'a> {
             node_arguments: vec![format!("--replacement-delay={}", generator.choose(&[2, 600]))],
             environment: arguments.upgrade_from.iter().map(|_| hold.clone()).chain(no_cache).collect(),
             timeout: Duration::from_secs(arguments.recovery_timeout),
-            ..ClusterConfig::new(binary, directory, founder_count as usize)
+            ..ClusterConfig::new(binary, directory, initial_member_count as usize)
         })?;
         let (network, members) = (Network::default(), nodes.list_nodes());
         runtime.block_on(network.start_proxies(&mut nodes, |_| true))?;
@@ -102,7 +102,7 @@ impl<'a> Nemesis<'a> {
             nodes,
             network,
             log,
-            founder_count,
+            initial_member_count,
             members,
             paused_nodes,
             latently_damaged_nodes: BTreeSet::new(),

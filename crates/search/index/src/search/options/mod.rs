@@ -1,7 +1,7 @@
 //! Boosts and groups, which change a ranking before it is cut.
 //!
 //! The keyword scorer takes the boosts into its bounds. Everything else repeats a plain ranking under a shrinking mask,
-//! until no remaining row can enter the result. See journal/boosts.md and journal/grouping.md.
+//! until no remaining row can enter the result. See journal/design/boosts.md and journal/design/grouping.md.
 
 mod boosts;
 mod groups;

@@ -1,0 +1,54 @@
+//! What all parts of a cluster member share: its settings, its copy of the metadata, and its way to the metadata leader.
+
+mod catalog;
+mod config;
+mod metadata_client;
+mod read_index;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use raftsearch_admission::Admission;
+use raftsearch_coordinator::{Coordinator, GroupRoute};
+use raftsearch_metadata::ClusterState;
+use raftsearch_model::{FormatVersion, LogIndex, NodeId};
+use raftsearch_multiraft::MultiRaft;
+use raftsearch_runtime::Runtime;
+
+pub use crate::catalog::*;
+pub use crate::config::{NodeConfig, Tuning};
+pub use crate::read_index::{create_document_probe, fetch_read_index};
+
+/// How long a background task waits for one proposal.
+pub const PROPOSAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+/// The shared state of a node that has founded or joined its cluster.
+pub struct MemberContext {
+    /// The outside world.
+    pub runtime: Runtime,
+    /// The node's settings.
+    pub config: NodeConfig,
+    /// The node's Raft groups.
+    pub multiraft: MultiRaft,
+    /// The applied metadata, with routes and local replicas.
+    pub catalog: Arc<Catalog>,
+    /// Sends requests to shards.
+    pub coordinator: Coordinator,
+    /// Where the metadata group is.
+    pub metadata_route: GroupRoute,
+    /// Admits or refuses clients' requests.
+    pub admission: Admission,
+    /// Whether the local metadata differs from a voter's, and no majority confirms either.
+    pub is_metadata_disputed: AtomicBool,
+    /// The metadata before its first entry, which stands in until the local replica has more.
+    pub initial_state: Arc<ClusterState>,
+    /// The commit index of the local metadata at the start. It covers every change that this node has acknowledged.
+    pub replay_index: LogIndex,
+}
+
+impl MemberContext {
+    /// Returns whether the release that `peer` ran at its last handshake supports version 3, whatever the cluster version.
+    pub fn supports_version_3(&self, peer: NodeId) -> bool {
+        self.multiraft.get_identity().get_peer_version(peer) >= Some(FormatVersion::V3.into())
+    }
+}

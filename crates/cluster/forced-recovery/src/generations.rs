@@ -1,0 +1,91 @@
+//! Finds the collections and reindexes that are missing from the metadata which a forced recovery keeps.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use raftsearch_context::decode_descriptor;
+use raftsearch_metadata::{ClusterState, Collection, plan_reindex};
+use raftsearch_model::{CollectionId, EPOCH_SHIFT, NodeId};
+use raftsearch_multiraft::GroupId;
+
+use super::{Inventory, Progress};
+
+/// Returns whether a replica of `collection` is retired or dropped, and no metadata has a reindex or a drop that explains it.
+pub(super) fn has_lost_replacement(
+    state: &ClusterState,
+    collection: &Collection,
+    progresses: &BTreeMap<NodeId, Progress>,
+) -> bool {
+    let has_dropped_replica = |progress: &Progress| {
+        collection.iter_groups().any(|(group, _)| progress.replicas.get(&group).is_some_and(|it| it.is_dropped))
+    };
+    state.find_live_collection(&collection.name).is_some_and(|live| live.id == collection.id)
+        && progresses.values().all(|progress| !progress.reindex_sources.contains(&collection.id))
+        && progresses.values().any(has_dropped_replica)
+}
+
+/// Returns the earliest unretired generation with the name of `source` that `state` lacks, because a later one may be its
+/// unfinished copy. One that a node has destroyed or replaced comes last. Among equals, most documents win.
+/// Only a retired replica of `source` shows a reindex. After a drop, such a generation is an unrelated collection.
+pub(super) fn find_successor(
+    state: &ClusterState,
+    source: &Collection,
+    inventories: &BTreeMap<NodeId, Inventory>,
+    progresses: &BTreeMap<NodeId, Progress>,
+    replaced_ids: &BTreeSet<CollectionId>,
+) -> Option<Collection> {
+    let list_replicas = |(group, _)| progresses.values().filter_map(move |progress| progress.replicas.get(&group));
+    source.iter_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
+    let (mut candidates, mut dropped_ids) = (BTreeMap::new(), BTreeSet::new());
+    for (group, replica) in progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..)) {
+        let Some((descriptor, (name, first_epoch))) = decode_descriptor(&replica.descriptor) else { continue };
+        if replica.is_dropped {
+            dropped_ids.insert(descriptor.collection);
+        } else if name == source.name && first_epoch > source.first_epoch {
+            let first_group = group.0 - u64::from(descriptor.shard);
+            let (.., counts) = candidates.entry(first_group).or_insert((descriptor, first_epoch, BTreeMap::new()));
+            let count = counts.entry(group).or_insert(0);
+            *count = replica.document_count.max(*count);
+        }
+    }
+    candidates.retain(|_, (descriptor, ..)| !dropped_ids.contains(&descriptor.collection));
+    let (first_group, (mut descriptor, first_epoch, _)) =
+        candidates.into_iter().max_by_key(|(first_group, (descriptor, first_epoch, counts))| {
+            let groups = GroupId(*first_group)..GroupId(first_group + u64::from(descriptor.settings.shards));
+            let has_ended = replaced_ids.contains(&descriptor.collection)
+                || progresses.values().any(|progress| progress.destroyed_groups.range(groups.clone()).next().is_some());
+            (!has_ended, Reverse(*first_epoch), counts.values().sum::<u64>())
+        })?;
+    // The nodes of a higher count may be unknown too.
+    descriptor.settings.replicas = source.settings.replicas;
+    let is_alive = |node| inventories.contains_key(&node);
+    let mut target = plan_reindex(state, source, descriptor.collection, descriptor.settings, is_alive).ok()?;
+    (target.first_group, target.first_epoch) = (first_group, first_epoch);
+    for (group, placement) in (first_group..).map(GroupId).zip(&mut target.shards) {
+        let holders = inventories.iter().filter(|(_, inventory)| inventory.replicas.contains_key(&group));
+        placement.current_nodes = holders.map(|(&node, _)| node).collect();
+        placement.configuration_index = first_epoch << EPOCH_SHIFT;
+        placement.initial_members.clear();
+    }
+    Some(target)
+}
+
+/// Returns the names of the generations that began after `state`, and that a recovery of it therefore deletes. A name that
+/// is unknown, or in use in `state`, is followed by the generation's id.
+pub(super) fn list_unknown_generations(
+    state: &ClusterState,
+    inventories: &BTreeMap<NodeId, Inventory>,
+    progresses: &BTreeMap<NodeId, Progress>,
+) -> Vec<String> {
+    let replicas = progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..));
+    let descriptors = replicas.filter_map(|(_, replica)| decode_descriptor(&replica.descriptor));
+    let mut names = BTreeMap::from_iter(descriptors.map(|(descriptor, (name, _))| (descriptor.collection, name)));
+    let collections = inventories.values().flat_map(|inventory| inventory.state.collections.values());
+    names.extend(collections.filter(|it| it.first_group >= state.next_group).map(|it| (it.id, it.name.clone())));
+    names.retain(|&id, _| state.find_generation(id).is_none());
+    let format_name = |(id, name): (u64, String)| match name.is_empty() || state.collections.contains_key(&name) {
+        true => format!("{name} (generation {id:016x})").trim_start().to_owned(),
+        false => name,
+    };
+    names.into_iter().map(format_name).collect()
+}

@@ -1,0 +1,339 @@
+//! Decides which groups need a forced recovery, and which replica each one keeps.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use raftsearch_context::create_descriptor;
+use raftsearch_metadata::{ClusterState, Collection, Command, ReindexCommand, ShardPlacement};
+use raftsearch_model::{
+    Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+};
+use raftsearch_multiraft::{Configuration, DiskId, GroupId, GroupMember};
+use raftsearch_protocol::recovery::ReplicaProgress;
+
+use super::generations::{find_successor, has_lost_replacement, list_unknown_generations};
+use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
+
+/// Each step is an affected group, with the call that recovers it on its `node`.
+#[derive(Default)]
+pub(super) struct Plan {
+    pub metadata_step: Option<(GroupRecovery, Call)>,
+    /// The changes of the recovered metadata that `shard_steps` presume.
+    pub commands: Vec<Command>,
+    /// The calls that give up the replicas in whose place `shard_steps` create empty ones.
+    pub discards: Vec<(NodeId, Call)>,
+    pub shard_steps: Vec<(GroupRecovery, Call)>,
+    /// See [`raftsearch_model::RecoveryReport::skipped`].
+    pub skipped: Vec<String>,
+    /// See [`raftsearch_model::RecoveryReport::deleted_collections`].
+    pub deleted_collections: Vec<String>,
+    /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
+    pub is_unfinished: bool,
+    /// What `recording_nodes` must have before `metadata_step` or, without one, before `shard_steps`.
+    pub record: RecoveryRecord,
+    /// The running nodes that support version 3.
+    pub recording_nodes: Vec<NodeId>,
+}
+
+struct Planner<'a> {
+    request: &'a RecoveryRequest,
+    state: &'a ClusterState,
+    /// The nodes that answered.
+    inventories: &'a BTreeMap<NodeId, Inventory>,
+    /// It lacks the nodes that run an earlier release.
+    progresses: &'a BTreeMap<NodeId, Progress>,
+}
+
+pub(super) fn format_group(group: &GroupRecovery) -> String {
+    match (&group.collection, group.shard) {
+        (Some(collection), Some(shard)) => format!("shard {shard} of collection \"{collection}\""),
+        _ => "the metadata group".to_owned(),
+    }
+}
+
+pub(super) fn plan_recovery(
+    request: &RecoveryRequest,
+    inventories: &BTreeMap<NodeId, Inventory>,
+    progresses: &BTreeMap<NodeId, Progress>,
+) -> Result<Plan> {
+    let lineages = progresses.values().flat_map(|progress| progress.lineages.values());
+    let mut replaced_ids = BTreeSet::from_iter(lineages.flat_map(|it| &it.ancestors).map(|ancestor| ancestor.id));
+    replaced_ids.extend(progresses.values().flat_map(|progress| &progress.record.replaced_ids));
+    let states = inventories.values().map(|inventory| &inventory.state);
+    let Some(state) = states.max_by_key(|state| state.index) else { return Ok(Plan::default()) };
+    if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
+        return Err(Error::invalid_request(format!("`source_node` is {node}, which is not a running node")));
+    }
+    let is_unfinished = get_epoch(state.next_group) < get_epoch(state.index);
+    // The metadata that this request has kept may lack a lost node, and a recovered group can complete its drain.
+    let is_known = |node: &NodeId| state.nodes.contains_key(node) || state.removed_nodes.contains_key(node);
+    if let Some(node) = request.lost_nodes.iter().find(|node| !is_unfinished && !is_known(node)) {
+        return Err(Error::invalid_request(format!(
+            "`lost_nodes` contains {node}, which is not a node of the cluster"
+        )));
+    }
+    // A node that may return could complete a majority, or hold a newer log.
+    let is_undecided = |node: &NodeId| !inventories.contains_key(node) && !request.lost_nodes.contains(node);
+    let undecided_nodes: Vec<NodeId> = state.nodes.keys().copied().filter(is_undecided).collect();
+    if !undecided_nodes.is_empty() {
+        return Err(Error::invalid_request(format!(
+            "the nodes {undecided_nodes:?} do not answer; start them, or list them in `lost_nodes` if their disks never return"
+        )));
+    }
+    let planner = Planner { request, state, inventories, progresses };
+    let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
+    let recording_nodes = progresses.keys().copied().collect();
+    let mut plan = Plan { metadata_step, is_unfinished, recording_nodes, ..Plan::default() };
+    let state = plan.metadata_step.as_ref().map_or(state, |(group, _)| &inventories[&group.node].state);
+    let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |(group, _)| group.epoch);
+    let is_replaced = |state: &ClusterState, collection: &Collection| {
+        get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
+    };
+    let mut restored_state = ClusterState::clone(state);
+    for source in state.collections.values().filter(|it| is_replaced(state, it)) {
+        if let Some(target) = find_successor(state, source, inventories, progresses, &replaced_ids) {
+            // Only a generation of version 3 has a name, so every node was prepared for a raise that `state` may have missed.
+            let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
+            for command in [
+                Command::RaiseVersion { version: FormatVersion::V3, prepared_nodes },
+                Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target }),
+            ] {
+                restored_state.apply_command(state.index, command.clone())?;
+                plan.commands.push(command);
+            }
+        }
+    }
+    if plan.metadata_step.is_some() || is_unfinished {
+        plan.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
+    }
+    let planner = Planner { state: &restored_state, ..planner };
+    for collection in restored_state.collections.values() {
+        let excludes_dropped = is_replaced(&restored_state, collection);
+        for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
+            match planner.plan_group(group, Some((collection, shard, placement)), excludes_dropped) {
+                Ok(step) => plan.shard_steps.extend(step),
+                Err(error) => plan.skipped.push(error.message),
+            }
+        }
+    }
+    replaced_ids.retain(|&id| restored_state.find_generation(id).is_none());
+    plan.record.replaced_ids = replaced_ids;
+    for (step, call) in plan.metadata_step.as_ref().map_or(plan.shard_steps.as_slice(), std::slice::from_ref) {
+        if let Call::Recover { group, epoch } | Call::Recreate { group, epoch, .. } = *call {
+            plan.record.reserve_epoch((step.node, inventories[&step.node].disk), group, epoch);
+        }
+    }
+    for (step, call) in &mut plan.shard_steps {
+        if let Call::Recreate { group, .. } = *call
+            && let Some(replica) = inventories[&step.node].replicas.get(&group)
+        {
+            plan.discards.push((step.node, Call::Discard(group, replica.replica)));
+        }
+        // An earlier release knows no such call, and commits the retirement only after the recovery.
+        if progresses.contains_key(&step.node) {
+            preserve_retirement(&restored_state, call);
+        }
+    }
+    Ok(plan)
+}
+
+/// Changes the recovery `call` of a shard that a reindex has replaced, because its log may have lost the retirement.
+fn preserve_retirement(state: &ClusterState, call: &mut Call) {
+    let (group, epoch, new_replica) = match call.clone() {
+        Call::Recover { group, epoch } => (group, epoch, None),
+        Call::Recreate { group, epoch, descriptor, target } => (group, epoch, Some((descriptor, target))),
+        _ => return,
+    };
+    let generations = state.extension.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+    if generations.flat_map(Collection::iter_groups).any(|(retired_group, _)| retired_group == group) {
+        *call = Call::RecoverRetired { group, epoch, new_replica };
+    }
+}
+
+impl Planner<'_> {
+    fn has_disk(&self, node: NodeId, disk: DiskId) -> bool {
+        self.inventories.get(&node).is_some_and(|inventory| inventory.disk == disk)
+    }
+
+    /// Returns whether `node` runs, and has not destroyed `group` in a drop that the kept metadata has missed.
+    fn can_create_replica(&self, node: NodeId, group: GroupId) -> bool {
+        self.inventories.contains_key(&node)
+            && self.progresses.get(&node).is_none_or(|progress| !progress.destroyed_groups.contains(&group))
+    }
+
+    /// Returns the last epoch of `group` that a lost disk may have begun, or 0. The other disks report their replicas.
+    fn find_lost_epoch(&self, group: GroupId) -> u64 {
+        let reservations = self.progresses.values().flat_map(|progress| &progress.record.reserved_epochs);
+        let lost_reservations = reservations.filter(|&(&(node, disk), _)| !self.has_disk(node, disk));
+        lost_reservations.filter_map(|(_, epochs)| epochs.get(&group).copied()).max().unwrap_or(0)
+    }
+
+    /// Returns whether `node` is being drained, or has been removed.
+    fn is_leaving(&self, node: NodeId) -> bool {
+        self.state.nodes.get(&node).is_none_or(|record| record.is_draining)
+    }
+
+    fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
+        self.progresses.get(&node)?.replicas.get(&group)
+    }
+
+    /// Returns whether the running `replicas` of `group` can elect a leader under `configuration`, as a majority or as the
+    /// survivor of a pair. While `is_initial`, a voter that lacks its replica still creates it.
+    fn can_elect_leader(
+        &self,
+        group: GroupId,
+        configuration: &Configuration,
+        replicas: &[(NodeId, &ReplicaInventory)],
+        is_initial: bool,
+    ) -> bool {
+        let can_vote = |voter: &GroupMember| {
+            self.has_disk(voter.node, voter.disk)
+                && ((is_initial && self.can_create_replica(voter.node, group))
+                    || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
+        };
+        let is_confirmed = |voter: &GroupMember| {
+            can_vote(voter)
+                && self.find_progress(voter.node, group).is_some_and(|progress| progress.is_confirmed_current)
+        };
+        let find_disk = |node| self.inventories.get(&node).map(|inventory| inventory.disk);
+        let lost_voters = configuration.list_lost_voters(find_disk, || configuration.iter_voters().any(is_confirmed));
+        configuration.has_quorum(can_vote) || configuration.has_survivor_quorum(lost_voters, can_vote)
+    }
+
+    /// Returns the version up to which `replica` on `node` has every acknowledged write of `group`.
+    fn find_last_kept_index(&self, group: GroupId, node: NodeId, replica: &ReplicaInventory) -> LogIndex {
+        // Another leader may have committed other entries at the indexes of the uncommitted ones.
+        let commit_index = self.find_progress(node, group).map_or(0, |progress| progress.commit_index);
+        // A reindex copies documents with their earlier versions.
+        let import_index = self.progresses.values().filter_map(|progress| progress.import_indexes.get(&group)).max();
+        let may_lack_imports = group.0 >= self.state.next_group || import_index.is_some_and(|&it| commit_index < it);
+        // A halted replica has diverged, or an interrupted recovery has committed its whole log.
+        if replica.is_halted || may_lack_imports { 0 } else { commit_index }
+    }
+
+    /// Fails if `group` depends on damaged or removed replicas, or is the metadata group and has none. With
+    /// `excludes_dropped`, a retired or dropped replica counts as lost.
+    fn plan_group(
+        &self,
+        group: GroupId,
+        shard: Option<(&Collection, ShardId, &ShardPlacement)>,
+        excludes_dropped: bool,
+    ) -> Result<Option<(GroupRecovery, Call)>> {
+        let mut replicas: Vec<(NodeId, &ReplicaInventory)> = self
+            .inventories
+            .iter()
+            .filter_map(|(&node, inventory)| Some((node, inventory.replicas.get(&group)?)))
+            .collect();
+        let known_indexes = replicas.iter().map(|(_, replica)| replica.last_index);
+        let known_indexes = known_indexes.chain(shard.map(|(_, _, placement)| placement.configuration_index));
+        let epoch = get_epoch(known_indexes.max().unwrap_or(0)).max(self.find_lost_epoch(group)) + 1;
+        let describe = |cause, node, last_kept_index| GroupRecovery {
+            collection: shard.map(|(collection, ..)| self.state.get_key(collection).to_owned()),
+            shard: shard.map(|(_, shard, _)| shard),
+            cause,
+            node,
+            last_kept_index,
+            epoch,
+        };
+
+        let has_replicas = !replicas.is_empty();
+        replicas
+            .retain(|&(node, _)| !excludes_dropped || self.find_progress(node, group).is_none_or(|it| !it.is_dropped));
+        let configurations = replicas.iter().map(|(_, replica)| &replica.configuration);
+        let is_dropping = shard.is_some_and(|(collection, ..)| collection.is_dropping);
+        let may_give_up = |node: &NodeId| {
+            is_dropping || self.request.damaged_nodes.contains(node) || self.request.lost_nodes.contains(node)
+        };
+        // A removed replica can be of any age, so only the operator may choose it for lack of a member.
+        let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
+            let is_removed = shard.is_some_and(|(.., placement)| {
+                replica.configuration.index < placement.configuration_index && !placement.current_nodes.contains(&node)
+            });
+            replica.is_damaged || (is_removed && self.request.source_node != Some(node))
+        };
+        let is_given_up = |replica: &(NodeId, &ReplicaInventory)| is_unusable(replica) && may_give_up(&replica.0);
+        let configuration = configurations.max_by_key(|configuration| configuration.index);
+        let is_unreported = shard.is_none_or(|(collection, _, placement)| {
+            placement.configuration_index == self.state.compute_first_index(collection)
+        });
+        let Some(configuration) = configuration.filter(|_| !replicas.iter().all(is_given_up)) else {
+            let (collection, shard, placement) = shard.ok_or_else(|| {
+                Error::invalid_request(
+                    "no running node has a replica of the metadata group; restore a backup into a new cluster",
+                )
+            })?;
+            let initial = Configuration::create_initial(&placement.initial_members, None);
+            let is_being_created = !has_replicas
+                && is_unreported
+                && initial.has_quorum(|voter| {
+                    self.has_disk(voter.node, voter.disk) && self.can_create_replica(voter.node, group)
+                });
+            let nodes = placement.target.voters.iter().chain(self.inventories.keys());
+            let nodes = nodes.filter(|&&node| self.can_create_replica(node, group));
+            let node = nodes.min_by_key(|&&node| self.is_leaving(node)).filter(|_| !is_being_created);
+            let descriptor = create_descriptor(self.state, collection, shard);
+            let call = Call::Recreate { group, epoch, descriptor, target: placement.target.clone() };
+            return Ok(node.map(|&node| (describe(RecoveryCause::AllReplicasLost, node, 0), call)));
+        };
+
+        let is_halted = |(_, replica): &(NodeId, &ReplicaInventory)| {
+            replica.is_halted && !configuration.is_removed(replica.replica)
+        };
+        let first_index = shard.map_or(0, |(collection, ..)| self.state.compute_first_index(collection));
+        let is_initial = is_unreported && configuration.index == first_index;
+        let has_usable_replica = !replicas.iter().all(is_unusable);
+        // A damaged replica votes, but sends no snapshot to an intact one that lags behind its log.
+        let intact_index = replicas.iter().filter(|(_, it)| !it.is_damaged).map(|(_, it)| it.last_index).max();
+        let is_ahead = |node: &NodeId| {
+            self.find_progress(*node, group).zip(intact_index).is_some_and(|(it, index)| it.commit_index > index)
+        };
+        let needed_nodes = Vec::from_iter(replicas.iter().map(|&(node, _)| node).filter(is_ahead));
+        let has_lost_entries = !needed_nodes.is_empty() && needed_nodes.iter().all(may_give_up);
+        let cause = if !has_usable_replica
+            || has_lost_entries
+            || !self.can_elect_leader(group, configuration, &replicas, is_initial)
+        {
+            RecoveryCause::MajorityLost
+        } else if replicas.iter().any(is_halted) {
+            RecoveryCause::Diverged
+        } else if needed_nodes.is_empty() {
+            return Ok(None);
+        } else {
+            return Err(Error::invalid_request(format!(
+                "only the damaged replicas on the nodes {needed_nodes:?} have the last writes of {}; if it does not \
+                 resume, restore their files, or give up those writes by listing these nodes in `damaged_nodes`",
+                format_group(&describe(RecoveryCause::MajorityLost, 0, 0))
+            )));
+        };
+        let source = replicas.iter().filter(|(_, replica)| !replica.is_damaged).max_by_key(|(node, replica)| {
+            (
+                self.request.source_node == Some(*node),
+                get_epoch(replica.last_index),
+                replica.last_term,
+                replica.last_index,
+                !self.is_leaving(*node),
+            )
+        });
+        let Some(&(node, replica)) = source.filter(|_| has_usable_replica) else {
+            let (nodes, name) =
+                (Vec::from_iter(replicas.iter().map(|(node, _)| node)), format_group(&describe(cause, 0, 0)));
+            let (problem, remedy) = match (shard, source) {
+                (None, _) => ("is damaged", "restore a backup into a new cluster"),
+                (_, None) => (
+                    "is damaged",
+                    "restore its files, or give up its documents by listing these nodes in `damaged_nodes`",
+                ),
+                (_, Some(_)) => (
+                    "that is intact had been removed from it",
+                    "keep an outdated one with `source_node`, or give up its documents by listing these nodes in `damaged_nodes`",
+                ),
+            };
+            return Err(Error::invalid_request(format!(
+                "every remaining replica of {name} {problem}, on the nodes {nodes:?}; {remedy}"
+            )));
+        };
+        Ok(Some((
+            describe(cause, node, self.find_last_kept_index(group, node, replica)),
+            Call::Recover { group, epoch },
+        )))
+    }
+}

@@ -1,0 +1,44 @@
+//! Frees the space of quarantined data when the disk is short of it, except for what may be a last copy.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT, create_document_probe, fetch_read_index};
+use raftsearch_model::get_epoch;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(super) async fn reclaim_quarantines(member: &MemberContext) -> Infallible {
+    loop {
+        member.runtime.sleep(CHECK_INTERVAL).await;
+        if member.config.tuning.index.disk_budget.take_shortage()
+            && member.multiraft.get_identity().list_quarantines().await.is_ok_and(|paths| !paths.is_empty())
+            && member.sync_catalog(member.runtime.now() + PROPOSAL_TIMEOUT).await
+        {
+            remove_redundant_files(member).await;
+        }
+    }
+}
+
+/// A group that has a majority, and never had a forced recovery, has every entry that an earlier disk has acknowledged.
+/// So has the survivor of two replicas that rebuilds this node's, although it serves no read yet.
+async fn remove_redundant_files(member: &MemberContext) {
+    let state = member.catalog.get_state();
+    if get_epoch(state.index) > 0 {
+        return;
+    }
+    let checks = state.collections.values().flat_map(|collection| {
+        collection.iter_groups().map(move |(group, placement)| async move {
+            let index = fetch_read_index(member, group, placement, create_document_probe()).await.ok();
+            let index = index.or_else(|| member.multiraft.find_blocked_snapshot_index(group))?;
+            (get_epoch(index) == collection.first_epoch).then_some(group)
+        })
+    });
+    let results = join_all(Vec::from_iter(checks)).await;
+    let groups = Vec::from_iter(results.iter().flatten().copied());
+    let is_complete = groups.len() == results.len();
+    if member.multiraft.remove_quarantined_files((!is_complete).then_some(&groups)).await.is_ok() && is_complete {
+        tracing::warn!("removed the quarantined data for lack of disk space; every shard has a majority without it");
+    }
+}

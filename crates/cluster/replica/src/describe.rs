@@ -1,0 +1,63 @@
+//! Reports the state of the local replicas of a collection.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use raftsearch_context::LocalReplica;
+use raftsearch_coordinator::protocol::{ReplicaReport, Response};
+use raftsearch_model::ShardId;
+use raftsearch_runtime::Pool;
+
+use super::{DroppedError, Service};
+
+/// A leader without a majority steps down within this time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Service {
+    pub(super) async fn describe_replicas(&self, collection: u64, with_digest: bool) -> Result<Response, DroppedError> {
+        let replicas = self.get_replicas(collection)?;
+        let reports = (0..)
+            .zip(&replicas.by_shard)
+            .filter_map(|(shard, replica)| Some(self.describe_replica(shard, replica.as_ref()?, with_digest)));
+        Ok(Response::Describe(try_join_all(reports).await?))
+    }
+
+    /// Returns whether a majority still follows `replica`, which a deposed leader cannot know by itself. It also lets
+    /// the replica apply what is committed, which may be a drop.
+    async fn confirm_leadership(&self, replica: &LocalReplica) -> bool {
+        let deadline = self.runtime.now() + CONFIRMATION_TIMEOUT;
+        let Ok(Ok(index)) = self.runtime.timeout_at(deadline, replica.handle.read_index()).await else { return false };
+        self.runtime.timeout_at(deadline, replica.handle.wait_until_applied(index)).await.ok();
+        true
+    }
+
+    async fn describe_replica(
+        &self,
+        shard: ShardId,
+        replica: &LocalReplica,
+        with_digest: bool,
+    ) -> Result<ReplicaReport, DroppedError> {
+        let is_leader = replica.handle.is_leader() && self.confirm_leadership(replica).await;
+        let view = replica.reader.get_view();
+        if replica.reader.is_dropped() {
+            return Err(DroppedError);
+        }
+        let mut report = ReplicaReport {
+            shard,
+            is_leader,
+            is_ready: replica.is_ready() && replica.is_full_voter() && !replica.handle.is_cold(),
+            applied_index: view.get_log_index(),
+            document_count: view.get_document_count(),
+            digest: None,
+        };
+        if with_digest {
+            let verified_files = view.list_named_files();
+            let digest = self.runtime.run_blocking(Pool::Background, move || view.compute_digest()).await;
+            report.digest =
+                digest.inspect_err(|error| replica.report_error(error)).ok().map(|hash| format!("{hash:032x}"));
+            self.multiraft.verify_checkpoint(&replica.handle, verified_files).await;
+            report.is_ready &= !replica.handle.is_damaged();
+        }
+        Ok(report)
+    }
+}

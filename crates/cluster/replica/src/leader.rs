@@ -1,0 +1,179 @@
+//! Proposals and linearizable reads on the groups that this node leads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use raftsearch_admission::WriteQuotas;
+use raftsearch_context::{LocalReplica, get_shard_reader, has_disputed_results};
+use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
+use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
+use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
+use raftsearch_runtime::Instant;
+use raftsearch_shard::{RetiredAnswer, ShardReader, writes_documents};
+
+use super::{DroppedError, Service};
+
+/// A document of a larger stored size is read outside the workers that serve connections.
+const MAX_INLINE_DOCUMENT_BYTES: u64 = 128 << 10;
+
+impl Service {
+    pub(super) async fn handle_leader_request(
+        &self,
+        group: GroupId,
+        action: LeaderAction,
+        deadline: Instant,
+    ) -> Result<Response, DroppedError> {
+        if self.is_dropped_by_peer(group) {
+            return Err(DroppedError);
+        }
+        let Some(handle) = self.multiraft.get_replica(group) else {
+            return if self.catalog.snapshot.load().state.is_group_dropped(group) {
+                Err(DroppedError)
+            } else {
+                Ok(Response::Leader(Err(Refusal::NoQuorum)))
+            };
+        };
+        let response = async {
+            match action {
+                LeaderAction::Propose(entry) => match find_output(&handle, &entry) {
+                    Some(answer) => confirm_answer(handle, answer).await,
+                    None => Ok(self.propose_entry(&handle, entry).await),
+                },
+                LeaderAction::FindOutput(entry) => match find_output(&handle, &entry) {
+                    Some(answer) => confirm_answer(handle, answer).await,
+                    None => Ok(Err(Refusal::NotLeader(None))),
+                },
+                LeaderAction::ReadIndex => Ok(get_read_index(&handle).await.map(create_reply)),
+                LeaderAction::Get(key) => self.get_document(handle, key, deadline).await,
+            }
+        };
+        let result = self.runtime.timeout_at(deadline, response).await.unwrap_or(Ok(Err(Refusal::Unknown)));
+        result.map(Response::Leader)
+    }
+
+    /// A write that backpressure has refused is proposed again if it is within the quota of its tenant.
+    pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
+        match self.try_propose(handle, entry.clone(), false).await {
+            Err(Refusal::Overloaded) if self.try_charge_quota(handle, &entry) => {
+                Box::pin(self.try_propose(handle, entry, true)).await
+            }
+            result => result,
+        }
+    }
+
+    fn try_charge_quota(&self, handle: &ReplicaHandle, entry: &[u8]) -> bool {
+        let reader = get_shard_reader(handle).filter(|_| entry.len() <= WriteQuotas::MAX_WRITE_BYTES);
+        reader.is_some_and(|reader| {
+            reader.estimate_tenant_work(entry).is_some_and(|(tenant, byte_count)| {
+                self.write_quotas.try_charge(get_first_group(handle, reader), &tenant, byte_count, self.runtime.now())
+            })
+        })
+    }
+
+    async fn try_propose(&self, handle: &ReplicaHandle, entry: Bytes, is_exempt: bool) -> Result<LeaderReply, Refusal> {
+        if has_disputed_results(handle) && writes_documents(&entry) {
+            return Err(Refusal::NoQuorum);
+        }
+        if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, is_exempt, &self.runtime.memory)) {
+            return Err(Refusal::Overloaded);
+        }
+        let entry = match handle.get_group() {
+            GroupId::METADATA => {
+                raftsearch_metadata::Command::decode(&entry, FormatVersion::LATEST).is_ok().then_some(entry)
+            }
+            _ => self.stamper.stamp_time(entry),
+        };
+        // An entry of an unknown format comes from a later release, and another replica may lead with that.
+        let entry = entry.ok_or(Refusal::NoQuorum)?;
+        match handle.propose_with_exemption(entry, is_exempt).await {
+            Ok(applied) => Ok(LeaderReply { output: applied.output, ..create_reply(applied.index) }),
+            Err(ProposeError::NotLeader { hint }) => Err(Refusal::NotLeader(hint)),
+            Err(ProposeError::Dropped) => Err(Refusal::NotLeader(handle.get_leader())),
+            Err(ProposeError::NoQuorum) => Err(Refusal::NoQuorum),
+            Err(ProposeError::Overloaded | ProposeError::InvalidSize) => Err(Refusal::Overloaded),
+            Err(ProposeError::DiskFull) => Err(Refusal::DiskFull),
+            Err(ProposeError::Unknown) => Err(Refusal::Unknown),
+        }
+    }
+
+    async fn get_document(
+        &self,
+        handle: Arc<ReplicaHandle>,
+        key: DocumentKey,
+        deadline: Instant,
+    ) -> Result<Result<LeaderReply, Refusal>, DroppedError> {
+        let (replica, index) = match reach_read_index(handle).await {
+            Ok(current) => current,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let view = replica.reader.get_view();
+        if replica.reader.is_dropped() {
+            return Err(DroppedError);
+        }
+        let result = if view.estimate_document_bytes(key.compute_hash()) <= MAX_INLINE_DOCUMENT_BYTES {
+            Ok(view.get_document(&key))
+        } else {
+            let first_group = get_first_group(&replica.handle, &replica.reader);
+            let runner = self.executor.create_runner(first_group, &key.tenant, deadline);
+            Box::pin(runner.offload_read(move || view.get_document(&key))).await
+        };
+        Ok(match result {
+            Ok(Ok(document)) => Ok(LeaderReply { document: document.map(Box::new), ..create_reply(index) }),
+            Ok(Err(error)) => {
+                replica.report_error(&error);
+                Err(Refusal::NotLeader(None))
+            }
+            Err(_) => Err(Refusal::Overloaded),
+        })
+    }
+}
+
+/// Returns the group that names the collection of a replica.
+fn get_first_group(handle: &ReplicaHandle, reader: &ShardReader) -> u64 {
+    handle.get_group().0 - u64::from(reader.get_descriptor().shard)
+}
+
+/// Answers a write if the replica is retired.
+fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<RetiredAnswer> {
+    let answer = get_shard_reader(handle)?.answer_retired_write(entry)?;
+    let report_error = |error: &_| {
+        tracing::error!(group = %handle.get_group(), "cannot read the replica: {error:#}");
+        handle.report_corruption();
+    };
+    answer.inspect_err(report_error).ok()
+}
+
+async fn confirm_answer(
+    handle: Arc<ReplicaHandle>,
+    answer: RetiredAnswer,
+) -> Result<Result<LeaderReply, Refusal>, DroppedError> {
+    let reply = LeaderReply { output: answer.output, ..create_reply(handle.get_applied_index()) };
+    if !answer.is_from_earlier_request {
+        return Ok(Ok(reply));
+    }
+    match reach_read_index(handle).await {
+        Ok((replica, _)) if replica.reader.has_drop_entry() => Err(DroppedError),
+        result => Ok(result.map(|_| reply)),
+    }
+}
+
+/// Waits until the replica has applied every entry that was committed before the call.
+async fn reach_read_index(handle: Arc<ReplicaHandle>) -> Result<(LocalReplica, LogIndex), Refusal> {
+    let index = get_read_index(&handle).await?;
+    let is_applied = handle.wait_until_applied(index).await.is_ok();
+    Ok((LocalReplica::new(handle).filter(|_| is_applied).ok_or(Refusal::NotLeader(None))?, index))
+}
+
+fn create_reply(index: LogIndex) -> LeaderReply {
+    LeaderReply { index, output: Bytes::new(), document: None }
+}
+
+async fn get_read_index(handle: &ReplicaHandle) -> Result<LogIndex, Refusal> {
+    if has_disputed_results(handle) {
+        return Err(Refusal::NoQuorum);
+    }
+    handle.read_index().await.map_err(|error| match error {
+        ReadError::NotLeader { hint } => Refusal::NotLeader(hint),
+        ReadError::NoQuorum => Refusal::NoQuorum,
+    })
+}

@@ -1,0 +1,158 @@
+//! Answers the requests of coordinators from the local replicas, and maintains those replicas.
+
+mod background;
+mod changes;
+mod confirm;
+mod describe;
+mod export;
+mod leader;
+mod pins;
+mod purge;
+mod replies;
+mod retention;
+mod search;
+mod views;
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use raftsearch_admission::{ExecutionError, SearchExecutor, WriteQuotas};
+use raftsearch_context::{Catalog, LocalReplicas, MemberContext};
+use raftsearch_coordinator::protocol::{Request, Response};
+use raftsearch_metadata::ClusterState;
+use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
+use raftsearch_runtime::{HashMap, Instant, Runtime};
+use raftsearch_shard::Stamper;
+
+pub use self::background::run_maintenance;
+use self::export::ExportTable;
+use self::pins::PinTable;
+pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
+use crate::replies::ReplyLocks;
+
+/// Where a request comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    /// This node's coordinator.
+    Local,
+    /// A peer.
+    Remote,
+}
+
+/// Answers requests from the replicas of one node.
+pub struct Service {
+    /// The outside world.
+    pub runtime: Runtime,
+    /// The node's Raft groups.
+    pub multiraft: MultiRaft,
+    pins: Arc<PinTable>,
+    exports: ExportTable,
+    reply_locks: ReplyLocks,
+    stamper: Stamper,
+    /// The local replicas, by collection.
+    pub catalog: Arc<Catalog>,
+    /// Runs the steps of searches.
+    pub executor: SearchExecutor,
+    /// How many search calls have arrived.
+    pub search_call_count: AtomicU64,
+    write_quotas: WriteQuotas,
+    start_time: Instant,
+    /// The owner of this service, through which a purge reaches the metadata leader.
+    pub member: OnceLock<Weak<MemberContext>>,
+    /// The metadata that a peer has reported, while it is newer than that of `catalog`.
+    pub peer_state: ArcSwapOption<ClusterState>,
+    /// The replicas that have finished the rewrites of a purge whose final round has yet to come.
+    rewritten_replicas: Mutex<HashMap<GroupId, Weak<ReplicaHandle>>>,
+}
+
+/// The collection of a request was dropped.
+struct DroppedError;
+
+/// Returns the response to a call whose step was refused or interrupted.
+fn describe_execution_error(error: ExecutionError) -> Response {
+    match error {
+        // The coordinator's own deadline tells these apart.
+        ExecutionError::Overloaded | ExecutionError::Deadline => Response::Overloaded,
+        ExecutionError::MemoryLimit => Response::TooLarge,
+    }
+}
+
+impl Service {
+    /// Creates the service. Purges also need [`Service::member`] to be set.
+    pub fn new(runtime: Runtime, multiraft: MultiRaft, catalog: Arc<Catalog>, executor: SearchExecutor) -> Self {
+        Self {
+            pins: PinTable::new(&runtime),
+            exports: ExportTable::default(),
+            reply_locks: ReplyLocks::default(),
+            stamper: Stamper::new(&runtime),
+            executor,
+            write_quotas: WriteQuotas::default(),
+            start_time: runtime.now(),
+            search_call_count: AtomicU64::new(0),
+            member: OnceLock::new(),
+            peer_state: ArcSwapOption::empty(),
+            rewritten_replicas: Mutex::default(),
+            runtime,
+            multiraft,
+            catalog,
+        }
+    }
+
+    /// Answers `request`, or reports in the response why it cannot by `deadline`.
+    pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
+        let response = match request {
+            Request::Search(call) => self.search_shards(call, origin, deadline).await,
+            Request::Confirm(call) => self.confirm_hits(call, deadline).await,
+            Request::Leader { group, action } => self.handle_leader_request(GroupId(group), action, deadline).await,
+            Request::Purge { collection, indexes, is_final } => {
+                Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
+            }
+            Request::Export(call) => self.export_page(call).await,
+            Request::Changes(call) => self.read_changes(call, deadline).await,
+            Request::ChangesWithHistory(call, index) => self.read_changes_with_history(call, index, deadline).await,
+            Request::DeletedVersions { collection, shard, minimum_index, after } => {
+                self.list_deleted_versions(collection, shard, minimum_index, after, deadline).await
+            }
+            Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
+            // The coordinator answers this request.
+            Request::Forward(_) | Request::ForwardAfter(..) | Request::FindGrouping(_) | Request::Relay { .. } => {
+                Ok(Response::Overloaded)
+            }
+        };
+        response.unwrap_or(Response::Dropped)
+    }
+
+    /// Waits briefly until this node learns of the switch of a reindex, which the caller's coordinator has seen.
+    async fn wait_for_switch(&self, collection: u64, deadline: Instant) -> Result<Arc<LocalReplicas>, DroppedError> {
+        const TIMEOUT: Duration = Duration::from_millis(50);
+        let deadline = deadline.min(self.runtime.now() + TIMEOUT);
+        loop {
+            let replacement = self.catalog.replaced.listen();
+            let replicas = self.get_replicas(collection)?;
+            if !replicas.is_importing || self.runtime.timeout_at(deadline, replacement).await.is_err() {
+                return Ok(replicas);
+            }
+        }
+    }
+
+    /// Returns whether metadata that this node has yet to apply has dropped `group`. A replica that a forced recovery has
+    /// replaced never receives the shard's final entry.
+    fn is_dropped_by_peer(&self, group: GroupId) -> bool {
+        self.peer_state.load().as_ref().is_some_and(|state| state.is_group_dropped(group))
+    }
+
+    /// Returns the local replicas of the collection whose first group is `collection`. There are none if this node has
+    /// not learned of the collection yet.
+    fn get_replicas(&self, collection: u64) -> Result<Arc<LocalReplicas>, DroppedError> {
+        let snapshot = self.catalog.snapshot.load();
+        match snapshot.entries.get(&collection) {
+            _ if self.is_dropped_by_peer(GroupId(collection)) => Err(DroppedError),
+            Some(entry) => Ok(entry.replicas.load_full()),
+            None if snapshot.state.is_group_dropped(GroupId(collection)) => Err(DroppedError),
+            None => Ok(Arc::default()),
+        }
+    }
+}

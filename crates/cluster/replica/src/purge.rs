@@ -1,0 +1,259 @@
+//! Discards the files and the log that precede a collection's purge entries.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use raftsearch_context::{LocalReplica, MemberContext};
+use raftsearch_coordinator::GroupRoute;
+use raftsearch_coordinator::protocol::{LeaderAction, Response};
+use raftsearch_index::View;
+use raftsearch_model::{LogIndex, ShardId};
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
+use raftsearch_runtime::{Instant, SpaceLevel};
+use raftsearch_shard::Command;
+
+use super::Service;
+
+const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A round that takes this long checks whether its replicas lack space.
+const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that is being emptied refuses entries and files for at most this long, and then accepts them for as long.
+const EMPTYING_TIMEOUT: Duration = Duration::from_secs(10);
+/// While the change feed has had a reader within [`FEED_ACTIVITY_WINDOW`], a purge leaves it this long to read the
+/// deletions whose keys it then erases, but at most a third of its time.
+const FEED_GRACE_PERIOD: Duration = Duration::from_secs(10);
+const FEED_ACTIVITY_WINDOW: Duration = Duration::from_secs(60);
+
+impl Service {
+    /// `indexes` has the log index of each shard's purge entry.
+    pub(super) async fn purge_replicas(
+        &self,
+        first_group: u64,
+        indexes: &[LogIndex],
+        is_final: bool,
+        deadline: Instant,
+    ) -> Response {
+        let mut awaited = String::new();
+        let start = self.runtime.now();
+        let entry = self.catalog.snapshot.load().entries.get(&first_group).cloned();
+        // The cursors of shards that a reindex has replaced have expired, so they have no reader to wait for.
+        let entry = entry.filter(|entry| !entry.routes.generation.is_retired);
+        let last_feed_read = entry.and_then(|entry| {
+            // The previous process may have served a reader until its end.
+            let has_reader = self.catalog.get_state().extension_3.read_feeds.contains(&entry.routes.id);
+            entry.routes.get_last_feed_read().or(has_reader.then_some(self.start_time))
+        });
+        if !is_final && last_feed_read.is_some_and(|time| time + FEED_ACTIVITY_WINDOW > start) {
+            self.runtime.sleep(FEED_GRACE_PERIOD.min((deadline - start) / 3)).await;
+        }
+        let purge = async |awaited: &mut String| {
+            *awaited = "the metadata, and the removal of dropped shards".into();
+            self.remove_dropped_groups(deadline).await?;
+            let mut handles = Vec::new();
+            for (shard, &index) in (0..).zip(indexes) {
+                let group = GroupId(first_group + u64::from(shard));
+                'replica: loop {
+                    *awaited = format!("the purge entry of shard {shard}");
+                    let Some(replica) = self.wait_for_purge_entry(group, index).await? else { break };
+                    let handle = Arc::downgrade(&replica.handle);
+                    // A replica that was opened after the first round repeats the rewrites.
+                    let is_rewritten = is_final
+                        && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
+                    *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
+                    while !is_rewritten && replica.reader.get_view().has_lingering_files() {
+                        self.evict_older_views((first_group, shard), &replica.reader.get_view());
+                        self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                        // A removed or replaced replica never finishes its rewrites.
+                        if replica.handle.is_closed() {
+                            continue 'replica;
+                        }
+                    }
+                    if !is_final {
+                        self.rewritten_replicas.lock().insert(group, handle);
+                    }
+                    handles.push(replica.handle);
+                    break;
+                }
+            }
+            // Every view that a later combined index is built from follows the purge entries.
+            let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
+            if let Some(combined) = combined.filter(|_| !is_final) {
+                *awaited = "the removal of the combined index".into();
+                let _suspension = combined.suspend();
+                while combined.has_files() {
+                    self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                }
+            }
+            *awaited = "the checkpoints that truncate the log".into();
+            let groups = GroupId(first_group)..GroupId(first_group + indexes.len() as u64);
+            if is_final { self.finish_purge(groups, handles).await } else { Ok(()) }
+        };
+        let mut entries = Vec::from_iter((first_group..).map(GroupId).zip(indexes.iter().copied()));
+        if is_final {
+            self.add_emptied_replicas(&mut entries);
+        }
+        let attempts = async {
+            let mut retry_times = vec![start; entries.len()];
+            loop {
+                // A replica that is emptied during an attempt fails it.
+                let is_emptying = entries.iter().zip(&retry_times).any(|(&(group, index), &retry_time)| {
+                    self.runtime.now() < retry_time && !self.multiraft.is_replica_emptied(group, index)
+                });
+                tokio::select! {
+                    biased;
+                    () = self.empty_replicas_without_space(&entries, &mut retry_times, deadline) => {}
+                    result = purge(&mut awaited) => match result {
+                        Err(_) if is_emptying => self.runtime.sleep(BUILD_POLL_INTERVAL).await,
+                        result => break result,
+                    },
+                }
+            }
+        };
+        let result = self.runtime.timeout_at(deadline, attempts).await;
+        if is_final {
+            entries.iter().for_each(|&(group, index)| self.multiraft.end_emptying(group, index));
+        }
+        let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
+        Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Adds to `entries` the next log index of each damaged replica of another collection whose snapshot does not fit. No
+    /// checkpoint truncates its log, which keeps the WAL from being released if it does not fit there twice.
+    fn add_emptied_replicas(&self, entries: &mut Vec<(GroupId, LogIndex)>) {
+        for group in self.multiraft.list_groups() {
+            if group != GroupId::METADATA
+                && self.multiraft.is_snapshot_blocked(group)
+                && entries.iter().all(|entry| entry.0 != group)
+                && let Some(handle) = self.multiraft.get_replica(group).filter(|handle| handle.is_damaged())
+            {
+                entries.push((group, handle.get_last_term_and_index().1 + 1));
+            }
+        }
+    }
+
+    /// Completes once it has begun to empty any replicas of `entries`, and advances their `retry_times`.
+    async fn empty_replicas_without_space(
+        &self,
+        entries: &[(GroupId, LogIndex)],
+        retry_times: &mut [Instant],
+        deadline: Instant,
+    ) {
+        let mut has_begun = false;
+        while !has_begun {
+            self.runtime.sleep(SPACE_POLL_INTERVAL).await;
+            let Some(member) = self.member.get().and_then(Weak::upgrade) else { continue };
+            let now = self.runtime.now();
+            for (&(group, index), retry_time) in entries.iter().zip(&mut *retry_times) {
+                if now < *retry_time
+                    || !self.must_empty_replica(&member, group)
+                    || self.multiraft.is_replica_emptied(group, index)
+                {
+                    continue;
+                }
+                (has_begun, *retry_time) = (true, now + 2 * EMPTYING_TIMEOUT);
+                self.multiraft.begin_emptying(group, index, deadline.min(now + EMPTYING_TIMEOUT));
+                // The replica may have stored the entry at `index`, and is emptied only once it lacks a committed one.
+                let member = member.clone();
+                self.runtime.spawn(async move {
+                    let action = LeaderAction::Propose(Command::Purge.encode());
+                    member.coordinator.call_leader(&GroupRoute::new(group.0), action, deadline).await.ok();
+                });
+            }
+        }
+    }
+
+    /// Returns whether the local replica of `group` lacks the space for a purge, while a majority of others is healthy.
+    fn must_empty_replica(&self, member: &MemberContext, group: GroupId) -> bool {
+        let Some(handle) = self.multiraft.get_replica(group) else { return false };
+        let (space, degraded_nodes) =
+            (member.config.tuning.index.disk_budget.get_status(), self.multiraft.list_degraded_nodes());
+        let has_other_quorum = handle.get_configuration().has_quorum(|voter| {
+            voter.node != member.config.id
+                && self.multiraft.is_node_alive(voter.node)
+                && !degraded_nodes.contains(&voter.node)
+        });
+        let is_exhausted = space.level == SpaceLevel::Exhausted;
+        let is_blocked = !handle.is_ready() && (is_exhausted || self.multiraft.is_snapshot_blocked(group));
+        let is_failing = is_exhausted || self.multiraft.get_problems().failing_checkpoint_groups.contains(&group);
+        // A rewrite and a checkpoint may each take the replica's size.
+        let is_too_large =
+            |replica: LocalReplica| 2 * replica.reader.get_view().estimate_garbage().1 > space.free_bytes;
+        has_other_quorum && (is_blocked || is_failing && LocalReplica::new(handle).is_some_and(is_too_large))
+    }
+
+    /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex.
+    async fn remove_dropped_groups(&self, deadline: Instant) -> anyhow::Result<()> {
+        let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
+        ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
+        let state = self.catalog.get_state();
+        for group in self.multiraft.list_stored_groups().await? {
+            if state.is_group_dropped(group) {
+                self.multiraft.destroy_group(group);
+                self.multiraft.discard_unused_files(group, 0).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the local replica of `group` once it has applied `index`, and no snapshot before `index` is left. A replica
+    /// without space gives up its files instead.
+    async fn wait_for_purge_entry(&self, group: GroupId, index: LogIndex) -> anyhow::Result<Option<LocalReplica>> {
+        let is_emptied = || self.multiraft.is_replica_emptied(group, index);
+        let wait_until_applied = async || loop {
+            let Some(handle) = self.multiraft.get_replica(group).filter(|_| !is_emptied()) else { return Ok(None) };
+            let poll_time = self.runtime.now() + BUILD_POLL_INTERVAL;
+            let Ok(result) = self.runtime.timeout_at(poll_time, handle.wait_until_applied(index)).await else {
+                continue;
+            };
+            if result.is_ok() {
+                return LocalReplica::new(handle).map(Some).with_context(|| format!("group {group} is no shard"));
+            }
+            ensure!(
+                self.multiraft.is_snapshot_blocked(group) || handle.is_closed(),
+                "the replica of group {group} is damaged or halted"
+            );
+            self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+        };
+        // A transfer that the replica needs ends first. Otherwise each repetition of the purge would restart it.
+        wait_until_applied().await?;
+        if !is_emptied() {
+            self.multiraft.discard_unused_files(group, index).await?;
+        }
+        wait_until_applied().await
+    }
+
+    /// `handles` has the replicas of `groups` whose rewrites have finished.
+    async fn finish_purge(&self, groups: Range<GroupId>, mut handles: Vec<Arc<ReplicaHandle>>) -> anyhow::Result<()> {
+        // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
+        let entry = self.catalog.snapshot.load().entries.get(&groups.start.0).cloned();
+        for routes in entry.iter().flat_map(|entry| &entry.routes.generation.retired_routes) {
+            let retired_groups = (routes.first_group..).take(routes.settings.shards as usize);
+            for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
+                ensure!(handle.is_ready(), "the replica of group {} is not ready", handle.get_group());
+                handles.push(handle);
+            }
+        }
+        self.multiraft.purge_log(groups).await?;
+        for handle in handles {
+            ensure!(
+                !handle.is_closed() && !handle.is_damaged(),
+                "the replica of group {} was replaced or is damaged",
+                handle.get_group()
+            );
+        }
+        // It may be the last copy of other data, so the operator decides.
+        let paths = self.multiraft.get_identity().list_quarantines().await?;
+        ensure!(paths.is_empty(), "first delete its quarantined data, {paths:?}");
+        Ok(())
+    }
+
+    /// Ends the exports and evicts the pins that keep files of a shard on disk which its `current` view lacks.
+    fn evict_older_views(&self, owner: (u64, ShardId), current: &View) {
+        let is_evicted =
+            |collection, shard, view: &View| (collection, shard) == owner && view.retains_replaced_files(current);
+        self.exports.evict(is_evicted);
+        self.pins.evict(self.runtime.now(), is_evicted);
+    }
+}

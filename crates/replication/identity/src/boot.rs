@@ -1,0 +1,140 @@
+//! One boot: what the tasks and handles share while the node runs under one disk id.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use event_listener::Event;
+use parking_lot::Mutex;
+use raftsearch_runtime::{FileIdentity, Pool, Runtime};
+use raftsearch_transport::{NodeId, Transport};
+use raftsearch_wal::Wal;
+
+use crate::directory::OpenDirectory;
+use crate::history::Watermark;
+use crate::identity_file::IdentityFiles;
+use crate::state::State;
+use crate::{DiskId, IdentityConfig};
+
+pub(crate) type PeerListener = Arc<dyn Fn(NodeId, DiskId) + Send + Sync>;
+
+/// The state of a boot and its access to the disk and the network.
+pub(crate) struct Boot {
+    pub runtime: Runtime,
+    pub config: Arc<IdentityConfig>,
+    pub transport: Transport,
+    pub wal: Wal,
+    pub data_path: PathBuf,
+    /// The disk id and the boot id.
+    pub watermark: Watermark,
+    pub file_identity: FileIdentity,
+    pub mount_identity: Option<String>,
+    pub state: Mutex<State>,
+    /// Notified after every change of `state` that [`Self::wait_until`] may wait for.
+    pub changed: Event,
+    pub listeners: Mutex<Vec<PeerListener>>,
+    pub is_disk_full: AtomicBool,
+    /// `None` once the boot has stopped, so that no late job overwrites the next boot's identity.
+    files: Mutex<Option<IdentityFiles>>,
+    saved_revision: AtomicU64,
+}
+
+impl Boot {
+    pub fn new(
+        runtime: Runtime,
+        config: Arc<IdentityConfig>,
+        transport: Transport,
+        directory: OpenDirectory,
+    ) -> Arc<Self> {
+        let OpenDirectory { files, identity, data_path, wal } = directory;
+        let is_copy = identity.file_identity != files.file_identity;
+        let boot = Self {
+            runtime,
+            transport,
+            wal,
+            data_path,
+            watermark: identity.history.current,
+            file_identity: files.file_identity,
+            mount_identity: files.mount_identity.clone(),
+            state: Mutex::new(State::new(Arc::clone(&config), identity, is_copy)),
+            config,
+            changed: Event::new(),
+            listeners: Mutex::default(),
+            is_disk_full: AtomicBool::new(false),
+            files: Mutex::new(Some(files)),
+            saved_revision: AtomicU64::new(0),
+        };
+        Arc::new(boot)
+    }
+
+    /// Completes once `condition` holds.
+    pub async fn wait_until(&self, condition: impl Fn(&State) -> bool) {
+        loop {
+            let listener = self.changed.listen();
+            if condition(&self.state.lock()) {
+                return;
+            }
+            listener.await;
+        }
+    }
+
+    /// Applies `change` and makes the identity durable, as [`Self::flush_identity`] does.
+    pub async fn update_identity(self: &Arc<Self>, change: impl FnOnce(&mut State)) -> bool {
+        {
+            let mut state = self.state.lock();
+            change(&mut state);
+            state.revision += 1;
+        }
+        self.flush_identity().await
+    }
+
+    /// Makes the current revision of the identity durable, and returns false if the disk refuses it. Concurrent
+    /// callers share one write.
+    pub async fn flush_identity(self: &Arc<Self>) -> bool {
+        let revision = self.state.lock().revision;
+        if self.saved_revision.load(Ordering::Acquire) >= revision {
+            return true;
+        }
+        let boot = Arc::clone(self);
+        // The log's thread, because on the shared disk threads a handshake would wait behind checkpoints.
+        self.runtime.run_blocking(Pool::Log, move || boot.save_identity(revision)).await
+    }
+
+    /// Ends the boot's tasks and its handshakes.
+    pub fn stop(&self) {
+        let mut state = self.state.lock();
+        state.is_stopped = true;
+        state.peers.values().for_each(|peer| peer.wake.notify_one());
+        drop(state);
+        self.listeners.lock().clear();
+        self.changed.notify(usize::MAX);
+    }
+
+    /// Stops the boot, saves the identity a last time, and returns whether that succeeded.
+    pub async fn close(self: &Arc<Self>) -> bool {
+        self.stop();
+        let is_saved = self.update_identity(|_| {}).await;
+        let boot = Arc::clone(self);
+        self.runtime.run_blocking(Pool::Log, move || drop(boot.files.lock().take())).await;
+        is_saved
+    }
+
+    fn save_identity(&self, required_revision: u64) -> bool {
+        let mut files = self.files.lock();
+        if self.saved_revision.load(Ordering::Acquire) >= required_revision {
+            return true;
+        }
+        let Some(files) = files.as_mut() else { return false };
+        let (revision, identity) = {
+            let mut state = self.state.lock();
+            state.identity.history.current.sequence = self.wal.get_synced_sequence();
+            state.unsaved_peers.clear();
+            (state.revision, state.identity.clone())
+        };
+        match files.save(&identity) {
+            Ok(()) => self.saved_revision.store(revision, Ordering::Release),
+            Err(error) => tracing::warn!(%error, "cannot save the identity files"),
+        }
+        self.saved_revision.load(Ordering::Acquire) >= required_revision
+    }
+}

@@ -1,0 +1,272 @@
+//! Exchanging handshake messages with peers and seed addresses.
+//!
+//! Each peer has a task that greets it whenever the handshake is incomplete or the transport is not connected. The
+//! handshake messages travel on connections of their own, because the lanes open only between verified members.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raftsearch_transport::{NodeId, PeerEvent};
+use tokio::sync::Notify;
+
+use crate::boot::Boot;
+use crate::handshake_message::HandshakeMessage;
+use crate::history::Watermark;
+use crate::state::PeerState;
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// With many peers missing, the longest interval grows by this much for each, which bounds a node's rate of attempts.
+const RETRY_INTERVAL_PER_MISSING_PEER: Duration = Duration::from_millis(20);
+/// The timeout doubles after each exchange that timed out.
+const MIN_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The timers of repeated attempts at one address.
+struct Attempts {
+    retry_interval: Duration,
+    timeout: Duration,
+    /// Each problem is logged once, not at every attempt.
+    last_problem: String,
+}
+
+impl Attempts {
+    fn new() -> Self {
+        Self { retry_interval: MIN_RETRY_INTERVAL, timeout: MIN_EXCHANGE_TIMEOUT, last_problem: String::new() }
+    }
+
+    fn record_failure(&mut self, address: &str, error: &io::Error) {
+        if error.kind() == io::ErrorKind::TimedOut {
+            self.timeout = MAX_EXCHANGE_TIMEOUT.min(self.timeout * 2);
+        }
+        let problem = error.to_string();
+        if problem != self.last_problem {
+            match error.kind() {
+                io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied => {
+                    tracing::warn!(address, problem, "a handshake with a peer was refused")
+                }
+                _ => tracing::info!(address, problem, "cannot reach a peer"),
+            }
+            self.last_problem = problem;
+        }
+    }
+}
+
+impl Boot {
+    /// Starts to answer handshake messages and to greet the known peers and the seed addresses.
+    pub fn start_handshakes(self: &Arc<Self>) {
+        let boot = Arc::clone(self);
+        self.transport.register_address_handler(move |request| Box::pin(Arc::clone(&boot).answer_message(request)));
+        let boot = Arc::downgrade(self);
+        self.transport.subscribe(move |event| {
+            if let (PeerEvent::Disconnected(peer), Some(boot)) = (event, boot.upgrade()) {
+                boot.state.lock().peers.get(&peer).inspect(|peer| peer.wake.notify_one());
+            }
+        });
+        for address in &self.config.join_addresses {
+            self.runtime.spawn(Arc::clone(self).handshake_with_seed(address.clone()));
+        }
+        self.publish_changes();
+    }
+
+    /// Acts on a change of the state: starts a task for each new peer and wakes those who wait.
+    pub fn publish_changes(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        if let Some(bootstrap_record) = state.identity.get_confirmed_bootstrap_record() {
+            self.transport.set_cluster_id(bootstrap_record.cluster_id);
+        }
+        for (&node, peer) in state.peers.iter_mut().filter(|(_, peer)| !peer.has_task) {
+            peer.has_task = true;
+            self.runtime.spawn(Arc::clone(self).handshake_with_peer(node, Arc::clone(&peer.wake)));
+        }
+        drop(state);
+        self.changed.notify(usize::MAX);
+    }
+
+    /// Runs until the boot stops or `wake` no longer belongs to a peer.
+    async fn handshake_with_peer(self: Arc<Self>, node: NodeId, wake: Arc<Notify>) {
+        let mut attempts = Attempts::new();
+        loop {
+            let (address, is_complete) = {
+                let state = self.state.lock();
+                let is_current = state.peers.get(&node).is_some_and(|peer| Arc::ptr_eq(&peer.wake, &wake));
+                let Some(address) = state.get_dial_address(node).filter(|_| is_current && state.is_active()) else {
+                    return;
+                };
+                // A copy keeps asking, because the member that it waits for may leave the cluster.
+                (address.clone(), state.is_handshake_complete(node) && !state.is_copy)
+            };
+            if is_complete && self.transport.is_connected(node) {
+                attempts = Attempts::new();
+                wake.notified().await;
+                continue;
+            }
+            if let Err(error) = self.exchange_messages(&address, Some(node), attempts.timeout).await {
+                attempts.record_failure(&address, &error);
+                let mut state = self.state.lock();
+                if state.get_dial_address(node) == Some(&address) {
+                    state.peers.entry(node).and_modify(|peer| peer.last_error = Some(error.kind()));
+                }
+                if state.are_members_complete && !state.members.contains(&node) {
+                    state.mark_departed(node);
+                }
+                if state.departed_peers.contains(&node) {
+                    state.peers.remove(&node);
+                }
+                // The lanes of a refused process would replace those of the node whose id it uses.
+                if state.peers.get(&node).is_none_or(PeerState::is_refusing) {
+                    self.transport.remove_peer(node);
+                }
+                drop(state);
+                self.changed.notify(usize::MAX);
+            } else if is_complete {
+                // Only the lanes are missing, and their handshakes need the CPU time.
+                self.runtime.sleep(self.transport.get_retry_delay()).await;
+            }
+            let deadline = self.runtime.now() + attempts.retry_interval;
+            self.runtime.sleep(MIN_RETRY_INTERVAL).await;
+            attempts.retry_interval = match self.runtime.timeout_at(deadline, wake.notified()).await {
+                Ok(()) => MIN_RETRY_INTERVAL,
+                Err(_) => self.get_max_retry_interval().min(attempts.retry_interval * 2),
+            };
+        }
+    }
+
+    fn get_max_retry_interval(&self) -> Duration {
+        let missing_count = self.state.lock().peers.keys().filter(|&&node| !self.transport.is_connected(node)).count();
+        MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MISSING_PEER * missing_count as u32)
+    }
+
+    /// Runs until any member has been verified, and a copy has been checked by all.
+    async fn handshake_with_seed(self: Arc<Self>, address: String) {
+        let mut attempts = Attempts::new();
+        let is_needed = || {
+            let state = self.state.lock();
+            state.is_active() && (state.is_copy || state.peers.values().all(|peer| peer.verified.is_none()))
+        };
+        while is_needed() {
+            if let Err(error) = self.exchange_messages(&address, None, attempts.timeout).await {
+                attempts.record_failure(&address, &error);
+            }
+            self.runtime.sleep(MAX_RETRY_INTERVAL.max(self.transport.get_retry_delay())).await;
+        }
+    }
+
+    /// Runs until the boot stops. Once all founders have left, only this keeps them from founding a second cluster when
+    /// they start on empty directories.
+    pub async fn handshake_with_departed_proposer(self: Arc<Self>) {
+        let mut attempts = Attempts::new();
+        while self.state.lock().is_active() {
+            let proposer = self.state.lock().find_departed_proposer();
+            if let Some((node, address)) = proposer
+                && let Err(error) = self.exchange_messages(&address, Some(node), attempts.timeout).await
+            {
+                attempts.record_failure(&address, &error);
+            }
+            self.runtime.sleep(MAX_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn exchange_messages(
+        self: &Arc<Self>,
+        address: &str,
+        node: Option<NodeId>,
+        timeout: Duration,
+    ) -> io::Result<()> {
+        if address.is_empty() {
+            return Err(io::Error::other(
+                "this data directory may be a clone, so it does not dial the peer's stored address; if it has only \
+                 moved, restart the peer with this node's address in --join",
+            ));
+        }
+        let needs_description =
+            node.is_some_and(|node| self.state.lock().peers.get(&node).is_some_and(|peer| peer.needs_description));
+        let request = self.create_message(node, needs_description).await.ok_or(io::ErrorKind::Interrupted)?;
+        let response = match node {
+            Some(node) => self.transport.call_node(node, address, request, timeout).await?,
+            None => self.transport.call_address(address, request, self.runtime.now() + timeout).await?,
+        };
+        let message = HandshakeMessage::decode(&response).ok_or_else(|| io::Error::other("the peer is not ready"))?;
+        let result = async {
+            if let Some(node) = node.filter(|&node| node != message.sender) {
+                return Err(format!("node {node} is expected at this address"));
+            }
+            self.check_sender(&message, Some(address))?;
+            self.process_message(&message).await
+        };
+        let is_foreign = self.state.lock().is_foreign(&message);
+        let kind = if is_foreign { io::ErrorKind::PermissionDenied } else { io::ErrorKind::InvalidData };
+        result.await.map_err(|reason| io::Error::new(kind, format!("node {}: {reason}", message.sender)))
+    }
+
+    /// Returns the response to `request`, which is empty if this node cannot greet. An error is a refusal, whose reason
+    /// every release logs.
+    async fn answer_message(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
+        let Some(message) = HandshakeMessage::decode(&request) else { return Ok(Bytes::new()) };
+        self.check_sender(&message, None)?;
+        if let Err(reason) = self.process_message(&message).await {
+            tracing::debug!(
+                peer = message.sender,
+                address = message.address,
+                reason,
+                "refused a peer's handshake message"
+            );
+        }
+        Ok(self.create_message(Some(message.sender), message.needs_description).await.unwrap_or_default())
+    }
+
+    /// Returns an encoded handshake message once all that it says is durable.
+    async fn create_message(self: &Arc<Self>, recipient: Option<NodeId>, needs_description: bool) -> Option<Bytes> {
+        let message = self.state.lock().create_message(recipient, needs_description);
+        self.flush_before_handshake().await.then(|| message.encode())
+    }
+
+    /// Fails if nothing in `greeting` may be used. `dialed_address` is where it answered, if it is a response.
+    fn check_sender(&self, message: &HandshakeMessage, dialed_address: Option<&str>) -> Result<(), String> {
+        let mut state = self.state.lock();
+        state.check_versions(message)?;
+        state.check_sender_is_unique(message, self.transport.is_connected(message.sender), dialed_address)
+    }
+
+    async fn process_message(self: &Arc<Self>, message: &HandshakeMessage) -> Result<(), String> {
+        let result = self.state.lock().receive_message(message);
+        self.publish_changes();
+        if let Some(peer_boot) = result?
+            && self.flush_before_handshake().await
+        {
+            self.verify_peer(message.sender, peer_boot);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the handshake may go on. On a full disk a running node goes on without its peers' newest boots
+    /// on disk, because it must keep serving, and its own boot and bootstrap record are durable already.
+    async fn flush_before_handshake(self: &Arc<Self>) -> bool {
+        let is_saved = self.flush_identity().await;
+        let state = self.state.lock();
+        state.is_active() && (is_saved || state.is_running)
+    }
+
+    fn verify_peer(&self, node: NodeId, Watermark { disk_id, boot_id, .. }: Watermark) {
+        let mut state = self.state.lock();
+        let is_newest = state.identity.get_watermarks(node).last().is_some_and(|newest| newest.boot_id == boot_id);
+        let Some(address) = state.get_dial_address(node).filter(|_| is_newest) else { return };
+        // A process that the peer refuses must not dial: its lanes would replace those of the node whose id it uses.
+        if state.peers.get(&node).is_some_and(|peer| peer.verified_by == Some(boot_id)) {
+            self.transport.set_peer(node, address);
+        }
+        let Some(peer) = state.peers.get_mut(&node) else { return };
+        let previous = peer.verified.replace((disk_id, boot_id));
+        if let Some((_, replaced_boot)) = previous.filter(|previous| previous.0 == disk_id && previous.1 != boot_id) {
+            peer.replaced_boot = Some(replaced_boot);
+        }
+        drop(state);
+        if previous != Some((disk_id, boot_id)) {
+            tracing::debug!(peer = node, disk_id = format_args!("{disk_id:016x}"), "verified a peer");
+            let listeners = self.listeners.lock().clone();
+            listeners.iter().for_each(|listener| listener(node, disk_id));
+        }
+    }
+}

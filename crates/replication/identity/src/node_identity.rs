@@ -1,0 +1,231 @@
+//! What a running node sees of its disk and its peers.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
+use raftsearch_model::FormatVersion;
+use raftsearch_runtime::Pool;
+use raftsearch_transport::{NodeId, Transport};
+
+use crate::boot::Boot;
+use crate::directory::{DirectoryLock, format_cluster_suffix, list_quarantines};
+use crate::{BootstrapRecord, DiskId, Log, WATERMARK_BYTES};
+
+/// A member of a cluster that may take part in Raft. Its disk id and bootstrap record never change. Cloning is cheap.
+#[derive(Clone)]
+pub struct NodeIdentity {
+    boot: Arc<Boot>,
+    log: Log,
+    bootstrap_record: Arc<BootstrapRecord>,
+    lock: Arc<Mutex<Option<DirectoryLock>>>,
+}
+
+impl NodeIdentity {
+    pub(crate) fn start(boot: Arc<Boot>, lock: Option<DirectoryLock>) -> Self {
+        let bootstrap_record =
+            boot.state.lock().identity.bootstrap_record.clone().expect("start-up ends only with a bootstrap record");
+        tracing::info!(disk_id = format_args!("{:016x}", boot.watermark.disk_id), "the data directory is in use");
+        boot.runtime.spawn(Arc::clone(&boot).handshake_with_departed_proposer());
+        let task_boot = Arc::clone(&boot);
+        boot.runtime.spawn(async move {
+            task_boot.wait_until(|state| !state.is_active()).await;
+            task_boot.transport.close();
+        });
+        Self {
+            log: Log::start(Arc::clone(&boot)),
+            boot,
+            bootstrap_record: Arc::new(bootstrap_record),
+            lock: Arc::new(Mutex::new(lock)),
+        }
+    }
+
+    /// Returns the id of this node's disk.
+    pub fn get_disk_id(&self) -> DiskId {
+        self.boot.watermark.disk_id
+    }
+
+    /// Returns how many other disks of this node peers have reported to this process. A rise means that another disk may
+    /// have replaced this one while the process was paused or cut off.
+    pub fn count_other_disks(&self) -> u64 {
+        self.boot.state.lock().other_disks.len() as u64
+    }
+
+    /// Returns whether the last handshake with `peer` succeeded, and showed `disk_id`. The peer may still be starting.
+    pub fn is_peer_running(&self, peer: NodeId, disk_id: DiskId) -> bool {
+        self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.get_running_disk() == Some(disk_id))
+    }
+
+    /// Returns whether the process that created `watermark` is the one that last greeted as `peer`.
+    pub fn is_from_current_process(&self, peer: NodeId, watermark: &[u8; WATERMARK_BYTES]) -> bool {
+        let boot_id = (&watermark[..]).get_u64_le();
+        self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.checking_boot == Some(boot_id))
+    }
+
+    /// Returns whether `peer` is unknown, or is not connected and its last handshake has failed.
+    pub fn is_peer_unreachable(&self, peer: NodeId) -> bool {
+        !self.boot.transport.is_connected(peer)
+            && self.boot.state.lock().peers.get(&peer).is_none_or(|peer| peer.last_error.is_some())
+    }
+
+    /// Returns the paths of the directories with the data of this node's rejected disks.
+    pub async fn list_quarantines(&self) -> io::Result<Vec<PathBuf>> {
+        let boot = Arc::clone(&self.boot);
+        self.boot
+            .runtime
+            .run_blocking(Pool::Disk, move || list_quarantines(&boot.runtime, &boot.config.data_directory))
+            .await
+    }
+
+    /// Returns whether the quarantine at `path` is known to hold data of this cluster.
+    pub fn is_own_quarantine(&self, path: &Path) -> bool {
+        path.to_string_lossy().ends_with(&format_cluster_suffix(&self.bootstrap_record))
+    }
+
+    /// Returns the cluster's bootstrap record.
+    pub fn get_bootstrap_record(&self) -> &BootstrapRecord {
+        &self.bootstrap_record
+    }
+
+    /// Returns the highest cluster version that this disk or a peer has recorded.
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.boot.state.lock().identity.cluster_version
+    }
+
+    /// Returns the version that a release must support to open this disk.
+    pub fn get_disk_version(&self) -> FormatVersion {
+        self.boot.state.lock().identity.disk_version
+    }
+
+    /// Returns the newest format version of the release that `peer` ran at its last handshake with this process.
+    pub fn get_peer_version(&self, peer: NodeId) -> Option<u8> {
+        self.boot.state.lock().peers.get(&peer)?.newest_version
+    }
+
+    /// Makes every release without `version` refuse this disk. Returns whether that is durable.
+    pub async fn raise_disk_version(&self, version: FormatVersion) -> bool {
+        self.boot.state.lock().raise_disk_version(version);
+        self.boot.flush_identity().await
+    }
+
+    /// Refuses every release without `version` as a peer from now on. Returns whether that is durable.
+    pub async fn raise_cluster_version(&self, version: FormatVersion) -> bool {
+        self.boot.state.lock().raise_cluster_version(version);
+        self.boot.flush_identity().await
+    }
+
+    /// Returns the address that this node tells its peers.
+    pub fn get_advertise_address(&self) -> &str {
+        self.boot.config.get_advertise_address()
+    }
+
+    /// Returns the existing directory that belongs to the disk id. All replicas' files belong under it.
+    pub fn get_directory(&self) -> &Path {
+        &self.boot.data_path
+    }
+
+    /// Returns the transport, which connects to every verified peer.
+    pub fn get_transport(&self) -> &Transport {
+        &self.boot.transport
+    }
+
+    /// Returns the write-ahead log.
+    pub fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Returns the disk id of `peer` at its last handshake with this process. It stays while the peer is down.
+    pub fn get_peer_disk_id(&self, peer: NodeId) -> Option<DiskId> {
+        self.boot.state.lock().peers.get(&peer)?.verified.map(|(disk_id, _)| disk_id)
+    }
+
+    /// Returns every peer that has a [`Self::get_peer_disk_id`], in ascending order.
+    pub fn list_verified_peers(&self) -> Vec<(NodeId, DiskId)> {
+        let state = self.boot.state.lock();
+        state.peers.iter().filter_map(|(&node, peer)| peer.verified.map(|(disk_id, _)| (node, disk_id))).collect()
+    }
+
+    /// Calls `listener` after each later handshake with a new process of a peer. It must not block.
+    pub fn subscribe(&self, listener: impl Fn(NodeId, DiskId) + Send + Sync + 'static) {
+        self.boot.listeners.lock().push(Arc::new(listener));
+    }
+
+    /// Returns the watermark for a Raft frame to `peer`, or `None` if no frame may be sent. It covers every append that
+    /// has completed, so it must be created after the appends that the frame acknowledges.
+    pub fn create_watermark(&self, peer: NodeId) -> Option<[u8; WATERMARK_BYTES]> {
+        let peer_boot_id = self.boot.state.lock().get_verified_boot(peer)?.boot_id;
+        let mut watermark = [0; WATERMARK_BYTES];
+        let mut fields = &mut watermark[..];
+        fields.put_u64_le(self.boot.watermark.boot_id);
+        fields.put_u64_le(self.boot.wal.get_synced_sequence());
+        fields.put_u64_le(peer_boot_id);
+        Some(watermark)
+    }
+
+    /// Records the watermark of a Raft frame from `peer` and returns its disk id, or `None` if the frame must be
+    /// dropped, because the two processes have not verified each other.
+    pub fn accept_watermark(&self, peer: NodeId, watermark: &[u8; WATERMARK_BYTES]) -> Option<DiskId> {
+        let mut fields = &watermark[..];
+        let (boot_id, sequence, recipient_boot_id) = (fields.get_u64_le(), fields.get_u64_le(), fields.get_u64_le());
+        let mut state = self.boot.state.lock();
+        let verified = state.get_verified_boot(peer).filter(|boot| boot.boot_id == boot_id);
+        let Some(disk_id) =
+            verified.filter(|_| recipient_boot_id == self.boot.watermark.boot_id).map(|boot| boot.disk_id)
+        else {
+            // One of the two may have verified a process that no longer runs.
+            let peer = state.peers.get_mut(&peer)?;
+            peer.verified_by = None;
+            peer.wake.notify_one();
+            return None;
+        };
+        if state.identity.advance_watermark(peer, boot_id, sequence) {
+            state.unsaved_peers.insert(peer);
+        }
+        Some(disk_id)
+    }
+
+    /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself, and an `address`
+    /// from before a relocation of this directory is ignored.
+    pub fn add_peer(&self, peer: NodeId, address: &str) {
+        let mut state = self.boot.state.lock();
+        state.departed_peers.remove(&peer);
+        state.members.insert(peer);
+        let revision = state.revision;
+        let known = state.peers.get(&peer);
+        let is_outdated = state.original_addresses.contains(address)
+            || known.is_some_and(|known| known.get_running_disk().is_some() || self.boot.transport.is_connected(peer));
+        let address = if is_outdated { known.map_or("", |known| &known.address) } else { address }.to_owned();
+        state.set_peer_address(peer, &address);
+        if state.revision != revision {
+            drop(state);
+            self.boot.publish_changes();
+        }
+    }
+
+    /// Forgets a node that has left the cluster, as soon as it stops answering. Until then it can learn that it has.
+    pub fn remove_peer(&self, peer: NodeId) {
+        self.boot.state.lock().mark_departed(peer);
+    }
+
+    /// States that [`Self::add_peer`] has introduced every member. Any other peer is removed when it stops answering.
+    pub fn mark_members_complete(&self) {
+        self.boot.state.lock().are_members_complete = true;
+    }
+
+    /// Completes when the disk has been rejected after start-up, because a peer that was unreachable then has
+    /// shown a rollback. All peer traffic has stopped. The process must start again, and then gets a new disk id.
+    pub async fn wait_until_disk_rejected(&self) {
+        self.boot.wait_until(|state| state.identity.is_rejected).await;
+        self.boot.flush_identity().await;
+    }
+
+    /// Closes the transport, saves the watermarks and unlocks the directory. Later appends never complete.
+    pub async fn shutdown(&self) {
+        self.boot.transport.shutdown().await;
+        self.boot.close().await;
+        self.log.wait_until_released().await;
+        self.lock.lock().take();
+    }
+}

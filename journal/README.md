@@ -1,0 +1,515 @@
+# Journal
+
+Each entry describes the code as it was when the entry was written. `scripts/index-journal` writes this index.
+
+## Design
+
+One decision each: the problem, the options with their numbers, and what failed.
+
+- [Access control](design/access-control.md)
+- [Overload, floods and bulk loads](design/admission.md)
+- [The main job on an aged collection](design/aged-collections.md)
+- [The allocator](design/allocator.md)
+- [Analyzer version 2](design/analyzer-version-2.md)
+- [Analyzers](design/analyzers.md)
+- [Backup](design/backup.md)
+- [The benchmark driver](design/benchmark-driver.md)
+- [Reading segments through a verifying cache](design/block-cache.md)
+- [Boosts by recency and by filter](design/boosts.md)
+- [Range facets and date histograms](design/bucket-facets.md)
+- [Stalls and CPU time of a bulk load](design/bulk-load-stalls.md)
+- [The change feed](design/change-feed.md)
+- [Clients and import](design/clients-and-import.md)
+- [No cold start](design/cold-start.md)
+- [One index over many small shards](design/combined-index.md)
+- [The console's stale state](design/console.md)
+- [Deletions and patches beside immutable rows](design/deletions-and-patches.md)
+- [The disk budget](design/disk-budget.md)
+- [Empty, old and damaged disks](design/disk-identity.md)
+- [Bounding a log entry's memory and time](design/entry-work.md)
+- [The executor](design/executor.md)
+- [External versions, appends and list edits](design/external-versions.md)
+- [Heartbeats and the failure detector](design/failure-detector.md)
+- [Fair queuing against request counts and budgets](design/fair-queuing.md)
+- [The fault test and the history checker](design/fault-test.md)
+- [Damage with one or two replicas](design/few-replicas.md)
+- [Grouping by a metadata key](design/grouping.md)
+- [Health, readiness and the node's surroundings](design/health-and-readiness.md)
+- [Replica choice and hedging](design/hedging.md)
+- [Keys that hide fields](design/hidden-fields.md)
+- [HTTP and JSON](design/http-and-json.md)
+- [The order of a hybrid search](design/hybrid-order.md)
+- [Importing real exports](design/import-formats.md)
+- [Index format: one inverted index per tenant](design/index-format.md)
+- [The backup action, erased tenants and admin key rotation](design/key-rotation-and-erasure.md)
+- [One scorer for all keyword searches](design/keyword-engine.md)
+- [Keyword search and planning: toward the roofline](design/keyword-search.md)
+- [A language per document](design/languages.md)
+- [Sharing searches by the speed of the nodes](design/load-balancing.md)
+- [Membership changes and forced recovery](design/membership.md)
+- [One memory budget per node](design/memory-budget.md)
+- [Metadata columns](design/metadata-columns.md)
+- [Moves under load](design/moves-under-load.md)
+- [What a search costs outside the index](design/node-search-path.md)
+- [Authentication between peers](design/peer-tls.md)
+- [Placement](design/placement.md)
+- [The Raft library and its driver](design/raft-library.md)
+- [The read protocol](design/read-protocol.md)
+- [Online reindexing](design/reindex.md)
+- [Comparing replicas continuously](design/replica-comparison.md)
+- [Rolling upgrades](design/rolling-upgrades.md)
+- [Deletions that destroy only what was meant](design/safe-deletions.md)
+- [Seals and merges](design/seals-and-merges.md)
+- [Stopping searches, and releasing their views](design/search-interruption.md)
+- [Phrases, prefixes, typing errors, weights, sorting and facets](design/search-options.md)
+- [One search of a tenant and a shared tenant](design/shared-tenant.md)
+- [The simulator](design/simulator.md)
+- [Checkpoints and snapshots](design/snapshots.md)
+- [Synonyms](design/synonyms.md)
+- [Time slots](design/time-slots.md)
+- [Timestamps, null and wide integers](design/timestamps.md)
+- [The peer transport](design/transport.md)
+- [Calibrated blocks instead of audits](design/vector-calibration.md)
+- [One quantized copy of a node's vectors](design/vector-copy.md)
+- [Vector index: a quantized scan with error bounds](design/vector-index.md)
+- [Vector lists: IVF with a stopping rule and audits](design/vector-lists.md)
+- [Vector planes: reading only the bits that the query needs](design/vector-planes.md)
+- [Vector scan: layout, stages and tuning](design/vector-scan.md)
+- [The shared write-ahead log](design/wal.md)
+- [Fan-out to 30 nodes](design/wide-fan-out.md)
+- [Write bursts](design/write-bursts.md)
+- [Write deduplication](design/write-deduplication.md)
+- [The write path](design/write-path.md)
+
+## Measurements
+
+Runs of the whole system. The current figures are in the manual.
+
+- [Baseline](measurements/baseline.md)
+- [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
+- [Measuring failures on one machine](measurements/failure-scenarios.md)
+- [The checks after the last fixes of format version 3](measurements/final-checks.md)
+- [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
+- [Comparing with other systems](measurements/peer-comparison.md)
+- [Measurements of release 0.1.0](measurements/release-0.1.0-measurements.md)
+- [Faults on separate machines](measurements/separate-machine-faults.md)
+- [A tenth of the cluster on separate machines](measurements/separate-machine-scale.md)
+
+## Bugs
+
+The cause and the fix of each bug. The entries named `rule-*` end a whole kind of bug.
+
+- [An abandoned merge made a tenant's restore take an old backup](bugs/abandoned-merge-selects-old-backup.md)
+- [Two messages and a file did not depend on a version](bugs/additions-not-gated-on-version.md)
+- [Changes of different aliases starved each other](bugs/alias-changes-starve.md)
+- [Terms depended on letter case and on neighboring text](bugs/analyzer-depends-on-case-and-context.md)
+- [Analyzer version 3 lost matches of version 2](bugs/analyzer-version-3-loses-matches.md)
+- [A node answered from metadata that it could not synchronize](bugs/answers-from-outdated-metadata.md)
+- [Appends to one large document indexed it again every few lines](bugs/appends-copy-their-document.md)
+- [One tenant's write flood refused the others' writes](bugs/backpressure-ignores-tenant.md)
+- [A backup that passed its check could not be restored](bugs/backup-cannot-be-restored.md)
+- [A slow backup's exports ended each other](bugs/backup-exports-evict-each-other.md)
+- [A backup or restore failed although it could finish](bugs/backup-fails-needlessly.md)
+- [After an unfinished restore, a key with only `backup` could not back up](bugs/backup-key-cannot-resolve-tokens.md)
+- [One node's 404 left the deleted versions out of a backup](bugs/backup-omits-deleted-versions-after-404.md)
+- [Backups omitted the external versions of deleted documents](bugs/backup-omits-deleted-versions.md)
+- [`backup` replaced or deleted a good backup](bugs/backup-replaces-or-deletes-good-backup.md)
+- [Backups took a failed listing or one node's 404 for absence](bugs/backup-takes-silence-for-absence.md)
+- [A page in batches repeated until its deadline](bugs/batched-page-repeats.md)
+- [One broken link in a switch blocked writes through every node](bugs/broken-link-in-switch-blocks-writes.md)
+- [`write_bulk` hid failed lines, and reordered the lines of one document](bugs/bulk-call-hides-or-reorders-lines.md)
+- [A bulk line was rejected by a dropped collection's settings, and applied anyway](bugs/bulk-line-rejected-by-dropped-settings.md)
+- [The retry of a split bulk request conflicted after an upgrade](bugs/bulk-retry-conflicts-after-upgrade.md)
+- [A bulk retry was not recognized if its shard got other lines of the same body](bugs/bulk-retry-has-other-lines.md)
+- [A bulk retry with a renewed API key applied twice (partly open)](bugs/bulk-retry-with-renewed-key.md)
+- [A bulk response across a switch had invalid tokens](bugs/bulk-tokens-across-switch.md)
+- [With strict overcommit, the block cache ran out of mappings](bugs/cache-exhausts-mappings.md)
+- [A cancelled reindex to a new analyzer version was reported as finished](bugs/cancelled-analyzer-upgrade-reported-as-finished.md)
+- [The text of a CDATA section was neither found nor deleted (partly open)](bugs/cdata-is-not-indexed.md)
+- [Clones and misplaced directories started without confirmation](bugs/changed-addresses-need-no-confirmation.md)
+- [After a transient read error, a replica's checkpoints failed forever](bugs/checkpoint-fails-forever.md)
+- [An import resumed without its first rows, or refused to start over](bugs/checkpoint-misjudges-its-collection.md)
+- [An import that had only skipped rows resumed in another collection](bugs/checkpoint-without-token-skips-rows.md)
+- [The checkers accepted wrong histories, and the fault tests avoided cases](bugs/checks-accept-wrong-histories.md)
+- [One damaged byte at the end of a chunk file stopped an only replica](bugs/chunk-trailer-stops-only-replica.md)
+- [A call wrote or deleted another document or tenant](bugs/client-call-addresses-another-document.md)
+- [Calls starved, waited for a silent node, or leaked connections](bugs/client-calls-starve-or-leak-connections.md)
+- [Forked processes read each other's responses](bugs/client-connections-shared-across-forks.md)
+- [An applied write raised an error that means "not applied"](bugs/client-error-denies-applied-write.md)
+- [A shared session and the LangChain store failed with aliases](bugs/client-fails-with-aliases.md)
+- [Client calls returned wrong or partial results without a sign](bugs/client-results-wrong-without-a-sign.md)
+- [A session, a re-embedding and an import overlooked writes that a forced recovery lost](bugs/clients-miss-forced-recovery.md)
+- [Starting a copy made the original quarantine its data](bugs/clone-quarantines-original.md)
+- [A clone under its original's device number replaced the original (partly open)](bugs/clone-reuses-device-number.md)
+- [A closed standard output ended a command with status 0](bugs/closed-output-ends-command.md)
+- [A collection with a removed alias's name acknowledged writes without storing them](bugs/collection-inherits-keys-of-alias.md)
+- [A path with the same hash read a hidden metadata key](bugs/colliding-path-reads-hidden-key.md)
+- [Large documents of compound words aborted a node at every start](bugs/compounds-exceed-memory.md)
+- [Two followers removed their files at once](bugs/concurrent-discards.md)
+- [Idle connections took every file descriptor and ended the node (partly open)](bugs/connections-take-all-descriptors.md)
+- [The console lost clicks, and hid the causes of some failures](bugs/console-loses-clicks-and-causes.md)
+- [The console's next page came from another collection](bugs/console-mixes-collections.md)
+- [The console showed outdated hits, and ended fused pages early](bugs/console-shows-outdated-hits.md)
+- [A continued restore succeeded without a collection that its first attempt could not create (partly open)](bugs/continued-restore-omits-refused-collection.md)
+- [Statements that contradicted each other](bugs/contradictions.md)
+- [`reembed_documents` exceeded a proxy's URL limit (partly open)](bugs/copy-exceeds-url-limit.md)
+- [A copy from before the cluster grew served alone (partly open)](bugs/copy-from-before-growth-serves-alone.md)
+- [After a crash, a node searched with the synonyms or weights that it had replaced (partly open)](bugs/crash-reverts-search-settings.md)
+- [The record of a restore that was killed during creation stayed for good](bugs/creation-record-outlives-restore.md)
+- [The cursor of another sort key was accepted](bugs/cursor-of-another-sort-key.md)
+- [One broken link failed the writes through a node](bugs/cut-link-to-leader-fails-writes.md)
+- [A one-node cluster took damage to its last acknowledged batch for a torn write](bugs/damaged-last-batch-passes-as-torn.md)
+- [Health was yellow while a shard served nothing](bugs/damaged-leader-counts-as-serving.md)
+- [A dead learner in the metadata target blocked a drain](bugs/dead-learner-in-metadata-target.md)
+- [`decimal-comma` multiplied JSON and Parquet numbers by 1,000](bugs/decimal-comma-multiplies-numbers.md)
+- [A client's delayed first attempt repeated a drop or a mass deletion](bugs/delayed-attempt-repeats-deletion.md)
+- [A deletion dropped most symbols of its text (partly open)](bugs/deletion-drops-signs.md)
+- [A mistaken filter passed a deletion's guard](bugs/deletion-filter-passes-guard.md)
+- [A deletion followed its alias into another collection](bugs/deletion-follows-moved-alias.md)
+- [A deletion misjudges some boundaries of identifiers](bugs/deletion-guesses-boundaries.md)
+- [A deletion ignored an exclusion in a field of weight 0](bugs/deletion-ignores-exclusion-in-unweighted-field.md)
+- [A deletion left an identifier after a Thai tone mark](bugs/deletion-leaves-identifier-after-tone-mark.md)
+- [A deletion left a phone number or an address in a list](bugs/deletion-leaves-listed-identifier.md)
+- [A deletion leaves a phone number with a line break or beside a slash (open)](bugs/deletion-leaves-wrapped-phone-number.md)
+- [A deletion matched the end of a longer amount or number](bugs/deletion-matches-end-of-amount.md)
+- [A deletion matched the scattered terms of one word](bugs/deletion-matches-scattered-terms.md)
+- [A deletion left an identifier beside its label](bugs/deletion-misses-identifier-beside-label.md)
+- [Under analyzer version 1, a deletion leaves words beside punctuation](bugs/deletion-misses-words-at-version-1.md)
+- [A deletion of the prefix `count(*)` aborted the node](bugs/deletion-prefix-aborts-node.md)
+- [A deletion of `ORD-*` deleted every ticket with "order"](bugs/deletion-prefix-drops-punctuation.md)
+- [Deletions got 507 while a large write took the reserve](bugs/deletion-refused-during-large-batch.md)
+- [The retry of a mass deletion continued in its alias's new collection](bugs/deletion-retry-follows-alias.md)
+- [A deletion of `3月` deleted `3个月`](bugs/deletion-skips-character-of-pair.md)
+- [A deletion spared documents that had its words](bugs/deletion-spares-its-own-text.md)
+- [A deletion split some phone numbers, codes and host names into words (partly open)](bugs/deletion-splits-phone-number.md)
+- [A deletion of `1234567,89` spared the identical text](bugs/deletion-splits-text-unlike-documents.md)
+- [A deletion of `3月5日` deleted `5月3日`](bugs/deletion-splits-word-between-scripts.md)
+- [A deletion took parts of its text for search terms](bugs/deletion-takes-text-for-terms.md)
+- [A deletion's text is read as HTML](bugs/deletion-text-read-as-html.md)
+- [A deletion trusted the analyzer's terms](bugs/deletion-trusts-analyzer-terms.md)
+- [Replicas that were known to differ both kept serving](bugs/differing-replicas-keep-serving.md)
+- [A direction mark hid a phone number from searches for its other spellings](bugs/direction-mark-hides-phone-number.md)
+- [A second full follower left one copy of a shard](bugs/discard-leaves-one-copy.md)
+- [A disk that release 0.1.0 has filled can stay full (open)](bugs/disk-filled-by-first-release.md)
+- [One distant node causes elections and red health (partly open)](bugs/distant-node.md)
+- [The drain of a down node waited for the replacement delay](bugs/drain-of-down-node-waits.md)
+- [A drain removed the node with a shard's only replica](bugs/drain-removes-unreported-replica.md)
+- [The drain of a node that could not store an incoming replica never ended](bugs/drain-waits-for-move-to-its-node.md)
+- [A drained founder founded a second cluster (partly open)](bugs/drained-founder-founds-second-cluster.md)
+- [A drained node joined again or kept running](bugs/drained-node-joins-again.md)
+- [Dropping an alias's old collection could fail keyed writes](bugs/drop-fails-writes-through-alias.md)
+- [A drop stalled a start with a lowered memory limit](bugs/drop-stalls-opening.md)
+- [`resolve_tokens` accepted any token while its shard was dropped or replaced](bugs/dropped-shard-skips-token-checks.md)
+- [The second release's `reembed_documents` copies nothing into a target that was emptied at version 3](bugs/earlier-client-copies-nothing.md)
+- [An emptied founder missed its members' greetings (partly open)](bugs/emptied-founder-misses-greetings.md)
+- [An emptied replica blocked the purges of other collections](bugs/emptied-replica-blocks-other-purges.md)
+- [A node with an emptied replica never became ready](bugs/emptied-replica-blocks-readiness.md)
+- [An empty text let a vector change without `if_version`](bugs/empty-text-bypasses-vector-rule.md)
+- [A replica refused entries and files until its purge's timeout](bugs/emptying-lasts-until-purge-timeout.md)
+- [A bulk line that its shard had rejected was reported as `no_quorum`](bugs/evaluated-line-reported-as-refused.md)
+- [`--exclude-tenant` finished a wider restore, and `--keep` deleted the tenant's only backup](bugs/exclusion-finishes-wider-restore.md)
+- [An exclusion was inverted or ignored](bugs/exclusion-inverted-or-ignored.md)
+- [`export` wrote an empty file when its alias moved](bugs/export-empty-after-alias-moves.md)
+- [`export` did not retry if the last node that it tried was down](bugs/export-gives-up-after-last-url.md)
+- [A slow backup beside overwrites fills the disk (open)](bugs/export-keeps-disk-space.md)
+- [`export` omitted tenants if its alias moved and returned](bugs/export-misses-alias-round-trip.md)
+- [`export` mixed two collections, repeated tenants, or left its output empty](bugs/export-mixes-collections.md)
+- [`export` of many tenants failed over a slow link](bugs/export-repeats-page-that-timed-out.md)
+- [`export` waited repeatedly for a paused node](bugs/export-returns-to-paused-node.md)
+- [External versions and feed deletions were forgotten early](bugs/external-versions-forgotten-early.md)
+- [Failed requests in a drain, and others without a known cause (partly open)](bugs/failed-requests-under-load.md)
+- [Bytes whose sync had failed were later trusted from the page cache](bugs/failed-sync-is-trusted.md)
+- [A failed thread start aborted a node](bugs/failed-thread-start-aborts-node.md)
+- [A feed cursor omitted changes after all directories returned to a copy](bugs/feed-cursor-after-rollback.md)
+- [Feed cursors expired without cause](bugs/feed-cursor-expires-without-cause.md)
+- [A last page of the feed omitted changes](bugs/feed-page-omits-changes.md)
+- [The length of a feed page revealed the size of hidden fields](bugs/feed-page-reveals-hidden-size.md)
+- [A fenced bulk attempt got `idempotency_conflict` for an equal body](bugs/fenced-attempt-gets-conflict.md)
+- [A drop that had finished answered 504](bugs/finished-drop-reports-failure.md)
+- [A reindex counted one failover for each new shard](bugs/first-election-counts-as-failover.md)
+- [`--keep` deleted a dropped collection's backups if its successor had `first_epoch`](bugs/first-epoch-continues-dropped-backups.md)
+- [The first write through a moved alias counted as a retry](bugs/first-write-through-alias-counts-as-retry.md)
+- [A flapping node leaves shards without a leader for up to 2.5 s](bugs/flapping-node-delays-failover.md)
+- [An `offset` page ignored the replicas of a forwarded page](bugs/forwarded-page-has-another-hash.md)
+- [A forwarded search waited for an owner that could not answer](bugs/forwarded-search-waits-for-owner.md)
+- [Two small placement groups kept their full copies in a large cluster](bugs/full-copies-block-rebalancing.md)
+- [On a full disk, deletes were refused or blocked for good](bugs/full-disk-refuses-deletes.md)
+- [With every disk full, a shard could not elect a leader (partly open)](bugs/full-disks-prevent-election.md)
+- [A full follower blocked the purges of its collection](bugs/full-follower-blocks-purge.md)
+- [A full follower can stay full after deletions (partly open)](bugs/full-follower-requests-no-rewrite.md)
+- [Health was green before the followers knew the new voters](bugs/green-before-followers-know-voters.md)
+- [Health was green while one disk held the only vote on the metadata](bugs/green-before-metadata-has-voters.md)
+- [Health was green before a repair was durable](bugs/green-before-repair-is-durable.md)
+- [Health was green while a drop could not finish](bugs/green-health-ignores-unfinished-drop.md)
+- [The guard refused to continue an interrupted deletion](bugs/guard-refuses-interrupted-deletion.md)
+- [Gzipped requests were refused long before their timeout (partly open)](bugs/gzip-ignores-timeout.md)
+- [A half-open connection blocked its own replacement](bugs/half-open-lane-blocks-reconnection.md)
+- [After a transient read error, `recover` advised giving up an intact replica](bugs/halted-replica-never-reopens.md)
+- [Joining nodes' handshakes timed out again and again](bugs/handshakes-collapse-under-load.md)
+- [A hidden external version was exported after its document's deletion](bugs/hidden-external-version-exported.md)
+- [The scores of a key with `hidden_fields` differ in their last bit (open)](bugs/hidden-fields-round-scores.md)
+- [Highlighting continued after the deadline](bugs/highlighting-ignores-deadline.md)
+- [A date histogram reversed `UTC+3`, and misplaced 9999-12-31](bugs/histogram-time-zone-and-last-day.md)
+- [SIGHUP ended a node, and a pod budgeted its host's memory](bugs/host-settings-end-node.md)
+- [An hour's bucket started inside the previous one](bugs/hour-bucket-starts-before-transition.md)
+- [The markup of ordinary mail was indexed as text](bugs/html-markup-indexed-as-text.md)
+- [A failover lost the lookup of an identifier](bugs/identifier-lookup-lost-on-failover.md)
+- [A leader whose reads hung kept a shard without writes](bugs/idle-leader-with-hanging-reads.md)
+- [`import` changed values silently](bugs/import-changes-values.md)
+- [`import` converted the text of a CSV column `append`](bugs/import-converts-appended-text.md)
+- [`import` dropped a text column, digits and a second header](bugs/import-drops-csv-values.md)
+- [`import` and `export` gave up although they could finish](bugs/import-gives-up-early.md)
+- [`import` guessed between two readings of a file](bugs/import-guesses-between-two-readings.md)
+- [`import` joined the rows between two stray quotes if the ids were words](bugs/import-joins-rows-with-words-as-ids.md)
+- [A resumed import lacked rejected rows after a power loss](bugs/import-loses-rejected-rows.md)
+- [`import` did not treat rows as the bulk lines that they are](bugs/import-mishandles-bulk-lines.md)
+- [`import` misread the header or the rows of a CSV file, and exited with 0](bugs/import-misreads-csv-structure.md)
+- [`import` chose the JSON layout, and the text key of comments, from one example](bugs/import-misreads-json-layout.md)
+- [`import` missed stray quotes beside a valid quoted cell, and ditto marks (partly open)](bugs/import-misses-stray-quotes-of-one-cell.md)
+- [Behind a proxy, a resumed import left documents at an earlier row](bugs/import-part-precedes-failed-lines.md)
+- [`import` refused an export of one document](bugs/import-refuses-export-of-one-document.md)
+- [`import` applied its appends twice after its last check had failed](bugs/import-repeats-appends-after-failed-check.md)
+- [`import` selected a wrapper's array by its first element](bugs/import-selects-array-by-first-element.md)
+- [`import` overlooked an array of rows](bugs/import-skips-arrays.md)
+- [`import` reported success after dividing its rows between two collections](bugs/import-splits-across-alias-move.md)
+- [`import` stored a whole JSON file as one document, and a second header as a row](bugs/import-stores-file-as-one-document.md)
+- [`import` took a row for the header of a data frame's CSV file (partly open)](bugs/import-takes-row-for-indexed-header.md)
+- [`import` took the row `type,Type,text` for a second header](bugs/import-takes-row-for-second-header.md)
+- [`include_fields` omitted a text that is one string](bugs/include-fields-omits-string-text.md)
+- [`reembed_documents` returned normally from an incomplete copy](bugs/incomplete-copy-returns-normally.md)
+- [An incremental backup trusted log positions and earlier files](bugs/incremental-backup-trusts-its-base.md)
+- [Interleaved appends index a document again for each line (open)](bugs/interleaved-appends-reindex.md)
+- [`--keep` deleted the backup of an interrupted `restore --merge`](bugs/interrupted-merge-loses-its-backup.md)
+- [A keyed bulk line keeps its result from a dropped collection (open)](bugs/keyed-bulk-keeps-dropped-results.md)
+- [`件名:返金` did not match a text that has it verbatim](bugs/label-in-unspaced-script-never-matches.md)
+- [`Name:王小明` matched scattered characters of its field](bugs/labelled-value-matches-scattered.md)
+- [The LangChain store replaced the id 0 of an array](bugs/langchain-array-of-ids.md)
+- [A leader whose large packets are lost is replaced only after 5.5 s](bugs/large-packet-loss-delays-failover.md)
+- [Reads of large documents waited for costly searches](bugs/large-read-waits-for-searches.md)
+- [Large replies between nodes were dropped](bugs/large-replies-are-dropped.md)
+- [A late attempt applied in the collection that its alias had left](bugs/late-attempt-applies-in-old-collection.md)
+- [A delayed request of `reembed_documents` deleted a later document](bugs/late-copy-deletes-new-document.md)
+- [A delayed write of `reembed_documents` passed the fence of a new target](bugs/late-copy-passes-fence-of-new-target.md)
+- [A delayed write of `reembed_documents` restores a deleted document](bugs/late-copy-restores-deleted-document.md)
+- [After one slow upload, a later restore selected an old backup](bugs/late-restore-record-selects-old-backup.md)
+- [A leader that receives no large packets keeps its shard](bugs/leader-loses-large-proposals.md)
+- [A leader that could not commit or apply kept its role](bugs/leader-without-progress.md)
+- [On slow links, leaders resign before a large write commits](bugs/leaders-resign-on-slow-links.md)
+- [Leads that the tests of clients, histories and operations left](bugs/leads-of-clients-histories-and-operations.md)
+- [Leads that the tests of membership and resources left](bugs/leads-of-membership-and-stress.md)
+- [`import --no-overwrite` creates a deleted document again](bugs/limit-backfill-restores-deleted-document.md)
+- [A blank text selects every document only beside a filter, a sort or a total](bugs/limit-blank-text.md)
+- [A number of milliseconds before March 1973 is read as seconds](bugs/limit-early-milliseconds.md)
+- [The feed of a key with a filter has no deletions](bugs/limit-filtered-feed-has-no-deletions.md)
+- [A request without a key, or with an expired one, applies late](bugs/limit-late-request-applies.md)
+- [One tenant's mass deletion expires other tenants' feed cursors](bugs/limit-mass-deletion-expires-other-cursors.md)
+- [A switch, drop, purge or upgrade waits for a lost majority or a dead member](bugs/limit-operations-wait-for-lost-nodes.md)
+- [Racing appends leave the later vector](bugs/limit-racing-appends.md)
+- [Re-embedding needs the writers to stop](bugs/limit-reembedding-needs-stopped-writers.md)
+- [Strings sort by their first 1,023 bytes](bugs/limit-strings-sort-by-prefix.md)
+- [A text with the identifiers of two documents ranks only one of them first](bugs/limit-text-with-two-identifiers.md)
+- [Versions and vectors reveal changes of hidden fields](bugs/limit-versions-reveal-hidden-changes.md)
+- [A returning lost node wrote to a dropped collection](bugs/lost-node-serves-dropped-collection.md)
+- [A node that was declared lost served its old epoch (partly open)](bugs/lost-node-serves-old-epoch.md)
+- [At cluster version 2, a recovery that loses a reindex reuses its versions](bugs/lost-reindex-reuses-versions.md)
+- [The loss of a survivor during `recover` can leave no metadata (open)](bugs/lost-survivor-leaves-no-metadata.md)
+- [The token of a lost write resolved while its shard had no known leader](bugs/lost-token-resolves-without-leader.md)
+- [The token of a write that a forced recovery lost was accepted again](bugs/lost-write-token-accepted-again.md)
+- [A lower replica count stops shards beside an idle link that drops large packets (open)](bugs/lower-replica-count-keeps-faulty-link.md)
+- [A lower replica count kept the replica on a hung disk](bugs/lower-replica-count-keeps-hung-disk.md)
+- [A lower replica count stopped shards beside a disk that hung while idle](bugs/lower-replica-count-keeps-idle-hung-disk.md)
+- [`restore --merge` took an old backup for all collections](bugs/merge-selects-backup-of-another-restore.md)
+- [One metadata request applied twice](bugs/metadata-request-applies-twice.md)
+- [The response limit of `mget` revealed hidden documents and fields](bugs/mget-limit-counts-hidden-data.md)
+- [A move to a down node blocked the repair of a replaced disk](bugs/move-to-down-node-blocks-disk-repair.md)
+- [A moved node waited for a removed seed](bugs/moved-copy-waits-for-removed-seed.md)
+- [Nodes that moved together did not reach the other members (partly open)](bugs/moved-founders-split-cluster.md)
+- [A multilingual hit had no highlight](bugs/multilingual-hit-without-highlight.md)
+- [One connection reset let a rolled-back voter outvote the running node that had the write (partly open)](bugs/new-leader-ends-unanimity-wait.md)
+- [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
+- [A search read `now` three times](bugs/now-read-several-times.md)
+- [An `offset` page used the replicas of another search](bugs/offset-page-of-another-search.md)
+- [Hits of an approximate search can move between `offset` pages (partly open)](bugs/offset-pages-move.md)
+- [A change to one replica kept a damaged copy](bugs/one-replica-keeps-damaged-copy.md)
+- [A link that drops large packets in one direction kept stalling](bugs/one-way-packet-loss-stalls-lanes.md)
+- [The only node of a cluster waited for a member](bugs/only-node-waits-for-member.md)
+- [The metadata, and a collection that was changed to one replica, had no parity](bugs/only-replica-lacks-parity.md)
+- [One damaged log record cost an only replica's node all its data](bugs/only-replica-loses-log.md)
+- [The tests of open bugs](bugs/open-bugs.md)
+- [An export that was open during a revocation returned later documents](bugs/open-export-outlives-revocation.md)
+- [An open search outlived the rotation of its admin key](bugs/open-read-outlives-admin-key.md)
+- [A request that was open during a revocation still ran](bugs/open-request-outlives-revocation.md)
+- [A reindex of bulk-loaded documents took quadratic time](bugs/ordered-keys-cluster-in-hash-tables.md)
+- [The repair of two replicas kept an outdated one](bugs/outdated-survivor-of-two-replicas.md)
+- [Padded greetings delayed restarts on slow links](bugs/padded-greetings-saturate-link.md)
+- [A retry of some bulk lines applied twice](bugs/partial-bulk-retry-applies-twice.md)
+- [After a restore of one tenant, `--keep` deleted the other tenants' backups](bugs/partial-restore-replaces-full-backups.md)
+- [A session's partial search omitted its own write after its alias moved](bugs/partial-search-omits-session-write.md)
+- [A patch of one text field erased the others at version 1](bugs/patch-erases-fields-at-version-1.md)
+- [Patches copied memory that nothing counted](bugs/patches-copy-uncounted-memory.md)
+- [The phrase `"3月"` found `3个月`](bugs/phrase-skips-character.md)
+- [`O'Brien` did not match `O'Brien's`](bugs/possessive-of-name-with-apostrophe.md)
+- [Nothing bounded the offsets of posting lists](bugs/posting-offsets-overflow.md)
+- [A prefix dropped stop words, and counted an identifier three times](bugs/prefix-changes-other-terms.md)
+- [Behind nginx, the clients denied an applied write](bugs/proxy-retry-hides-applied-write.md)
+- [A purge copied deleted documents into the new WAL segment](bugs/purge-copies-old-checkpoint.md)
+- [A purge missed a node that joined during it](bugs/purge-misses-joining-node.md)
+- [A purge returned 200 while other copies remained](bugs/purge-misses-other-copies.md)
+- [A purge waited for a replica that no longer existed](bugs/purge-waits-for-closed-replica.md)
+- [A purge waited for replicas of other collections, and then pinned the WAL](bugs/purge-waits-for-other-collections.md)
+- [Two purges left one copy of a shard](bugs/purges-empty-majority.md)
+- [A quarantine left no space to rebuild its node](bugs/quarantine-blocks-rebuild.md)
+- [A retry waited in the Python client's queue until its key had expired](bugs/queued-retry-outlives-key.md)
+- [A raised rate of a reindex was ignored](bugs/raised-reindex-rate-ignored.md)
+- [A range deleted a document whose integer 0.1.0 had rounded across the bound](bugs/range-deletes-rounded-integer.md)
+- [A ranking test read replicas that lacked its last writes](bugs/ranking-test-reads-lagging-replica.md)
+- [Transient read errors during a start quarantined intact data](bugs/read-errors-at-start-quarantine-data.md)
+- [`mget` and `similar_to` named one unreachable shard](bugs/read-names-one-unreachable-shard.md)
+- [From a read-only location, `restore --merge` continued with another backup](bugs/read-only-restore-continues-with-other-backup.md)
+- [From a read-only location, `restore --merge` skipped its unfinished collection](bugs/read-only-restore-skips-omitted-collection.md)
+- [An emptied node was ready without its replicas](bugs/ready-before-replicas-after-recovery.md)
+- [A shard that was recovered on a draining node kept one voter](bugs/recovered-shard-keeps-one-voter.md)
+- [A shard that `recover` keeps on a removed node stays there (open)](bugs/recovered-shard-stays-on-removed-node.md)
+- [`recover --source-node` kept an unfinished copy, and deleted the live shards](bugs/recovery-adopts-partial-copy.md)
+- [`recover --source-node` replaced a collection with an unrelated one of its name](bugs/recovery-adopts-unrelated-collection.md)
+- [A forced recovery failed at its last step, and hid what it had forced](bugs/recovery-error-hides-report.md)
+- [A forced recovery ignored what the kept metadata had missed](bugs/recovery-ignores-age-of-metadata.md)
+- [`recover` kept the metadata on a removed node, which then exited](bugs/recovery-keeps-removed-node.md)
+- [`recover --source-node` deleted the shards that its plan had kept](bugs/recovery-keeps-replaced-generation.md)
+- [A forced recovery misjudged which replicas remain](bugs/recovery-misjudges-survivors.md)
+- [A forced recovery deleted the shards that its plan kept](bugs/recovery-misses-version-raise.md)
+- [A forced recovery planned from metadata that was not replayed](bugs/recovery-plans-before-replay.md)
+- [A forced recovery planned from version 1 metadata](bugs/recovery-plans-from-version-1-metadata.md)
+- [A forced recovery skipped dead groups, forced live ones, and blocked joins](bugs/recovery-plans-wrong-groups.md)
+- [A forced recovery recreated a retired shard without its fence](bugs/recovery-recreates-retired-shard.md)
+- [`recover` failed after it had completed a lost node's drain, and hid the loss](bugs/recovery-refuses-drained-lost-node.md)
+- [A forced recovery understated what it lost](bugs/recovery-understates-loss.md)
+- [A forced recovery mishandled damaged replicas](bugs/recovery-with-damaged-replicas.md)
+- [Health was red for one request after a leader's node paused](bugs/red-health-after-pause.md)
+- [Health reports no leader for a shard behind one cut link](bugs/red-health-behind-cut-link.md)
+- [Health was red in a reindex without a fault](bugs/red-health-without-a-fault.md)
+- [`reembed_documents` accepted a cursor after its target was created again](bugs/reembedding-accepts-cursor-of-dropped-target.md)
+- [Re-embedding overwrote external versions, and kept old vectors](bugs/reembedding-overwrites-external-versions.md)
+- [A second `reembed_documents` without a cursor kept deleted documents](bugs/reembedding-without-cursor-keeps-deleted.md)
+- [A node that had missed the upgrade answered 400](bugs/refusal-by-outdated-version.md)
+- [The retry of a refused deletion acted on its alias's old collection](bugs/refused-deletion-selects-collection.md)
+- [A write that a stalled shard refused ended as `outcome_unknown`](bugs/refused-write-ends-as-unknown.md)
+- [A reindex exceeded the memory limit](bugs/reindex-exceeds-memory.md)
+- [A running reindex refused its own request after the upgrade](bugs/reindex-request-conflicts-after-upgrade.md)
+- [A reindex of the target made `reembed_documents` skip puts and deletions](bugs/reindex-revives-source-versions.md)
+- [After a forced recovery, a reindex never ended or left the collection unusable](bugs/reindex-stuck-after-forced-recovery.md)
+- [A reindex switched to a shard that was known to be damaged](bugs/reindex-switches-to-damaged-shard.md)
+- [A reindex switched to a shard without a majority](bugs/reindex-switches-to-lost-shard.md)
+- [A reindex or a higher replica count took all disk space or memory](bugs/reindex-takes-all-space.md)
+- [The wait for a reindex reported it as refused, cancelled or finished while it ran](bugs/reindex-wait-misreports.md)
+- [A write that raised `invalid_request` applied later](bugs/rejection-through-alias-denies-earlier-attempt.md)
+- [One faulty link still failed some requests](bugs/relay-misses-metadata-and-large-packets.md)
+- [LangChain's relevance scores needed the action `monitor`](bugs/relevance-scores-need-monitor.md)
+- [A pair stopped although its survivor had kept running](bugs/reopened-survivor-repairs-nothing.md)
+- [A repeated bulk request of deletions stalled a shard](bugs/repeated-deletions-stall-shard.md)
+- [A slow import stalled a reindex](bugs/repeated-import-stalls-reindex.md)
+- [A repeated `recover` did not name the collections that it deleted](bugs/repeated-recover-omits-deleted-collections.md)
+- [`reembed_documents` returned normally without having copied all documents](bugs/repeated-reembedding-skips-documents.md)
+- [A change to one replica removed the others before the remaining one had parity](bugs/replicas-removed-before-parity.md)
+- [Writes and document reads failed 0.4 s into a node's pause](bugs/requests-fail-in-short-pause.md)
+- [`operator: and` hid the document with the identifier](bugs/required-words-hide-identifier.md)
+- [Without credentials, deleting a document could drop a collection](bugs/resolved-path-drops-collection.md)
+- [Responses were outside the memory budget and the deadline (partly open)](bugs/responses-outside-budget-and-deadline.md)
+- [Large responses waited for each other's memory](bugs/responses-wait-for-each-other.md)
+- [A rolled-back disk lost writes beside a running but slow peer](bugs/restart-skips-slow-peer.md)
+- [An old copy outvoted the running node that had the write](bugs/restarted-copy-outvotes-newer-log.md)
+- [A restore to another cluster that starts over leaves a record, which retains its backup (open)](bugs/restarted-restore-retains-backup.md)
+- [A restore to another cluster stopped the backups of an alias](bugs/restore-drill-stops-backup-of-alias.md)
+- [A restore from a full S3 server hung without output](bugs/restore-from-full-s3-hangs.md)
+- [A restore failed from a directory with one free block](bugs/restore-from-nearly-full-directory.md)
+- [`restore` reported success after a forced recovery had lost its writes](bugs/restore-misses-forced-recovery.md)
+- [`restore` misses the loss of deleted versions on a shard without documents (open)](bugs/restore-misses-lost-deleted-versions.md)
+- [`restore` reported success after a forced recovery had lost documents of an earlier collection](bugs/restore-misses-recovery-of-earlier-collection.md)
+- [The restore of a backup without collections succeeded silently](bugs/restore-of-empty-backup-is-silent.md)
+- [The record of a restore made later backups fail](bugs/restore-record-fails-backups.md)
+- [A restore reused versions](bugs/restore-reuses-versions.md)
+- [A restore under a dropped collection's name lets `--keep` delete its backups](bugs/restore-under-dropped-name-ends-its-backups.md)
+- [An import or re-embedding resumed past writes that a return to a copy had lost (partly open)](bugs/resume-after-return-to-copy.md)
+- [A reader that resumed its first copy never learned of deletions](bugs/resumed-feed-omits-deletions.md)
+- [A resumed import repeats appends after a proxy's body limit changes](bugs/resumed-import-repeats-append-after-limit-changes.md)
+- [A resumed import repeated appends after a power loss](bugs/resumed-import-repeats-appends.md)
+- [A resumed import reverted documents when only an earlier part's key had expired](bugs/resumed-import-reverts-rows-after-key-expires.md)
+- [A resumed import reverted documents after a proxy's limit changed](bugs/resumed-import-reverts-rows-after-limit-changes.md)
+- [A resumed import skipped rows, or reverted documents](bugs/resumed-import-skips-or-reverts-rows.md)
+- [`--keep` deleted the backup of an unfinished restore](bugs/retention-deletes-backup-of-unfinished-restore.md)
+- [`--keep` deleted a dropped collection's backups after a reindex of its successor](bugs/retention-deletes-backups-after-reindex.md)
+- [`--keep` deletes the backup of an unfinished `restore --as` from a read-only location (open)](bugs/retention-ignores-read-only-restore.md)
+- [`--keep` deleted the backup of an unfinished restore to another cluster (partly open)](bugs/retention-ignores-restore-to-other-cluster.md)
+- [`backup --collection --keep` deleted the backup of an unfinished restore](bugs/retention-of-one-collection-ignores-restore.md)
+- [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
+- [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
+- [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
+- [A keyed retry writes purged text to the log again (open)](bugs/retry-logs-purged-text.md)
+- [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
+- [A revocation did not wait for the lease of a node that was just removed](bugs/revocation-skips-removed-node.md)
+- [A revocation waited for drained nodes (partly open)](bugs/revocation-waits-for-drained-nodes.md)
+- [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
+- [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
+- [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [A single Thai character, or a word with a format character, was missed (partly open)](bugs/run-without-spaces-lacks-terms.md)
+- [The Rust client encoded other requests than it was given](bugs/rust-client-encodes-another-request.md)
+- [The Rust client did not retry after a slow refusal](bugs/rust-client-no-retry-after-slow-refusal.md)
+- [The Rust client's count omitted shards without a sign](bugs/rust-count-omits-shards.md)
+- [A Rust session could not delete by query after its alias had moved](bugs/rust-session-cannot-delete-after-alias-move.md)
+- [`safe_to_stop` ignored broken links](bugs/safe-to-stop-ignores-links.md)
+- [One large document kept a purge from ever finishing](bugs/sampled-estimate-postpones-rewrite.md)
+- [Scores revealed the words of documents that a key's filter hides](bugs/scores-reveal-hidden-documents.md)
+- [A restarted node searched with the synonyms of its last checkpoint](bugs/search-during-metadata-replay.md)
+- [A linearizable search failed 0.4 s into a node's pause](bugs/search-fails-in-short-pause.md)
+- [One search pinned all records of a tenant](bugs/search-pins-all-records.md)
+- [A second forced recovery reused the first one's epoch](bugs/second-recovery-reuses-epoch.md)
+- [A session's search failed if its alias moved twice during the call](bugs/session-fails-when-alias-moves-back.md)
+- [A session reported a transient failure as `invalid_token`](bugs/session-hides-transient-error.md)
+- [A session could miss its own writes after its alias moved](bugs/session-misses-copies-after-alias-move.md)
+- [A session with over 8,192 tokens could never search again](bugs/session-with-many-tokens-never-recovers.md)
+- [A reindex never ended while commits were slow (partly open)](bugs/slow-cluster-aborts-every-switch.md)
+- [A change to one replica did not end on slow disks](bugs/slow-disk-blocks-change-to-one-replica.md)
+- [An election that needed a slow voter took 45 s (partly open)](bugs/slow-vote-arrives-too-late.md)
+- [Three small leaks and a lockout](bugs/small-access-leaks.md)
+- [A bulk request within 32 lines and 8 MiB was not atomic](bugs/small-bulk-not-atomic.md)
+- [A bulk load aborts a node under a small `RLIMIT_DATA` (open)](bugs/small-data-limit-aborts-node.md)
+- [A small disk stays full with little live data (partly open)](bugs/small-disk-stays-full.md)
+- [Overwrites below 4 KiB fill a small disk (open)](bugs/small-overwrites-fill-small-disk.md)
+- [A sorted vector search's result set depended on `limit`](bugs/sorted-result-set-depends-on-limit.md)
+- [`recover --source-node` never finishes if that node missed a drop](bugs/source-node-missed-drop.md)
+- [Sporadic read errors quarantined an intact mirrored log](bugs/sporadic-errors-quarantine-mirrored-log.md)
+- [A stalled follower served default searches without a time limit](bugs/stalled-follower-serves-searches.md)
+- [A start exceeds a lowered memory limit (partly open)](bugs/start-exceeds-lowered-memory-limit.md)
+- [A start read the whole retained WAL into memory](bugs/start-loads-whole-wal.md)
+- [A start trusted its directory's knowledge of the cluster](bugs/start-waits-or-exits-wrongly.md)
+- [Storage leads from the fault tests](bugs/storage-leads.md)
+- [Moves that could not finish blocked all others](bugs/stuck-moves-hold-incoming-slots.md)
+- [A node that was suspended for 15 minutes applied a write again](bugs/suspended-node-repeats-write.md)
+- [Tenants' changes of synonyms starved each other](bugs/synonym-changes-starve.md)
+- [A synonym of one part of an identifier matched unrelated documents](bugs/synonym-splits-identifier.md)
+- [Synonyms depended on accents and hyphens, and lost their symbols](bugs/synonyms-depend-on-spelling.md)
+- [A tenant deletion misreported its second step](bugs/tenant-deletion-misreports-synonyms.md)
+- [The clients cannot delete some tenants through nodes of earlier releases](bugs/tenant-deletion-needs-new-route.md)
+- [A few single writes kept a disk without headroom from counting as full](bugs/throttled-disk-never-counts-as-full.md)
+- [A time with the offset `-0030` did not equal itself during the upgrade](bugs/time-differs-from-itself-in-upgrade.md)
+- [A move turned repairable damage of an only replica into a stopped shard](bugs/transfer-bypasses-parity.md)
+- [A transient I/O error ended a node](bugs/transient-error-ends-node.md)
+- [A transient error on every replica stopped a shard until a restart](bugs/transient-error-stops-shard.md)
+- [Trimmed external versions returned after a restart](bugs/trimmed-external-versions-return.md)
+- [Two drains put a shard's majority in one zone](bugs/two-drains-crowd-one-zone.md)
+- [Unexplained failures, compared with the later fixes](bugs/unexplained-failures.md)
+- [`get` took an unknown route for an absent document](bugs/unknown-route-is-absent-document.md)
+- [Many small shards made a disk count as full early](bugs/unsealed-memtables-fill-disk-early.md)
+- [An entry that no majority could store blocked its shard (partly open)](bugs/unstorable-entry-blocks-shard.md)
+- [An upgrade never completed](bugs/upgrade-never-completes.md)
+- [An upgrade widened the filters of stored API keys (partly open)](bugs/upgrade-widens-key-filters.md)
+- [An upgrade widened a key's month and year bounds](bugs/upgrade-widens-key-month-bounds.md)
+- [Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0 (partly open)](bugs/values-change-meaning-in-upgrade.md)
+- [Digests and the scrub missed damage that a restart would meet](bugs/verification-skips-checkpoint-files.md)
+- [A memtable's vocabulary never finished](bugs/vocabulary-build-restarts.md)
+- [A restore that stopped between collections can continue with a newer backup (open)](bugs/whole-restore-record-is-lost.md)
+- [One tenant's overload got other tenants' writes refused](bugs/write-limiter-ignores-tenants.md)
+- [With a write-only key, `reembed_documents` copied nothing into an emptied target](bugs/write-only-copy-skips-emptied-target.md)
+- [Years and months as bounds matched wrongly](bugs/year-and-month-bounds.md)
+- [A fifth node gave one of three zones the metadata majority](bugs/zone-holds-metadata-majority.md)
+- [With more replicas than zones, a zone lacked some shards](bugs/zone-without-full-copy.md)

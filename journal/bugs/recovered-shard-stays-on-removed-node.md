@@ -1,0 +1,14 @@
+# A shard that `recover` keeps on a removed node stays there (open)
+
+**Found by** a model that tested [the fix that keeps such a node running](recovery-keeps-removed-node.md), and wrote none of it.
+
+**Symptom.** All nodes died as a drain ended. The drained node had the longest log of some shards, or was the `--source-node`. After the lost nodes were replaced,
+those shards served, but the members stayed learners, and health stayed red for the 30 s of the test. A restart made that node exit, and the shards were unavailable
+until another `recover`, which kept all 40 later writes in 3 of 3 runs. Release b27c869 stays red too.
+
+**Cause,** by reading. A leader promotes learners only once its configuration counts as reported, which requires that all its nodes are members.
+The removed leader is none. After a restart, it can learn of its removal before it leads again, and then exits.
+
+**Not fixed.** No fix was tried. Exempting the leader's own node may not suffice, because a removed node stops receiving the metadata.
+
+**Test.** The expected failure `test_members_take_over_the_shards_that_a_recovery_keeps_on_a_removed_node`, which is not strict, because the crash races with the drain.

@@ -1,0 +1,26 @@
+# A small disk stays full with little live data (partly open)
+
+**Found by** a model that tested the fixes for full followers, and wrote none of them. Another model reproduced it without faults.
+
+**How it showed.** After random faults, a disk of 128 MiB stayed full in 2 of 5 runs, with failing checkpoints or an emptied replica. Overwriting 90 documents of 250 KB
+again and again filled it in 3 of 3 runs, and no write succeeded in the next 30 s. So did one overwrite of 175 MB on 320 MiB, for over 5 s, in 4 of 5 runs.
+
+**Cause.** The disk held a state file of 30 to 38 MB and little else but the log, and had 4 to 25 MB free. Only a new checkpoint frees those two, and it must store the
+memtables again while the old state file exists. Their builds did not finish either, probably because a memtable of 16 MiB is expected to need 28 MiB.
+The limits of memtables do not depend on the disk, and single writes went on without headroom.
+
+**Fix.** While bulk writes wait for a replica's disk, a leading node accepts only one margin of single writes from 4 KiB in 4 s, and refuses the others with 429.
+Refusing all of them was rejected, because a long merge can keep a large disk without headroom for minutes.
+
+Counting the replaced rows of memtables against the headroom was tried too. It neither sufficed nor changed a result beside the rate limit, and was left out.
+
+**Tests.** `fast_overwrites_of_many_documents_do_not_fill_small_disks` and `fast_overwrites_of_one_document_do_not_fill_small_disks` fail without the rate limit.
+`test_large_overwrites_do_not_fill_a_small_disk` was an expected failure. With 4 to 16 writers of 250 KB on one and three nodes, writes stopped in 5 of 6 runs
+on 128 and 320 MiB before the fix, and in none of 20 runs on 64 to 320 MiB after it.
+
+**Cost.** Meanwhile such writes are limited to 16 MiB/s per node on disks from 4 GiB, and to 0.5 MiB/s on 128 MiB, also if only a follower lacks headroom. The limit ends once that is full.
+
+**Still open.** Nothing frees a disk that has reached this state in another way, as through another program. Writes below 4 KiB [have no limit](small-overwrites-fill-small-disk.md).
+
+**Independent test.** A model that wrote none of the fix overwrote documents of 4.2 KB to 1 MB on one to three disks of 64 to 320 MiB. All 13 runs stayed writable.
+Documents of 3.9 KB still filled disks below 128 MiB.

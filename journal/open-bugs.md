@@ -1,43 +1,0 @@
-# The tests of open bugs
-
-The README lists all [known issues](../README.md#known-issues). A gap that a fix left is described in that fix's `bug-*.md`, whose title says
-"open" or "partly open", unless the gap ends with cluster version 2.
-
-Most expected failures are in [tests/known_issues](../tests/known_issues). These are beside the tests of their fixes:
-
-| Bug | Expected failure |
-|---|---|
-| Clones without `/sys`, and block-level clones at cluster version 2 | Cases of `test_clones_under_the_device_number_of_their_originals_do_not_replace_them` |
-| The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
-| An entry that a full follower cannot store | `known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion` |
-| A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
-| A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
-| Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
-| A rollback beside a node that cannot replicate | `a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` |
-| A phone number beside other words of a deletion | `known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word` |
-| The deletion of a phone number with a line break or beside a slash | `known_issue_a_phone_number_may_have_a_line_break`, `known_issue_a_slash_separates_ambiguous_phone_numbers` |
-| The deletion of a phone number in other digits | `known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation` |
-| The deletion of `>90` | `known_issue_a_separator_continues_a_number_with_a_sign` |
-| A resumption after a return to a copy | Two tests in `tests/test_feed_history.py` |
-| A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
-| Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
-| A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
-| The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
-| At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
-| At cluster version 2: a survivor that is lost during `recover` | `known_issue_recovery_begins_new_epochs_after_a_lost_survivor_and_a_restart_at_version_2` |
-| Under analyzer version 2: CDATA | `known_issue_cdata_is_text_under_analyzer_version_2` |
-| At cluster version 2: a crafted path | A case of `test_path_with_the_hash_of_a_hidden_key_reads_nothing` |
-| At cluster version 2: the causes of a stalled and of a quadratic reindex | `known_issue_a_repeated_import_indexes_its_document_once_at_version_2`, `known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2` |
-
-A bug with several triggers or symptoms has a test for at least one: `offset` pages for a merge, but not for a node's failure, and a reindex on slow disks only for 500 ms.
-
-## Without a test
-
-| Bug | Found by a model that | Why it has none |
-|---|---|---|
-| Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](bug-failed-requests-under-load.md) on one machine |
-| 503s in a sudden flood, and a slow reindex beside writes that get 429 | Tested client histories and the operator's tools | They [take a saturated machine](leads-of-clients-histories-and-operations.md), and so depend on its speed |
-| A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
-| `recover` omits a shard whose node recovered it without an answer | Tested the fixes of `recover` | None was written |
-| Virtual machines that were cloned with their memory | Tested the fix for moved nodes | It takes a virtual machine |
-| At cluster version 2, replicas differ after the second release has trimmed external versions | Fixed that for version 3 | Only that release trims, after 75 minutes of log time and at a moment that depends on its memory |
