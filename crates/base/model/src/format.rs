@@ -18,11 +18,13 @@ pub enum FormatVersion {
     V2 = 2,
     /// The third release.
     V3 = 3,
+    /// The fourth release.
+    V4 = 4,
 }
 
 impl FormatVersion {
     /// The newest version that this release reads and writes.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Fails with a message that names `feature` if this cluster version is below `required`.
     pub fn check_feature(self, required: Self, feature: impl fmt::Display) -> Result<()> {
@@ -30,9 +32,18 @@ impl FormatVersion {
             return Ok(());
         }
         Err(Error::invalid_request(format!(
-            "{feature} needs cluster version {required}, but the cluster is at version {self}; finish the upgrade of \
+            "{feature} {VERSION_REFUSAL} {required}, but the cluster is at version {self}; finish the upgrade of \
              all nodes"
         )))
+    }
+}
+
+const VERSION_REFUSAL: &str = "needs cluster version";
+
+impl Error {
+    /// Returns whether [`FormatVersion::check_feature`] has created the error.
+    pub fn is_version_refusal(&self) -> bool {
+        self.message.contains(VERSION_REFUSAL)
     }
 }
 
@@ -50,6 +61,7 @@ impl TryFrom<u8> for FormatVersion {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
+            4 => Ok(Self::V4),
             _ => Err(FormatError::UnknownVersion(number)),
         }
     }
@@ -70,6 +82,15 @@ pub enum FormatError {
     /// They are no value of their version.
     #[error("the encoding is malformed: {0}")]
     Malformed(postcard::Error),
+    /// They are no value in the tagged encoding.
+    #[error("the tagged encoding is malformed: {0}")]
+    MalformedTagged(String),
+}
+
+/// Returns the version in the first byte of `bytes`, and the other bytes.
+pub fn split_version(bytes: &[u8]) -> Result<(FormatVersion, &[u8]), FormatError> {
+    let (number, body) = postcard::take_from_bytes::<u8>(bytes).map_err(FormatError::Malformed)?;
+    Ok((number.try_into()?, body))
 }
 
 /// Returns `version` as one byte, followed by `value` in `postcard` encoding.
@@ -97,7 +118,7 @@ pub fn encode_with_extensions(
     match version {
         FormatVersion::V1 => postcard::to_stdvec(&(version, value)),
         FormatVersion::V2 => postcard::to_stdvec(&(version, value, extension_2)),
-        FormatVersion::V3 => postcard::to_stdvec(&(version, value, extension_2, extension_3)),
+        FormatVersion::V3 | FormatVersion::V4 => postcard::to_stdvec(&(version, value, extension_2, extension_3)),
     }
     .expect("a versioned value has a known length")
 }
@@ -113,12 +134,11 @@ pub fn decode_extended<T: DeserializeOwned, E: DeserializeOwned + Default>(
 pub fn decode_with_extensions<T: DeserializeOwned, E2: DeserializeOwned + Default, E3: DeserializeOwned + Default>(
     bytes: &[u8],
 ) -> Result<(FormatVersion, T, E2, E3), FormatError> {
-    let (number, body) = postcard::take_from_bytes::<u8>(bytes).map_err(FormatError::Malformed)?;
-    let version = FormatVersion::try_from(number)?;
+    let (version, body) = split_version(bytes)?;
     let (value, extension_2, extension_3) = match version {
         FormatVersion::V1 => postcard::from_bytes(body).map(|value| (value, E2::default(), E3::default())),
         FormatVersion::V2 => postcard::from_bytes(body).map(|(value, extension)| (value, extension, E3::default())),
-        FormatVersion::V3 => postcard::from_bytes(body),
+        FormatVersion::V3 | FormatVersion::V4 => postcard::from_bytes(body),
     }
     .map_err(FormatError::Malformed)?;
     Ok((version, value, extension_2, extension_3))
@@ -134,7 +154,7 @@ mod tests {
         assert_eq!(encode_extended(FormatVersion::V2, &7u8, &9u8), [2, 7, 9]);
         assert_eq!(decode_extended(&[1, 7]), Ok((FormatVersion::V1, 7u8, 0u8)));
         assert_eq!(decode_extended(&[2, 7, 9]), Ok((FormatVersion::V2, 7u8, 9u8)));
-        assert_eq!(decode_versioned::<u8>(&[4, 7]), Err(FormatError::UnknownVersion(4)));
+        assert_eq!(decode_versioned::<u8>(&[5, 7]), Err(FormatError::UnknownVersion(5)));
     }
 
     #[test]

@@ -32,6 +32,7 @@ mod search;
 mod search_options;
 mod shared_tenant;
 mod synonyms;
+pub mod tagged;
 mod timestamp;
 mod token;
 mod upgrade;

@@ -118,7 +118,7 @@ pub async fn clear_member_lists(lease: &KeyLease) -> Infallible {
         lease.member.runtime.sleep(MEMBER_LIST_INTERVAL).await;
         let state = lease.member.catalog.get_state();
         let is_leader = lease.member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader());
-        if is_leader && !state.extension_3.earlier_member_lists.is_empty() {
+        if is_leader && !state.earlier_member_lists.is_empty() {
             let (mut votes, base_version) = (lease.collect_votes(&state).await, state.metadata_target.version);
             votes.retain(|_, vote| vote.membership_version >= base_version);
             if votes.len() == state.nodes.len() || has_every_majority(&state, &votes) {
@@ -133,7 +133,7 @@ pub async fn clear_member_lists(lease: &KeyLease) -> Infallible {
 fn has_every_majority(state: &ClusterState, votes: &BTreeMap<NodeId, LeaseVote>) -> bool {
     let has_half =
         |nodes: &Vec<NodeId>| 2 * nodes.iter().filter(|node| votes.contains_key(node)).count() >= nodes.len();
-    votes.len() > state.nodes.len() / 2 && state.extension_3.earlier_member_lists.iter().all(has_half)
+    votes.len() > state.nodes.len() / 2 && state.earlier_member_lists.iter().all(has_half)
 }
 
 impl KeyLease {

@@ -34,7 +34,8 @@ impl MemberContext {
         is_unresolved: &mut bool,
         deadline: Instant,
     ) -> Result<Result<Outcome>> {
-        let (route, action) = (&self.metadata_route, LeaderAction::Propose(command.encode()));
+        let entry = command.encode_at(self.catalog.get_state().version);
+        let (route, action) = (&self.metadata_route, LeaderAction::Propose(entry));
         let may_retry = || {
             *is_unresolved = true;
             command.is_repeatable()

@@ -7,7 +7,7 @@ use raftsearch_metadata::{ClusterState, Command};
 use raftsearch_model::LogIndex;
 
 fn iterate_move_indexes(state: &ClusterState) -> impl Iterator<Item = LogIndex> {
-    state.extension_3.alias_moves.values().flatten().map(|&(index, _)| index)
+    state.alias_moves.values().flatten().map(|&(index, _)| index)
 }
 
 /// Every node measures the retention on its own monotonic clock, and the first to finish proposes the expiry.

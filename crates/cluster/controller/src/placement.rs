@@ -97,7 +97,7 @@ fn plan_commands(
         commands.push(Command::SetMetadataVoters { base_version: state.metadata_target.version, voters });
     }
     // A running node stays until the earlier lists of members are cleared, because that may need its vote.
-    let mut has_earlier_lists = !state.extension_3.earlier_member_lists.is_empty();
+    let mut has_earlier_lists = !state.earlier_member_lists.is_empty();
     for (&node, record) in &state.nodes {
         if record.is_draining
             && (!has_earlier_lists || liveness.down_nodes.contains(&node))

@@ -47,8 +47,14 @@ fn describe_replicas<T>(service: &RecoveryService, describe: impl Fn(&ReplicaHan
 }
 
 pub(super) async fn create_inventory(service: &RecoveryService) -> Inventory {
-    // The API keys can exceed the size of a message.
-    let state = ClusterState { api_keys: Arc::default(), ..ClusterState::clone(&*load_replayed_state(service).await) };
+    // These fields can exceed the size of a message.
+    let state = ClusterState {
+        api_keys: Arc::default(),
+        grant_extensions: Arc::default(),
+        synonyms: Default::default(),
+        requests: Default::default(),
+        ..ClusterState::clone(&*load_replayed_state(service).await)
+    };
     let replicas = describe_replicas(service, |handle| {
         let (last_term, last_index) = handle.get_last_term_and_index();
         ReplicaInventory {
@@ -66,7 +72,7 @@ pub(super) async fn create_inventory(service: &RecoveryService) -> Inventory {
 pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
     let state = load_replayed_state(service).await;
     let mut import_indexes = BTreeMap::new();
-    for (name, lineage) in &state.extension.lineages {
+    for (name, lineage) in &state.lineages {
         let groups = state.find_live_collection(name).into_iter().flat_map(|collection| collection.iter_groups());
         import_indexes.extend(groups.map(|(group, _)| group).zip(lineage.import_indexes.iter().copied()));
     }
@@ -78,9 +84,9 @@ pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
         document_count: get_shard_reader(handle).map_or(0, |reader| reader.get_view().get_document_count()),
         descriptor: handle.get_descriptor().clone(),
     });
-    let reindex_sources = state.extension.reindexes.values().map(|reindex| reindex.source).collect();
-    let first_groups = (state.extension.first_version_2_group, state.extension_3.first_version_3_group);
-    let (founding_settings, lineages) = (state.extension.founding_settings.clone(), state.extension.lineages.clone());
+    let reindex_sources = state.reindexes.values().map(|reindex| reindex.source).collect();
+    let first_groups = (state.first_version_2_group, state.first_version_3_group);
+    let (founding_settings, lineages) = (state.founding_settings.clone(), state.lineages.clone());
     Progress {
         replicas,
         import_indexes,
@@ -98,7 +104,7 @@ pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
 pub(super) fn complete_inventory(inventory: &mut Inventory, progress: &Progress) {
     let state = Arc::make_mut(&mut inventory.state);
     state.version = progress.version;
-    (state.extension.first_version_2_group, state.extension_3.first_version_3_group) = progress.first_groups;
-    state.extension.founding_settings.clone_from(&progress.founding_settings);
-    state.extension.lineages.clone_from(&progress.lineages);
+    (state.first_version_2_group, state.first_version_3_group) = progress.first_groups;
+    state.founding_settings.clone_from(&progress.founding_settings);
+    state.lineages.clone_from(&progress.lineages);
 }

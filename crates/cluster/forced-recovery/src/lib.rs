@@ -16,10 +16,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::{Command, compute_index_offset};
-use raftsearch_model::{Error, ErrorCode, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_model::{
+    Error, ErrorCode, FormatVersion, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result,
+};
 use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
+use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::retire_checkpoint;
 use raftsearch_transport::Lane;
@@ -54,13 +57,11 @@ impl RecoveryService {
 fn register_service(service: &Arc<RecoveryService>) {
     let weak_service = Arc::downgrade(service);
     service.member.multiraft.get_transport().register_service(RECOVERY_SERVICE, move |request| {
-        let (Some(service), Ok(call)) = (weak_service.upgrade(), postcard::from_bytes(&request.payload)) else {
+        let (Some(service), Some((version, call))) = (weak_service.upgrade(), decode_control(&request.payload)) else {
             return;
         };
         service.member.runtime.clone().spawn(async move {
-            if let Ok(reply) = postcard::to_stdvec(&handle_call(&service, call).await) {
-                request.responder.respond(&reply);
-            }
+            request.responder.respond(&encode_control(version, &handle_call(&service, call).await));
         });
     });
 }
@@ -114,10 +115,12 @@ async fn call_node(service: &RecoveryService, node: NodeId, call: Call, deadline
     if !is_supported || !service.member.multiraft.is_node_alive(node) {
         return None;
     }
-    let payload = postcard::to_stdvec(&call).ok()?;
+    // The cluster version of this node may be outdated, and only the tagged encoding has all of a peer's metadata.
+    let peer_version = service.member.multiraft.get_identity().get_peer_version(node)?;
+    let payload = encode_control(peer_version.try_into().unwrap_or(FormatVersion::LATEST), &call);
     let reply =
         service.member.multiraft.get_transport().call(node, Lane::Bulk, RECOVERY_SERVICE, &payload, deadline).await;
-    postcard::from_bytes(&reply.ok()?).ok()
+    Some(decode_control(&reply.ok()?)?.1)
 }
 
 async fn call_all_nodes(service: &RecoveryService, call: Call, deadline: Instant) -> Vec<(NodeId, Reply)> {

@@ -143,7 +143,7 @@ fn preserve_retirement(state: &ClusterState, call: &mut Call) {
         Call::Recreate { group, epoch, descriptor, target } => (group, epoch, Some((descriptor, target))),
         _ => return,
     };
-    let generations = state.extension.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+    let generations = state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
     if generations.flat_map(Collection::iter_groups).any(|(retired_group, _)| retired_group == group) {
         *call = Call::RecoverRetired { group, epoch, new_replica };
     }

@@ -26,23 +26,23 @@ impl ClusterState {
                 let name = collection.name.clone();
                 let is_new = !self.collections.contains_key(&name);
                 let outcome = self.create_collection(collection, base_index, index);
-                self.extension_3.restores.extend((is_new && outcome == Outcome::Done).then_some((name, restore)));
+                self.restores.extend((is_new && outcome == Outcome::Done).then_some((name, restore)));
                 return Ok(outcome);
             }
             Command::FinishRestore(id) => {
                 let Some(name) = self.find_generation(id).map(|found| found.name.clone()) else {
                     return Ok(Outcome::Outdated);
                 };
-                if let Some(restore) = self.extension_3.restores.get_mut(&name) {
+                if let Some(restore) = self.restores.get_mut(&name) {
                     (restore.tenant, restore.excluded_digests, restore.is_finished) = (None, Vec::new(), true);
                 }
             }
-            Command::RecordFeedReader(id) => self.extension_3.read_feeds.extend(self.find_generation(id).map(|_| id)),
+            Command::RecordFeedReader(id) => self.read_feeds.extend(self.find_generation(id).map(|_| id)),
             Command::BeginDrop(id) => self.begin_drop(id),
             Command::FinishDrop(id) => {
                 self.collections.retain(|_, collection| collection.id != id);
-                self.extension.founding_settings.remove(&id);
-                self.extension_3.read_feeds.remove(&id);
+                self.founding_settings.remove(&id);
+                self.read_feeds.remove(&id);
                 self.last_drop_index = index;
             }
             Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),
@@ -70,7 +70,7 @@ impl ClusterState {
             }
             Command::ClearMemberLists { base_version } => {
                 if base_version == self.metadata_target.version {
-                    self.extension_3.earlier_member_lists.clear();
+                    self.earlier_member_lists.clear();
                 }
             }
             Command::FinishRecovery => self.finish_recovery(index),
@@ -92,9 +92,7 @@ impl ClusterState {
     }
 
     fn register_node(&mut self, node: NodeId, address: String, zone: Option<String>, disk: DiskId) -> Outcome {
-        if self.removed_nodes.get(&node) == Some(&disk)
-            || self.extension_3.earlier_removed_nodes.contains(&(node, disk))
-        {
+        if self.removed_nodes.get(&node) == Some(&disk) || self.earlier_removed_nodes.contains(&(node, disk)) {
             return Outcome::NodeRemoved;
         }
         if !self.nodes.contains_key(&node) {
@@ -110,7 +108,7 @@ impl ClusterState {
 
     fn record_member_list(&mut self) {
         if self.version >= FormatVersion::V3 {
-            self.extension_3.earlier_member_lists.push(self.nodes.keys().copied().collect());
+            self.earlier_member_lists.push(self.nodes.keys().copied().collect());
         }
     }
 
@@ -146,7 +144,7 @@ impl ClusterState {
         if let Some(earlier_disk) = self.removed_nodes.insert(node, record.disk)
             && self.version >= FormatVersion::V3
         {
-            self.extension_3.earlier_removed_nodes.insert((node, earlier_disk));
+            self.earlier_removed_nodes.insert((node, earlier_disk));
         }
         self.record_member_list();
         self.nodes.remove(&node);
@@ -189,13 +187,15 @@ impl ClusterState {
             return Outcome::Outdated;
         }
         if self.version == FormatVersion::V1 {
-            self.extension.first_version_2_group = self.next_group;
+            self.first_version_2_group = self.next_group;
         }
-        if version == FormatVersion::V3 {
-            self.extension_3.first_version_3_group = self.next_group;
-            self.extension_3.earlier_key_versions =
-                Arc::new(self.api_keys.keys().map(|id| (id.clone(), self.version)).collect());
+        if self.version < FormatVersion::V3 && version >= FormatVersion::V3 {
+            self.first_version_3_group = self.next_group;
+            self.earlier_key_versions = Arc::new(self.api_keys.keys().map(|id| (id.clone(), self.version)).collect());
             self.attach_grant_extensions();
+        }
+        if self.version < FormatVersion::V4 && version >= FormatVersion::V4 {
+            self.first_version_4_group = self.next_group;
         }
         self.version = version;
         Outcome::Done
@@ -211,18 +211,18 @@ impl ClusterState {
 
     fn set_alias(&mut self, alias: String, id: Option<CollectionId>, base_index: LogIndex, index: LogIndex) -> Outcome {
         let target = self.collections.values().find(|collection| Some(collection.id) == id && !collection.is_dropping);
-        if base_index < self.extension_3.alias_indexes.get_index(&alias, self.last_alias_index)
+        if base_index < self.alias_indexes.get_index(&alias, self.last_alias_index)
             || self.collections.contains_key(&alias)
             || target.is_some() != id.is_some()
         {
             return Outcome::Outdated;
         }
         if self.version >= FormatVersion::V3 {
-            self.extension_3.alias_indexes.record_change(&alias, index, self.last_alias_index);
-            let mut moves = self.extension_3.alias_moves.remove(&alias).unwrap_or_default();
+            self.alias_indexes.record_change(&alias, index, self.last_alias_index);
+            let mut moves = self.alias_moves.remove(&alias).unwrap_or_default();
             moves.extend(self.aliases.get(&alias).map(|earlier_target| (index, earlier_target.clone())));
             moves.retain(|(_, name)| target.is_none_or(|target| target.name != *name));
-            self.extension_3.alias_moves.extend((!moves.is_empty()).then(|| (alias.clone(), moves)));
+            self.alias_moves.extend((!moves.is_empty()).then(|| (alias.clone(), moves)));
         }
         match target {
             Some(collection) => self.aliases.insert(alias, collection.name.clone()),
@@ -233,7 +233,7 @@ impl ClusterState {
     }
 
     pub(crate) fn retain_alias_moves(&mut self, is_retained: impl Fn(LogIndex, &str) -> bool) {
-        self.extension_3.alias_moves.retain(|_, moves| {
+        self.alias_moves.retain(|_, moves| {
             moves.retain(|(index, earlier_target)| is_retained(*index, earlier_target));
             !moves.is_empty()
         });

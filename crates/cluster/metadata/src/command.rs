@@ -2,9 +2,10 @@
 
 use anyhow::Context;
 use bytes::Bytes;
+use raftsearch_model::tagged::{decode_tagged, encode_tagged};
 use raftsearch_model::{
     ApiKey, CollectionId, Error, FormatVersion, GrantExtension, LogIndex, NodeId, RestoreStatus, Result,
-    SettingsUpdate, decode_versioned, encode_versioned,
+    SettingsUpdate, decode_versioned, encode_versioned, split_version,
 };
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -128,12 +129,12 @@ pub enum Command {
     },
     /// Finishes a client's request, unless another attempt has. It needs version 3.
     Request(Box<crate::RequestCommand>),
-    /// Clears [`crate::StateExtension3::earlier_member_lists`]. It needs version 3.
+    /// Clears [`crate::ClusterState::earlier_member_lists`]. It needs version 3.
     ClearMemberLists {
         /// The version of the metadata group's target that enough nodes know. Every join and removal raises it.
         base_version: u64,
     },
-    /// Adds a generation to [`crate::StateExtension3::read_feeds`]. It needs version 3.
+    /// Adds a generation to [`crate::ClusterState::read_feeds`]. It needs version 3.
     RecordFeedReader(CollectionId),
     /// Like [`Command::CreateCollection`], for a restore.
     BeginRestore {
@@ -146,7 +147,7 @@ pub enum Command {
     },
     /// Marks the restore of the collection with this generation as finished.
     FinishRestore(CollectionId),
-    /// Removes the [`crate::StateExtension3::alias_moves`] through this log index. It needs version 3.
+    /// Removes the [`crate::ClusterState::alias_moves`] through this log index. It needs version 3.
     ExpireAliasMoves(LogIndex),
 }
 
@@ -176,9 +177,9 @@ impl Command {
         !matches!(self, Self::Reindex(ReindexCommand::SetRate(..)))
     }
 
-    /// Returns the log entry. It begins with the cluster version that the command needs.
-    pub fn encode(&self) -> Bytes {
-        let version = match self {
+    /// Returns the lowest cluster version that has the command.
+    fn get_required_version(&self) -> FormatVersion {
+        match self {
             Self::Reindex(
                 ReindexCommand::RepeatSwitch { .. }
                 | ReindexCommand::RestoreGeneration { .. }
@@ -190,15 +191,34 @@ impl Command {
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireAliasMoves(_) => FormatVersion::V3,
             _ => FormatVersion::V1,
-        };
-        encode_versioned(version, self).into()
+        }
+    }
+
+    /// Returns the log entry in the encoding of the lowest version that has the command.
+    pub fn encode(&self) -> Bytes {
+        self.encode_at(FormatVersion::V1)
+    }
+
+    /// Returns the log entry for a state at `state_version`. It begins with the cluster version that decoding it needs.
+    pub fn encode_at(&self, state_version: FormatVersion) -> Bytes {
+        // A forced recovery proposes these to metadata that may be older than the proposer's.
+        let is_positional = matches!(self, Self::RaiseVersion { .. } | Self::FinishRecovery);
+        let required_version = self.get_required_version();
+        match required_version.max(state_version) >= FormatVersion::V4 && !is_positional {
+            true => encode_tagged(&[FormatVersion::V4.into()], self).into(),
+            false => encode_versioned(required_version, self).into(),
+        }
     }
 
     /// Decodes `entry` in a cluster at `cluster_version`. Every release that supports this version refuses the same
     /// entries, whatever later commands it knows, so a refusal is an output and no sign of damage.
     pub fn decode(entry: &[u8], cluster_version: FormatVersion) -> Result<Self> {
-        let (version, command) = decode_versioned(entry)
-            .map_err(|error| Error::invalid_request(format!("the metadata command is unknown: {error}")))?;
+        let decoded = split_version(entry).and_then(|(version, body)| match version >= FormatVersion::V4 {
+            true => Ok((version, decode_tagged(body)?)),
+            false => decode_versioned(entry),
+        });
+        let (version, command) =
+            decoded.map_err(|error| Error::invalid_request(format!("the metadata command is unknown: {error}")))?;
         cluster_version.check_feature(version, "the metadata command")?;
         Ok(command)
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use postcard::experimental::serialized_size;
 use raftsearch_model::limits::{MAX_KEYS, check_limit};
 use raftsearch_model::{ApiKey, Error, ErrorCode, FormatVersion, LogIndex, Result};
 
@@ -22,7 +21,7 @@ impl ClusterState {
         }
         check_limit("the number of API keys", self.api_keys.len() + 1, MAX_KEYS)?;
         if key.grant.extension.find_used_field().is_some() {
-            Arc::make_mut(&mut self.extension.grant_extensions).insert(key.id.clone(), key.grant.extension.clone());
+            Arc::make_mut(&mut self.grant_extensions).insert(key.id.clone(), key.grant.extension.clone());
         }
         Arc::make_mut(&mut self.api_keys).insert(key.id.clone(), Arc::new(key));
         Ok(Outcome::Done)
@@ -30,20 +29,20 @@ impl ClusterState {
 
     pub(crate) fn revoke_key(&mut self, id: &str, index: LogIndex) {
         if Arc::make_mut(&mut self.api_keys).remove(id).is_some() {
-            Arc::make_mut(&mut self.extension.grant_extensions).remove(id);
-            Arc::make_mut(&mut self.extension_3.earlier_key_versions).remove(id);
+            Arc::make_mut(&mut self.grant_extensions).remove(id);
+            Arc::make_mut(&mut self.earlier_key_versions).remove(id);
             self.last_revocation_index = index;
         }
     }
 
     /// Completes the keys with the parts of their grants that are stored separately.
     pub(crate) fn attach_grant_extensions(&mut self) {
-        for (id, extension) in self.extension.grant_extensions.iter() {
+        for (id, extension) in self.grant_extensions.iter() {
             if let Some(key) = Arc::make_mut(&mut self.api_keys).get_mut(id) {
                 Arc::make_mut(key).grant.extension = extension.clone();
             }
         }
-        for (id, &version) in self.extension_3.earlier_key_versions.iter() {
+        for (id, &version) in self.earlier_key_versions.iter() {
             if let Some(key) = Arc::make_mut(&mut self.api_keys).get_mut(id) {
                 Arc::make_mut(key).grant.earlier_version = Some(version);
             }
@@ -52,8 +51,7 @@ impl ClusterState {
 
     /// Fails if the state has no room for another key. Only version 1 has such a limit.
     pub fn check_key_capacity(&self) -> Result<()> {
-        if self.version > FormatVersion::V1 || serialized_size(self).is_ok_and(|size| size < MAX_VERSION_1_STATE_BYTES)
-        {
+        if self.version > FormatVersion::V1 || self.encode().len() < MAX_VERSION_1_STATE_BYTES {
             return Ok(());
         }
         self.version.check_feature(

@@ -16,6 +16,7 @@ mod checkpoint;
 mod command;
 mod creation;
 mod keys;
+pub mod legacy;
 mod placement;
 mod rebalance;
 mod reindex;
@@ -34,7 +35,7 @@ pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,
 };
 pub use requests::{CollectionDescription, RequestCommand, RequestId, RequestRecords};
-pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement, StateExtension};
+pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};
 pub use topology::Topology;

@@ -189,18 +189,18 @@ impl ClusterState {
 
     /// Returns the reindex that fills `target`.
     pub fn find_reindex(&self, target: CollectionId) -> Option<&Reindex> {
-        self.extension.reindexes.values().map(Arc::as_ref).find(|reindex| reindex.target == target)
+        self.reindexes.values().map(Arc::as_ref).find(|reindex| reindex.target == target)
     }
 
     /// Returns the earlier generations of the collection called `name` that still answer retries, oldest first.
     pub fn iter_retired_generations(&self, name: &str) -> impl Iterator<Item = &Collection> {
-        let ancestors = self.extension.lineages.get(name).into_iter().flat_map(|lineage| &lineage.ancestors);
+        let ancestors = self.lineages.get(name).into_iter().flat_map(|lineage| &lineage.ancestors);
         ancestors.filter_map(|ancestor| self.find_generation(ancestor.id)).filter(|found| !found.is_dropping)
     }
 
     /// Returns the progress of the reindex of the collection called `name`.
     pub fn get_reindex_status(&self, name: &str) -> Option<ReindexStatus> {
-        let reindex = self.extension.reindexes.get(name)?;
+        let reindex = self.reindexes.get(name)?;
         let settings = &self.find_generation(reindex.target)?.settings;
         let sum = |get_count: fn(&ShardProgress) -> u64| reindex.shards.iter().flatten().map(get_count).sum();
         let (copied_documents, total_documents) = (sum(|shard| shard.copied_count), sum(|shard| shard.total_count));
@@ -232,7 +232,7 @@ impl ClusterState {
                 return Outcome::Outdated;
             }
             // A restart that was planned earlier would undo the command.
-            self.extension.last_settings_index = index;
+            self.last_settings_index = index;
         }
         match command {
             ReindexCommand::Begin { source, target, max_documents_per_second, base_index } => {
@@ -260,9 +260,9 @@ impl ClusterState {
             }
             ReindexCommand::Cancel(target) => self.cancel_reindex(target),
             ReindexCommand::Fail(target, cause) => {
-                let mut reindexes = self.extension.reindexes.iter();
+                let mut reindexes = self.reindexes.iter();
                 if let Some((name, _)) = reindexes.find(|(_, it)| it.target == target && it.phase != Phase::Retiring) {
-                    self.extension_3.reindex_errors.insert(name.clone(), cause);
+                    self.reindex_errors.insert(name.clone(), cause);
                 }
                 self.cancel_reindex(target);
             }
@@ -274,14 +274,14 @@ impl ClusterState {
                         .filter(|(last, index)| get_epoch(**last) == get_epoch(*index))
                         .for_each(|(last, index)| *last = index);
                     self.switch_generations(target);
-                    self.extension.reindexes.retain(|_, reindex| reindex.target != target);
+                    self.reindexes.retain(|_, reindex| reindex.target != target);
                 }
             }
             ReindexCommand::RestoreGeneration { source, target } => return self.restore_generation(source, target),
             ReindexCommand::DropAncestor(id) => {
-                let mut ancestors = self.extension.lineages.values().flat_map(|lineage| &lineage.ancestors);
+                let mut ancestors = self.lineages.values().flat_map(|lineage| &lineage.ancestors);
                 if ancestors.any(|ancestor| ancestor.id == id)
-                    && self.extension.reindexes.values().all(|reindex| reindex.source != id)
+                    && self.reindexes.values().all(|reindex| reindex.source != id)
                 {
                     self.mark_dropping(|generation| generation.id == id);
                 }
@@ -293,7 +293,7 @@ impl ClusterState {
     /// Returns the current generation of the collection that has or had the generation `id`, unless it is being dropped.
     pub fn find_successor(&self, id: CollectionId) -> Option<&Collection> {
         let has_id = |collection: &&Collection| {
-            let lineage = self.extension.lineages.get(&collection.name);
+            let lineage = self.lineages.get(&collection.name);
             collection.id == id || lineage.is_some_and(|it| it.ancestors.iter().any(|ancestor| ancestor.id == id))
         };
         self.collections.keys().filter_map(|key| self.find_live_collection(key)).find(has_id)
@@ -304,11 +304,11 @@ impl ClusterState {
         let Some(name) = self.find_successor(id).map(|collection| collection.name.clone()) else { return };
         self.aliases.retain(|_, target| *target != name);
         self.retain_alias_moves(|_, target| target != name);
-        self.extension.synonyms.remove_collection(&name);
-        self.extension.lineages.remove(&name);
-        self.extension_3.reindex_errors.remove(&name);
-        self.extension_3.restores.remove(&name);
-        self.extension.reindexes.remove(&name);
+        self.synonyms.remove_collection(&name);
+        self.lineages.remove(&name);
+        self.reindex_errors.remove(&name);
+        self.restores.remove(&name);
+        self.reindexes.remove(&name);
         self.mark_dropping(|generation| generation.name == name);
     }
 
@@ -323,7 +323,7 @@ impl ClusterState {
             !source.shards.iter().map(ShardPlacement::get_epoch).eq(reindex.source_epochs.iter().copied())
                 || target.shards.iter().any(|placement| placement.get_epoch() != target.first_epoch)
         };
-        let targets = Vec::from_iter(self.extension.reindexes.values().filter(has_recovered).map(|it| it.target));
+        let targets = Vec::from_iter(self.reindexes.values().filter(has_recovered).map(|it| it.target));
         targets.into_iter().for_each(|target| self.require_restart(target));
     }
 
@@ -334,7 +334,7 @@ impl ClusterState {
     }
 
     fn find_reindex_mut(&mut self, target: CollectionId) -> Option<&mut Reindex> {
-        self.extension.reindexes.values_mut().find(|reindex| reindex.target == target).map(Arc::make_mut)
+        self.reindexes.values_mut().find(|reindex| reindex.target == target).map(Arc::make_mut)
     }
 
     fn mark_dropping(&mut self, is_match: impl Fn(&Collection) -> bool) {
@@ -345,7 +345,7 @@ impl ClusterState {
 
     fn cancel_reindex(&mut self, target: CollectionId) {
         if self.find_reindex(target).is_some_and(|reindex| reindex.phase != Phase::Retiring) {
-            self.extension.reindexes.retain(|_, reindex| reindex.target != target);
+            self.reindexes.retain(|_, reindex| reindex.target != target);
             self.mark_dropping(|generation| generation.id == target);
         }
     }
@@ -358,13 +358,13 @@ impl ClusterState {
         base_index: LogIndex,
         index: LogIndex,
     ) -> Outcome {
-        let running = self.extension.reindexes.get(&target.name);
+        let running = self.reindexes.get(&target.name);
         let source = self.find_live_collection(&target.name).filter(|found| found.id == source);
         let Some(source) = source.filter(|source| source.shards.iter().all(|it| it.get_epoch() < target.first_epoch))
         else {
             return Outcome::Outdated;
         };
-        let last_change_index = self.extension.last_settings_index.max(self.last_drop_index);
+        let last_change_index = self.last_settings_index.max(self.last_drop_index);
         if base_index < last_change_index || running.is_some_and(|it| !it.needs_restart) || !self.can_place(&target) {
             return Outcome::Outdated;
         }
@@ -382,9 +382,9 @@ impl ClusterState {
         if let Some(failed_target) = running.map(|reindex| reindex.target) {
             self.cancel_reindex(failed_target);
         }
-        self.extension_3.reindex_errors.remove(&target.name);
-        self.extension.last_settings_index = index;
-        self.extension.reindexes.insert(target.name.clone(), Arc::new(reindex));
+        self.reindex_errors.remove(&target.name);
+        self.last_settings_index = index;
+        self.reindexes.insert(target.name.clone(), Arc::new(reindex));
         self.insert_collection(format_hidden_key(&target), target, index);
         Outcome::Done
     }
@@ -397,8 +397,8 @@ impl ClusterState {
             return Outcome::Outdated;
         }
         // Nothing shows at which indexes the imports ended, so no token of an earlier generation stays valid.
-        self.extension.lineages.remove(&target.name);
-        self.extension.reindexes.remove(&target.name);
+        self.lineages.remove(&target.name);
+        self.reindexes.remove(&target.name);
         self.mark_dropping(|generation| generation.name == target.name);
         self.replace_generation(Arc::new(target));
         Outcome::Done
@@ -433,7 +433,7 @@ impl ClusterState {
         match reindex.phase {
             Phase::Freezing { .. } if reindex.is_phase_finished() => self.switch_generations(target),
             Phase::Retiring if reindex.is_phase_finished() => {
-                self.extension.reindexes.retain(|_, reindex| reindex.target != target);
+                self.reindexes.retain(|_, reindex| reindex.target != target);
             }
             _ => {}
         }
@@ -442,9 +442,9 @@ impl ClusterState {
     fn switch_generations(&mut self, target: CollectionId) {
         let hidden_key = self.find_generation(target).map(format_hidden_key);
         let Some(target) = hidden_key.and_then(|key| self.collections.remove(&key)) else { return };
-        let Some(reindex) = self.extension.reindexes.get_mut(&target.name).map(Arc::make_mut) else { return };
+        let Some(reindex) = self.reindexes.get_mut(&target.name).map(Arc::make_mut) else { return };
         reindex.phase = Phase::Retiring;
-        let lineage = Arc::make_mut(self.extension.lineages.entry(target.name.clone()).or_default());
+        let lineage = Arc::make_mut(self.lineages.entry(target.name.clone()).or_default());
         lineage.ancestors.push(ReplacedGeneration { id: reindex.source, epochs: reindex.source_epochs.clone() });
         lineage.import_indexes = reindex.import_indexes.clone();
         self.replace_generation(target);

@@ -42,7 +42,7 @@ pub struct RequestRecords {
 impl ClusterState {
     /// Returns the result of request `id`, if it has finished.
     pub fn find_request_result(&self, id: &RequestId) -> Option<Result<u64>> {
-        let (_, result) = self.extension_3.requests.results.iter().rfind(|(found, _)| found == id)?;
+        let (_, result) = self.requests.results.iter().rfind(|(found, _)| found == id)?;
         Some(
             result.map_err(|code| Error::new(code, format!("an earlier attempt of this request failed with `{code}`"))),
         )
@@ -55,7 +55,7 @@ impl ClusterState {
 
     /// Describes the collection of request `id` as that request left it.
     pub fn find_request_description(&self, id: &RequestId) -> Option<CollectionDescription> {
-        let (_, description) = self.extension_3.requests.descriptions.iter().rfind(|(found, _)| found == id)?;
+        let (_, description) = self.requests.descriptions.iter().rfind(|(found, _)| found == id)?;
         Some(CollectionDescription::clone(description))
     }
 
@@ -70,7 +70,7 @@ impl ClusterState {
         described_name: Option<&str>,
     ) -> Command {
         let described_name = described_name.map(|name| self.aliases.get(name).map_or(name, String::as_str).to_owned());
-        let RequestRecords { results, evicted_count, .. } = &self.extension_3.requests;
+        let RequestRecords { results, evicted_count, .. } = &self.requests;
         let base_count = evicted_count + results.len() as u64;
         Command::Request(Box::new(RequestCommand { id, base_count, plan, deleted_count, described_name }))
     }
@@ -80,7 +80,7 @@ impl ClusterState {
         if let Some(result) = self.find_request_result(&id) {
             return result.map(|_| Outcome::Done);
         }
-        if base_count < self.extension_3.requests.evicted_count {
+        if base_count < self.requests.evicted_count {
             let message = format!("over {MAX_RECORD_COUNT} requests have finished since this one was planned");
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }
@@ -90,7 +90,7 @@ impl ClusterState {
             Err(code) => Err(Error::new(code, format!("the request failed with `{code}`"))),
         };
         if outcome != Ok(Outcome::Outdated) {
-            let records = &mut self.extension_3.requests;
+            let records = &mut self.requests;
             let results = Arc::make_mut(&mut records.results);
             if results.len() == MAX_RECORD_COUNT {
                 results.pop_front();
@@ -101,7 +101,7 @@ impl ClusterState {
         if outcome == Ok(Outcome::Done)
             && let Some(description) = described_name.and_then(|name| self.describe_collection(&name))
         {
-            let descriptions = Arc::make_mut(&mut self.extension_3.requests.descriptions);
+            let descriptions = Arc::make_mut(&mut self.requests.descriptions);
             if descriptions.len() == MAX_DESCRIPTION_COUNT {
                 descriptions.pop_front();
             }
@@ -127,7 +127,7 @@ mod tests {
         state = ClusterState::decode(&state.encode()).unwrap();
         assert_eq!(state.apply_command(2, drain.clone()).unwrap_err().code, ErrorCode::NotFound);
 
-        Arc::make_mut(&mut state.extension_3.requests.results).resize(MAX_RECORD_COUNT, ([2; 16], Ok(0)));
+        Arc::make_mut(&mut state.requests.results).resize(MAX_RECORD_COUNT, ([2; 16], Ok(0)));
         state.apply_command(3, state.create_request_command([3; 16], Ok(None), 7, None)).unwrap();
         assert_eq!([1, 3].map(|byte| state.find_request_result(&[byte; 16])), [None, Some(Ok(7))]);
         assert_eq!(state.apply_command(4, drain).unwrap_err().code, ErrorCode::OutcomeUnknown);

@@ -9,7 +9,7 @@ use crate::{ClusterState, Collection, Outcome};
 impl ClusterState {
     /// Returns the settings in the descriptors of the shards of `collection`, which never change.
     pub fn get_founding_settings<'a>(&'a self, collection: &'a Collection) -> &'a CollectionSettings {
-        self.extension.founding_settings.get(&collection.id).map_or(&collection.settings, Arc::as_ref)
+        self.founding_settings.get(&collection.id).map_or(&collection.settings, Arc::as_ref)
     }
 
     pub(crate) fn check_replica_count(&self, replicas: u32) -> Result<()> {
@@ -31,18 +31,16 @@ impl ClusterState {
     ) -> Result<Outcome> {
         let current = self.find_generation(id).and_then(|found| self.find_live_collection(&found.name));
         let name = match current {
-            Some(current) if current.id == id && base_index >= self.extension.last_settings_index => {
-                current.name.clone()
-            }
+            Some(current) if current.id == id && base_index >= self.last_settings_index => current.name.clone(),
             _ => return Ok(Outcome::Outdated),
         };
         update.replicas.map_or(Ok(()), |replicas| self.check_replica_count(replicas))?;
         for generation in self.collections.values_mut().filter(|generation| generation.name == name) {
             let Collection { id, settings, .. } = Arc::make_mut(generation);
-            self.extension.founding_settings.entry(*id).or_insert_with(|| Arc::new(settings.clone()));
+            self.founding_settings.entry(*id).or_insert_with(|| Arc::new(settings.clone()));
             *settings = update.apply_to(settings);
         }
-        self.extension.last_settings_index = index;
+        self.last_settings_index = index;
         Ok(Outcome::Done)
     }
 }

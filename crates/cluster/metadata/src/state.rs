@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use raftsearch_model::tagged::{decode_tagged, encode_tagged};
 use raftsearch_model::{
     ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, Lineage, LogIndex, NodeId,
-    decode_with_extensions, encode_with_extensions, get_epoch,
+    get_epoch, split_version,
 };
 use raftsearch_multiraft::{DiskId, GroupId, Target};
 use serde::{Deserialize, Serialize};
 
-use crate::Reindex;
+use crate::{Reindex, legacy};
 
 /// The number of placement groups that nodes without a zone are divided into.
 pub(crate) const PLACEMENT_GROUP_COUNT: u8 = 3;
@@ -94,8 +95,10 @@ impl Collection {
     }
 }
 
-/// The state of the metadata group at one log index.
+/// The state of the metadata group at one log index. A field that `legacy` does not list keeps its default value below
+/// version 4.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct ClusterState {
     /// The last applied log index.
     pub index: LogIndex,
@@ -120,19 +123,7 @@ pub struct ClusterState {
     /// The membership of the metadata group. Every node that does not vote is a learner.
     pub metadata_target: Target,
     /// The cluster version. Every member supports it.
-    #[serde(skip)]
     pub version: FormatVersion,
-    /// The state that version 1 lacks.
-    #[serde(skip)]
-    pub extension: StateExtension,
-    /// The state that version 2 lacks.
-    #[serde(skip)]
-    pub extension_3: StateExtension3,
-}
-
-/// The fields that version 2 adds to [`ClusterState`]. They have their default values at version 1.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StateExtension {
     /// The groups from this one on were created at version 2 or later.
     pub first_version_2_group: u64,
     /// The synonyms of all tenants.
@@ -148,13 +139,10 @@ pub struct StateExtension {
     /// The log index at which settings last changed in place, or a reindex last began. From version 3 on,
     /// also that of the last cancellation or change of a rate.
     pub last_settings_index: LogIndex,
-}
-
-/// The fields that version 3 adds to [`ClusterState`]. They have their default values at earlier versions.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StateExtension3 {
-    /// The groups from this one on were created at version 3.
+    /// The groups from this one on were created at version 3 or later.
     pub first_version_3_group: u64,
+    /// The groups from this one on were created at version 4.
+    pub first_version_4_group: u64,
     /// The generations whose change feed has ever been read.
     pub read_feeds: BTreeSet<CollectionId>,
     /// The restores that created collections, by the collection's name.
@@ -191,13 +179,18 @@ impl ClusterState {
 
     /// Returns the state in the encoding of its version.
     pub fn encode(&self) -> Vec<u8> {
-        encode_with_extensions(self.version, self, &self.extension, &self.extension_3)
+        match self.version >= FormatVersion::V4 {
+            true => encode_tagged(&[self.version.into()], self),
+            false => legacy::encode_state(self),
+        }
     }
 
     /// Decodes the result of [`ClusterState::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (version, state, extension, extension_3) = decode_with_extensions(bytes)?;
-        let mut state = Self { version, extension, extension_3, ..state };
+        let mut state: Self = match split_version(bytes)? {
+            (version, body) if version >= FormatVersion::V4 => decode_tagged(body)?,
+            (version, body) => legacy::decode_state(version, body).map_err(FormatError::Malformed)?,
+        };
         state.attach_grant_extensions();
         Ok(state)
     }
@@ -205,8 +198,9 @@ impl ClusterState {
     /// Returns the version at which the shards of `collection` began.
     pub fn get_initial_version(&self, collection: &Collection) -> FormatVersion {
         match collection.first_group {
-            group if group < self.extension.first_version_2_group => FormatVersion::V1,
-            group if group < self.extension_3.first_version_3_group => FormatVersion::V2,
+            group if group < self.first_version_2_group => FormatVersion::V1,
+            group if group < self.first_version_3_group => FormatVersion::V2,
+            group if group < self.first_version_4_group => FormatVersion::V3,
             _ => self.version,
         }
     }

@@ -51,15 +51,15 @@ impl SynonymStore {
 impl ClusterState {
     /// Returns an index after which the synonyms of `tenant` have changed in no live collection. A drop removes them too.
     pub fn get_synonyms_index(&self, tenant: &str) -> LogIndex {
-        let change_index = self.extension_3.synonym_indexes.get_index(tenant, self.extension.synonyms.last_index);
+        let change_index = self.synonym_indexes.get_index(tenant, self.synonyms.last_index);
         change_index.max(self.last_drop_index)
     }
 
     pub(crate) fn set_synonyms(&mut self, change: SynonymChange, index: LogIndex) -> Result<Outcome> {
         let SynonymChange { collection: id, tenant, set, base_index } = change;
-        let store = &mut self.extension.synonyms;
+        let store = &mut self.synonyms;
         let collection = self.collections.values().find(|collection| collection.id == id && !collection.is_dropping);
-        let last_index = self.extension_3.synonym_indexes.get_index(&tenant, store.last_index);
+        let last_index = self.synonym_indexes.get_index(&tenant, store.last_index);
         let Some(collection) = collection.filter(|_| base_index >= last_index) else {
             return Ok(Outcome::Outdated);
         };
@@ -67,7 +67,7 @@ impl ClusterState {
         let byte_count = store.byte_count - old_bytes + count_bytes(&tenant, &set);
         check_limit("the byte size of the cluster's synonyms", byte_count, MAX_CLUSTER_SYNONYM_BYTES)?;
         if self.version >= FormatVersion::V3 {
-            self.extension_3.synonym_indexes.record_change(&tenant, index, store.last_index);
+            self.synonym_indexes.record_change(&tenant, index, store.last_index);
         }
         (store.byte_count, store.last_index) = (byte_count, index);
         let tenants = Arc::make_mut(store.collections.entry(collection.name.clone()).or_default());

@@ -38,7 +38,7 @@ fn plan_begin(state: &ClusterState, id: u64) -> Command {
 }
 
 fn get_phase(state: &ClusterState) -> Phase {
-    state.extension.reindexes["tickets"].phase
+    state.reindexes["tickets"].phase
 }
 
 fn report(state: &mut ClusterState, shards: &[ShardId], start_index: u64, phase: Phase) {

@@ -37,3 +37,22 @@ fn unknown_command_is_refused_without_failing_the_replica() {
     machine.publish(0);
     assert_eq!(*machine.get_reader().downcast::<MetadataReader>().unwrap().get_state(), state);
 }
+
+#[test]
+fn raise_to_version_4_keeps_the_versions_of_earlier_keys_and_collections() {
+    for version in [FormatVersion::V1, FormatVersion::V2, FormatVersion::V3] {
+        let mut state = ClusterState { version, ..ClusterState::create_initial([(1, "a".to_owned(), 1)]) };
+        let key = raftsearch_model::ApiKey { id: "a".to_owned(), secret_hash: [0; 32], grant: Default::default() };
+        state.apply_command(1, Command::create_key(&key, 0)).unwrap();
+        let request = serde_json::from_slice(br#"{"dimensions": 2}"#).unwrap();
+        let collection = raftsearch_metadata::plan_collection(&state, 7, "tickets", request, 1, |_| true);
+        state.apply_command(2, Command::CreateCollection { collection: collection.unwrap(), base_index: 1 }).unwrap();
+        let command = Command::RaiseVersion { version: FormatVersion::V4, prepared_nodes: vec![(1, 1)] };
+        state.apply_command(3, command).unwrap();
+
+        let decoded = ClusterState::decode(&state.encode()).unwrap();
+        assert_eq!((decoded.version, &decoded), (FormatVersion::V4, &state));
+        assert_eq!(decoded.get_initial_version(&decoded.collections["tickets"]), version);
+        assert_eq!(decoded.api_keys["a"].grant.earlier_version, (version < FormatVersion::V3).then_some(version));
+    }
+}

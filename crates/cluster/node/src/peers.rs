@@ -81,7 +81,7 @@ impl Cluster for Peers {
     }
 
     fn get_synonym_index(&self) -> LogIndex {
-        self.0.catalog.snapshot.load().state.extension.synonyms.last_index
+        self.0.catalog.snapshot.load().state.synonyms.last_index
     }
 
     fn get_version(&self) -> FormatVersion {
@@ -91,8 +91,8 @@ impl Cluster for Peers {
     fn get_last_aborted_switch(&self, id: CollectionId) -> Option<LogIndex> {
         let state = self.0.catalog.get_state();
         let current = state.find_successor(id).filter(|current| current.id == id)?;
-        let reindex = state.extension.reindexes.get(&current.name);
-        let has_reindexed = state.extension.last_settings_index > 0;
+        let reindex = state.reindexes.get(&current.name);
+        let has_reindexed = state.last_settings_index > 0;
         (has_reindexed && reindex.is_none_or(|it| matches!(it.phase, Phase::Copying { .. }))).then_some(state.index)
     }
 

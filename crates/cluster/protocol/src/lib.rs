@@ -9,6 +9,7 @@
 //!
 //! The messages of Raft and of the handshakes belong to the replication crates, which know nothing of documents.
 
+mod control;
 pub mod health;
 mod messages;
 pub mod recovery;
@@ -21,6 +22,7 @@ use raftsearch_model::FormatVersion;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use control::{decode_control, encode_control};
 pub use messages::*;
 pub use raftsearch_transport::{AT_ONCE, CallTimes};
 pub use upgrade::{UpgradeCall, UpgradeReply};
@@ -36,7 +38,7 @@ pub fn encode_message(version: FormatVersion, message: &(impl Serialize + Frozen
     let mut output = Vec::with_capacity(MESSAGE_CAPACITY);
     match version {
         FormatVersion::V1 => message.write_to(&mut output).map(|()| output),
-        FormatVersion::V2 | FormatVersion::V3 => postcard::to_extend(message, output).ok(),
+        _ => postcard::to_extend(message, output).ok(),
     }
 }
 
@@ -44,6 +46,6 @@ pub fn encode_message(version: FormatVersion, message: &(impl Serialize + Frozen
 pub fn decode_message<T: DeserializeOwned + Frozen>(version: FormatVersion, mut bytes: &[u8]) -> Option<T> {
     match version {
         FormatVersion::V1 => T::read_from(&mut bytes),
-        FormatVersion::V2 | FormatVersion::V3 => postcard::from_bytes(bytes).ok(),
+        _ => postcard::from_bytes(bytes).ok(),
     }
 }

@@ -33,6 +33,7 @@ pub struct Inventory {
     /// The node's disk.
     pub disk: DiskId,
     /// The fields of version 1 of the node's metadata. The API keys may be left out.
+    #[serde(with = "raftsearch_metadata::legacy")]
     pub state: Arc<ClusterState>,
     /// The node's replicas.
     pub replicas: BTreeMap<GroupId, ReplicaInventory>,
@@ -93,9 +94,9 @@ pub struct Progress {
     pub version: FormatVersion,
     /// The first groups that were created at the versions 2 and 3.
     pub first_groups: (u64, u64),
-    /// See [`raftsearch_metadata::StateExtension::founding_settings`].
+    /// See [`raftsearch_metadata::ClusterState::founding_settings`].
     pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
-    /// See [`raftsearch_metadata::StateExtension::lineages`].
+    /// See [`raftsearch_metadata::ClusterState::lineages`].
     pub lineages: BTreeMap<String, Arc<Lineage>>,
     /// The dropped groups of which the node's disk never holds a replica again.
     pub destroyed_groups: BTreeSet<GroupId>,

@@ -21,6 +21,6 @@ pub const COMPARISON_SERVICE: ServiceId = 23;
 pub fn get_coordinator_service(version: FormatVersion) -> ServiceId {
     match version {
         FormatVersion::V1 => 16,
-        FormatVersion::V2 | FormatVersion::V3 => 18,
+        _ => 18,
     }
 }

@@ -42,7 +42,7 @@ impl Service {
         let entry = entry.filter(|entry| !entry.routes.generation.is_retired);
         let last_feed_read = entry.and_then(|entry| {
             // The previous process may have served a reader until its end.
-            let has_reader = self.catalog.get_state().extension_3.read_feeds.contains(&entry.routes.id);
+            let has_reader = self.catalog.get_state().read_feeds.contains(&entry.routes.id);
             entry.routes.get_last_feed_read().or(has_reader.then_some(self.start_time))
         });
         if !is_final && last_feed_read.is_some_and(|time| time + FEED_ACTIVITY_WINDOW > start) {

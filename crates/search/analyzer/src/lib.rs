@@ -84,7 +84,7 @@ impl Analyzer {
         match cluster_version {
             FormatVersion::V1 => 1,
             FormatVersion::V2 => 2,
-            FormatVersion::V3 => 3,
+            FormatVersion::V3 | FormatVersion::V4 => 3,
         }
     }
 

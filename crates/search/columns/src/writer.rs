@@ -52,7 +52,7 @@ impl ColumnsWriter {
     pub fn push_row(&mut self, metadata: &Metadata, parsed: Option<&ParsedRow>) {
         let mut push_value =
             |column, value: &[u8]| self.columns.entry(column).or_default().push_value(self.row_count, value);
-        match parsed.filter(|_| self.version == FormatVersion::LATEST) {
+        match parsed.filter(|_| self.version >= FormatVersion::V3) {
             Some(parsed) => parsed.iterate_entries().for_each(|(column, value)| push_value(column, value)),
             None => {
                 flatten_json(ColumnKey::ROOT, metadata.as_json(), self.version, &mut self.buffer, |column, value| {

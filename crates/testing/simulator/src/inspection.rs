@@ -127,7 +127,7 @@ impl Cluster {
         let read_fence =
             |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<ShardReader>()?.get_fence());
         let Some(state) = find_replica(member.id, GroupId::METADATA).and_then(read_state) else { return };
-        let Some(lineage) = state.extension.lineages.get(COLLECTION_NAME) else { return };
+        let Some(lineage) = state.lineages.get(COLLECTION_NAME) else { return };
         let ancestors = lineage.ancestors.iter().take_while(|ancestor| ancestor.id != generation);
         let configurations = self.find_newest_configurations();
         for ancestor in ancestors.filter_map(|ancestor| state.find_generation(ancestor.id)) {

@@ -39,7 +39,7 @@ pub(super) async fn control_reindexes(member: &MemberContext) -> Infallible {
         };
         let mut commands = Vec::new();
         if member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader()) {
-            for reindex in state.extension.reindexes.values() {
+            for reindex in state.reindexes.values() {
                 let phase_age = measure_age(reindex.target, Some(reindex.phase));
                 let key = (reindex.target, get_epoch(state.index));
                 if may_have_lost_switch(&state, reindex) && !unswitched.contains(&key) {
@@ -51,10 +51,8 @@ pub(super) async fn control_reindexes(member: &MemberContext) -> Infallible {
                     commands.extend(plan_step(member, &state, reindex, phase_age, commit_duration));
                 }
             }
-            let retired = state.extension.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
-            for generation in
-                retired.filter(|it| state.extension.reindexes.values().all(|reindex| reindex.source != it.id))
-            {
+            let retired = state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+            for generation in retired.filter(|it| state.reindexes.values().all(|reindex| reindex.source != it.id)) {
                 if measure_age(generation.id, None) >= member.config.tuning.retired_shard_retention {
                     commands.push(ReindexCommand::DropAncestor(generation.id));
                 }

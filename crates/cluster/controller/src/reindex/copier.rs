@@ -259,7 +259,7 @@ impl<'a> Copier<'a> {
             );
             let command = raftsearch_metadata::Command::Reindex(match self.member.catalog.get_cluster_version() {
                 FormatVersion::V1 | FormatVersion::V2 => ReindexCommand::Cancel(self.target),
-                FormatVersion::V3 => ReindexCommand::Fail(self.target, "a disk has no space for the copy".into()),
+                _ => ReindexCommand::Fail(self.target, "a disk has no space for the copy".into()),
             });
             self.member.propose_command(command, now + PROPOSAL_TIMEOUT).await.ok();
             self.disk_full_start = None;

@@ -66,10 +66,10 @@ pub(super) async fn run_reindexes(member: &MemberContext, service: &Service) -> 
 
 /// Returns when `state` has to be checked again. A cluster that has never changed a collection needs no timer.
 async fn wait_for_next_check(member: &MemberContext, state: Arc<ClusterState>) {
-    if state.extension.last_settings_index == 0 {
+    if state.last_settings_index == 0 {
         return member.catalog.wait_until_applied(state.index + 1).await;
     }
-    let interval = if state.extension.reindexes.is_empty() { IDLE_INTERVAL } else { CHECK_INTERVAL };
+    let interval = if state.reindexes.is_empty() { IDLE_INTERVAL } else { CHECK_INTERVAL };
     member.wait_for_metadata_change(state.index, member.runtime.now() + interval).await;
 }
 
@@ -82,7 +82,7 @@ async fn lead_shards(member: &MemberContext, service: &Service, reports: &Report
         let snapshot = member.catalog.snapshot.load_full();
         for entry in snapshot.entries.values() {
             let routes = &entry.routes;
-            let reindex = snapshot.state.extension.reindexes.get(&routes.name);
+            let reindex = snapshot.state.reindexes.get(&routes.name);
             let target = reindex.filter(|it| it.source == routes.id && !it.needs_restart).map(|reindex| reindex.target);
             for replica in entry.replicas.load().by_shard.iter().flatten().filter(|it| it.handle.is_leader()) {
                 let cleanup = plan_cleanup(&snapshot.state, routes, replica);
@@ -123,7 +123,7 @@ async fn lead_shards(member: &MemberContext, service: &Service, reports: &Report
 /// Returns what a shard of `routes` needs after an attempt to switch has ended.
 fn plan_cleanup(state: &ClusterState, routes: &CollectionRoutes, replica: &LocalReplica) -> Option<ReindexTask> {
     let (id, name) = (routes.id, &routes.name);
-    let get_phase = || state.extension.reindexes.get(name).filter(|it| it.source == id).map(|reindex| reindex.phase);
+    let get_phase = || state.reindexes.get(name).filter(|it| it.source == id).map(|reindex| reindex.phase);
     match replica.reader.get_fence() {
         // A forced recovery may have lost the retirement.
         Fence::Lifted(_) | Fence::Frozen(_) if routes.generation.is_retired && get_phase().is_none() => {

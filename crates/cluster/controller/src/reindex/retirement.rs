@@ -16,7 +16,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) async fn retire_remaining_shards(member: &MemberContext, reports: &Reports) -> Infallible {
     loop {
         let state = member.catalog.get_state();
-        let retiring = state.extension.reindexes.values().filter(|reindex| reindex.phase == Phase::Retiring);
+        let retiring = state.reindexes.values().filter(|reindex| reindex.phase == Phase::Retiring);
         let targets = Vec::from_iter(retiring.map(|reindex| reindex.target));
         if targets.is_empty() {
             member.catalog.wait_until_applied(state.index + 1).await;

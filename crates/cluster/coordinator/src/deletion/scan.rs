@@ -52,8 +52,7 @@ impl<'a> Selection<'a> {
         let Self { request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
         // The rules of an earlier version select more for some filters, so a document must also match by the latest.
-        let may_differ =
-            |filter: &&Filter| resolver.version < FormatVersion::LATEST && **filter != Filter::And(Vec::new());
+        let may_differ = |filter: &&Filter| resolver.version < FormatVersion::V3 && **filter != Filter::And(Vec::new());
         let latest_filter = filter.as_ref().filter(may_differ).map(|filter| self.resolve_by_latest_rules(filter));
         let latest_filter =
             latest_filter.transpose()?.map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST));

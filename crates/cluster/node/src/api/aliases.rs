@@ -72,7 +72,7 @@ impl Context<'_> {
             return Err(create_not_found_error(name));
         }
         let origin = Some(key.origin.with_alias_resolution(key.text, snapshot.state.index));
-        let Some(moves) = snapshot.state.extension_3.alias_moves.get(name) else { return Ok((routes.clone(), origin)) };
+        let Some(moves) = snapshot.state.alias_moves.get(name) else { return Ok((routes.clone(), origin)) };
         let entries = Vec::from_iter(moves.iter().filter_map(|(_, target)| snapshot.find_entry(target)));
         Ok((Arc::new(routes.derive_alias_routes(entries.iter().map(|entry| &*entry.routes))?), origin))
     }

@@ -54,8 +54,8 @@ impl Node {
                 state.find_live_collection(&entry.routes.name).filter(|current| current.id == entry.routes.id);
             let current = current.ok_or_else(|| create_not_found_error(name))?;
             let reindex = state.get_reindex_status(&current.name);
-            let restore = state.extension_3.restores.get(&current.name).cloned();
-            let reindex_error = state.extension_3.reindex_errors.get(&current.name).cloned();
+            let restore = state.restores.get(&current.name).cloned();
+            let reindex_error = state.reindex_errors.get(&current.name).cloned();
             Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex, reindex_error, restore })
         };
         context.run_on_collection(name, |_| false, count).await
@@ -66,7 +66,7 @@ impl Node {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let plan = |state: &ClusterState| {
             let collection = state.find_live_collection(name).ok_or_else(|| create_not_found_error(name))?;
-            let restore = state.extension_3.restores.get(name).filter(|restore| !restore.is_finished);
+            let restore = state.restores.get(name).filter(|restore| !restore.is_finished);
             Ok(restore.map(|_| Command::FinishRestore(collection.id)))
         };
         context.commit_request(plan).await

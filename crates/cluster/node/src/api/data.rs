@@ -73,8 +73,7 @@ impl Node {
         let export = |entry: Arc<CollectionEntry>| async move {
             let (state, name) = (member.catalog.get_state(), &entry.routes.name);
             let initial_version = state.find_live_collection(name).map(|found| state.get_initial_version(found));
-            let is_never_restored =
-                initial_version >= Some(FormatVersion::V3) && !state.extension_3.restores.contains_key(name);
+            let is_never_restored = initial_version >= Some(FormatVersion::V3) && !state.restores.contains_key(name);
             member.coordinator.export_shard(&entry.routes, shard, since, is_never_restored, cursor, deadline).await
         };
         context.run_on_collection(collection, |_| false, export).await
@@ -93,7 +92,7 @@ impl Node {
             request.tenant.as_deref().map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
             let page = member.coordinator.read_changes(&entry.routes, request, deadline).await?;
             let (state, id) = (member.catalog.get_state(), entry.routes.id);
-            if state.version >= FormatVersion::V3 && !state.extension_3.read_feeds.contains(&id) {
+            if state.version >= FormatVersion::V3 && !state.read_feeds.contains(&id) {
                 // The next page repeats a failed attempt.
                 let deadline = deadline.min(member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
                 member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();
@@ -111,7 +110,7 @@ impl Node {
         let (context, list_nodes) = (&context, || Vec::from_iter(member.catalog.get_state().nodes.keys().copied()));
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
-            if member.catalog.get_state().extension.reindexes.contains_key(&routes.name) {
+            if member.catalog.get_state().reindexes.contains_key(&routes.name) {
                 let message = format!(
                     "collection \"{}\" is being reindexed, and the copy may hold deleted documents; purge after the \
                      reindex, or cancel it",

@@ -174,7 +174,8 @@ impl<'a> Context<'a> {
             }
             if !self.try_sync_catalog().await {
                 // A shard does not confirm the cluster version, which may have risen.
-                if version == FormatVersion::LATEST && Box::pin(self.is_confirmed_by_shard(&entry)).await {
+                let needs_later_version = result.as_ref().is_err_and(Error::is_version_refusal);
+                if !needs_later_version && Box::pin(self.is_confirmed_by_shard(&entry)).await {
                     return result;
                 }
                 if !self.member.sync_catalog(self.deadline).await {
@@ -202,7 +203,7 @@ impl<'a> Context<'a> {
     async fn wait_for_successor(&self, name: &str, fenced_id: CollectionId) -> Result<Arc<CollectionEntry>> {
         let Self { member, deadline, .. } = *self;
         let is_switching = |state: &ClusterState| {
-            let mut reindexes = state.extension.reindexes.values();
+            let mut reindexes = state.reindexes.values();
             reindexes
                 .any(|it| [it.source, it.target].contains(&fenced_id) && !matches!(it.phase, Phase::Copying { .. }))
         };

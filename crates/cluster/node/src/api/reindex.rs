@@ -35,7 +35,7 @@ impl Node {
         let plan = |state: &ClusterState, source: &Collection| {
             let settings =
                 resolve_reindex_settings(&source.settings, &request, Analyzer::select_version(state.version));
-            let running = state.extension.reindexes.get(&source.name);
+            let running = state.reindexes.get(&source.name);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
                 // The cluster version, and with it the latest analyzer version, may have risen since the reindex began.
                 Some((_, expected))
@@ -75,7 +75,7 @@ impl Node {
         let mut source = None;
         let plan = |state: &ClusterState| {
             let current = find_changeable_collection(state, name, "a reindex")?;
-            let reindex = state.extension.reindexes.get(&current.name).filter(|it| it.phase != Phase::Retiring);
+            let reindex = state.reindexes.get(&current.name).filter(|it| it.phase != Phase::Retiring);
             let target = reindex.ok_or_else(|| create_no_reindex_error(name))?.target;
             source = (state.version < FormatVersion::V3).then_some(current.id);
             Ok(Some(Command::Reindex(ReindexCommand::Cancel(target))))
@@ -211,7 +211,7 @@ impl Context<'_> {
             if current.id != source {
                 return Err(create_no_reindex_error(name));
             }
-            if state.extension.reindexes.contains_key(&current.name) {
+            if state.reindexes.contains_key(&current.name) {
                 let message =
                     format!("a reindex of collection \"{name}\" has restarted or begun during the cancellation");
                 return Err(Error::new(ErrorCode::OutcomeUnknown, message));

@@ -18,7 +18,7 @@ impl Node {
         let entry = context.find_tenant_collection(collection, tenant)?;
         let state = context.member.catalog.get_state();
         context.persist_catalog(state.get_synonyms_index(tenant)).await?;
-        Ok(state.extension.synonyms.find_set(&entry.routes.name, tenant).cloned().unwrap_or_default())
+        Ok(state.synonyms.find_set(&entry.routes.name, tenant).cloned().unwrap_or_default())
     }
 
     /// Returns about 1 MiB of the synonyms of the tenants whose names follow `after`. It is linearizable.
@@ -28,8 +28,7 @@ impl Node {
         context.sync_catalog().await?;
         let catalog = &context.member.catalog;
         let entry = catalog.find_by_name_or_alias(collection).ok_or_else(|| create_not_found_error(collection))?;
-        let synonyms =
-            catalog.get_state().extension.synonyms.collections.get(&entry.routes.name).cloned().unwrap_or_default();
+        let synonyms = catalog.get_state().synonyms.collections.get(&entry.routes.name).cloned().unwrap_or_default();
         let (mut page, mut byte_count) = (SynonymPage::default(), 0);
         for (tenant, set) in synonyms.range::<str, _>((after.map_or(Unbounded, Excluded), Unbounded)) {
             if byte_count >= MAX_PAGE_BYTES {
@@ -68,7 +67,7 @@ pub(super) fn plan_synonyms(
     set: &Arc<SynonymSet>,
 ) -> Option<Command> {
     let current = state.find_successor(id)?;
-    let old_set = state.extension.synonyms.find_set(&current.name, tenant).cloned().unwrap_or_default();
+    let old_set = state.synonyms.find_set(&current.name, tenant).cloned().unwrap_or_default();
     let change =
         SynonymChange { collection: current.id, tenant: tenant.to_owned(), set: set.clone(), base_index: state.index };
     (old_set != *set).then_some(Command::SetSynonyms(change))

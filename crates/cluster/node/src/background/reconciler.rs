@@ -86,7 +86,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
             create_groups(member, &state, collection);
             follow_replicas(member, &entry, collection);
         }
-        entry.routes.set_synonyms(state.extension.synonyms.collections.get(&collection.name).cloned());
+        entry.routes.set_synonyms(state.synonyms.collections.get(&collection.name).cloned());
         entries.insert(collection.first_group, entry);
     }
     let snapshot = Arc::new(Snapshot { state, entries });
@@ -157,7 +157,7 @@ fn describe_generation(
     entries: &BTreeMap<u64, Arc<CollectionEntry>>,
 ) -> Generation {
     let name = &collection.name;
-    let is_closed = state.extension.reindexes.get(name).is_some_and(|reindex| reindex.target == collection.id);
+    let is_closed = state.reindexes.get(name).is_some_and(|reindex| reindex.target == collection.id);
     if state.find_live_collection(name).is_none_or(|current| current.id != collection.id) {
         let is_retired = state.iter_retired_generations(name).any(|retired| retired.id == collection.id);
         return Generation { is_closed, is_retired, ..Generation::default() };
@@ -169,7 +169,7 @@ fn describe_generation(
         is_closed,
         is_retired: false,
         began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,
-        lineage: state.extension.lineages.get(name).cloned().unwrap_or_default(),
+        lineage: state.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
     }
 }

@@ -17,6 +17,7 @@ use raftsearch_metadata::{ClusterState, MetadataReader};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, ReplicaId};
 use raftsearch_protocol::services::COMPARISON_SERVICE;
+use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::Pool;
 use raftsearch_transport::Lane;
 use xxhash_rust::xxh3::xxh3_64;
@@ -41,9 +42,9 @@ pub(super) async fn compare_replicas(member: &MemberContext) -> Infallible {
     let (runtime, transport) = (&member.runtime, member.multiraft.get_transport());
     let inbox = Arc::new(Mutex::new(Reports::new()));
     let receiving_inbox = inbox.clone();
-    transport.register_service(COMPARISON_SERVICE, move |request| match postcard::from_bytes(&request.payload) {
-        Ok(mut reports) => receiving_inbox.lock().append(&mut reports),
-        Err(error) => tracing::warn!(node = request.sender, "the hashes of a peer's replicas are malformed: {error}"),
+    transport.register_service(COMPARISON_SERVICE, move |request| match decode_control(&request.payload) {
+        Some((_, mut reports)) => receiving_inbox.lock().append(&mut reports),
+        None => tracing::warn!(node = request.sender, "the hashes of a peer's replicas are malformed"),
     });
     let (mut reports, mut round) = (Reports::new(), 0);
     let mut hashed_metadata = Default::default();
@@ -94,7 +95,7 @@ pub(super) async fn compare_replicas(member: &MemberContext) -> Infallible {
         member.is_metadata_disputed.store(disputed_groups.contains(&GroupId::METADATA), Ordering::Relaxed);
         metrics::gauge!("raftsearch_disputed_replicas").set(disputed_groups.len() as f64);
         for (node, message) in messages {
-            let payload = postcard::to_stdvec(&message).expect("hashes serialize");
+            let payload = encode_control(member.catalog.get_cluster_version(), &message);
             // A later round repeats it.
             transport.send(node, Lane::Request, COMPARISON_SERVICE, &payload).ok();
         }
