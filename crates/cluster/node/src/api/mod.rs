@@ -24,7 +24,7 @@ use raftsearch_admission::{Access, Permit};
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest};
+use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, LogIndex, Result, SearchRequest};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
