@@ -25,6 +25,9 @@ pub enum FormatVersion {
 impl FormatVersion {
     /// The newest version that this release reads and writes.
     pub const LATEST: Self = Self::V4;
+    /// The oldest cluster version at which this release serves clients, and the oldest release that it accepts as a peer.
+    /// It still reads the data of every earlier version, and raises such a cluster to this one first.
+    pub const OLDEST_SERVED: Self = Self::V3;
 
     /// Fails with a message that names `feature` if this cluster version is below `required`.
     pub fn check_feature(self, required: Self, feature: impl fmt::Display) -> Result<()> {

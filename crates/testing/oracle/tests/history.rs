@@ -95,12 +95,6 @@ impl Builder {
         self
     }
 
-    /// Makes the requests so far precede the end of an upgrade.
-    fn end_upgrade(mut self) -> Self {
-        self.0.upgrade_end = self.0.events.last().unwrap().end;
-        self
-    }
-
     fn send(self, key: Option<&str>, lines: Vec<(Operation, Result<WriteResult>)>) -> Self {
         let (is_bulk, idempotency_key) = (lines.len() > 1, key.map(str::to_owned));
         let (operations, results) = lines.into_iter().unzip();
@@ -345,7 +339,6 @@ fn a_failed_search_names_its_shards_unless_the_node_does_not_know_the_collection
     }
     let without_token = Error { code: ErrorCode::TokenNotReached, unreachable_shards: vec![0], ..error.clone() };
     add_failure(without_token).assert_rejected(ViolationKind::UnexpectedResponse);
-    add_failure(error.clone()).end_upgrade().assert_accepted();
     add_failure(error).assert_rejected(ViolationKind::UnexpectedResponse);
     add_failure(Error::new(ErrorCode::CollectionNotFound, "")).assert_rejected(ViolationKind::UnexpectedResponse);
 }
@@ -418,11 +411,9 @@ fn a_cursor_lists_exactly_the_hits_so_far() {
 }
 
 #[test]
-fn results_of_version_1_are_accepted_only_before_the_end_of_an_upgrade() {
+fn results_of_version_1_for_a_field_patch_are_rejected() {
     for (id, result) in [("a", succeed(2, Updated)), ("absent", fail(ErrorCode::InvalidRequest))] {
-        let add_patch = |history: Builder| history.write(create_field_patch(id), result.clone());
-        add_patch(Builder::new()).end_upgrade().assert_accepted();
-        add_patch(Builder::new().end_upgrade()).assert_rejected(ViolationKind::WriteResult);
+        Builder::new().write(create_field_patch(id), result).assert_rejected(ViolationKind::WriteResult);
     }
 }
 
@@ -439,29 +430,8 @@ fn many_undecided_events_are_a_violation() {
 #[test]
 fn a_retry_of_an_applied_field_patch_is_not_refused() {
     let add_attempt = |history: Builder, result| history.write_with_key(create_field_patch("a"), result);
-    let add_refusal = |history| add_attempt(history, fail(ErrorCode::InvalidRequest));
     let applied = add_attempt(Builder::new(), succeed(2, Updated));
-    add_refusal(applied.clone()).overlap().end_upgrade().assert_accepted();
-    add_refusal(applied.clone()).end_upgrade().assert_rejected(ViolationKind::Idempotency);
-    add_refusal(applied.end_upgrade()).assert_rejected(ViolationKind::Idempotency);
-
-    let unknown = add_attempt(Builder::new(), fail(ErrorCode::OutcomeUnknown));
-    let content = create_field_patch("a").change.get_content().unwrap().clone();
-    let document = Document { content, ..create_document("a", 2, 2) };
-    add_refusal(unknown.clone()).get(document.clone()).end_upgrade().assert_accepted();
-    add_refusal(unknown.get(document)).end_upgrade().assert_rejected(ViolationKind::Idempotency);
-}
-
-#[test]
-fn version_1_refuses_a_retry_only_if_it_may_have_refused_the_first_attempt() {
-    let add_attempt = |history: Builder, code| history.write_with_key(create_field_patch("absent"), fail(code));
-    let add_late_refusal =
-        |first_code| add_attempt(add_attempt(Builder::new(), first_code).end_upgrade(), ErrorCode::InvalidRequest);
-    add_late_refusal(ErrorCode::InvalidRequest).assert_accepted();
-    add_late_refusal(ErrorCode::OutcomeUnknown).assert_accepted();
-    add_late_refusal(ErrorCode::NoQuorum).assert_rejected(ViolationKind::WriteResult);
-    let history = add_attempt(add_attempt(Builder::new(), ErrorCode::NotFound), ErrorCode::InvalidRequest);
-    history.end_upgrade().assert_rejected(ViolationKind::Idempotency);
+    add_attempt(applied, fail(ErrorCode::InvalidRequest)).assert_rejected(ViolationKind::Idempotency);
 }
 
 /// Returns a last page of the change feed, whose cursor follows `version`.

@@ -185,11 +185,7 @@ impl<'a> Client<'a> {
     ) -> Option<Result<bool>> {
         let timeout = request.timeout;
         let call = |node: Node| async move { node.read_changes(COLLECTION_NAME, request).await };
-        // Version 1 has no feed.
-        let may_be_version_1 = !self.cluster.has_latest_version();
-        let is_refusal = |error: &Error| may_be_version_1 && error.code == ErrorCode::InvalidRequest;
         let create_calls = |result: Option<Result<_>>| {
-            let result = result.filter(|result| !result.as_ref().is_err_and(is_refusal));
             let reads = result.map_or(Ok(Vec::new()), |result| reader.apply_response(result, keys));
             let reads = reads.inspect_err(|message| self.cluster.report_violation("feed", message.clone()));
             reads

@@ -50,33 +50,26 @@ impl<'a> CollectionChurn<'a> {
     /// Creates a collection with an alias and an API key, uses them and removes them.
     pub async fn run_cycle(&mut self) -> Result<(), String> {
         self.cycle_count += 1;
-        // Below version 3 an abandoned attempt may still take effect, so its name is not used again.
-        let are_results_recorded = self.cluster.has_latest_version();
-        let name = if are_results_recorded { NAME.to_owned() } else { format!("{NAME}-{}", self.cycle_count) };
         let request = self.request.clone();
         let create = |node: Node, name: String| {
             let request = request.clone();
             async move { node.create_collection(&name, request).await.map(drop) }
         };
-        let is_creation_settled = self.repeat_until_done(&name, create).await? || are_results_recorded;
+        self.repeat_until_done(NAME, create).await?;
 
-        self.check_search(&name, Vec::new(), Ok(0)).await;
+        self.check_search(NAME, Vec::new(), Ok(0)).await;
         if let Some(token) = self.old_token {
-            self.check_search(&name, vec![token], Err(ErrorCode::InvalidToken)).await;
+            self.check_search(NAME, vec![token], Err(ErrorCode::InvalidToken)).await;
         }
-        if let Some(token) = self.check_write(&name, &self.format_word(), Ok(())).await {
-            self.check_search(&name, vec![token], Ok(1)).await;
+        if let Some(token) = self.check_write(NAME, &self.format_word(), Ok(())).await {
+            self.check_search(NAME, vec![token], Ok(1)).await;
             (self.old_token, self.old_word) = (Some(token), self.format_word());
         }
-        if are_results_recorded {
-            self.run_alias_and_key_cycle().await?;
-        }
+        self.run_alias_and_key_cycle().await?;
 
-        self.repeat_until_done(&name, |node, name| async move { node.drop_collection(&name).await }).await?;
-        if is_creation_settled {
-            self.check_search(&name, Vec::new(), Err(ErrorCode::CollectionNotFound)).await;
-            self.check_write(&name, "dropped", Err(ErrorCode::CollectionNotFound)).await;
-        }
+        self.repeat_until_done(NAME, |node, name| async move { node.drop_collection(&name).await }).await?;
+        self.check_search(NAME, Vec::new(), Err(ErrorCode::CollectionNotFound)).await;
+        self.check_write(NAME, "dropped", Err(ErrorCode::CollectionNotFound)).await;
         Ok(())
     }
 
@@ -121,12 +114,12 @@ impl<'a> CollectionChurn<'a> {
         join_all(self.cluster.list_members().into_iter().map(check_member)).await;
     }
 
-    /// Repeats `request` under one id until it succeeds. Returns whether the first attempt did.
+    /// Repeats `request` under one id until it succeeds.
     async fn repeat_until_done<F: Future<Output = Result<()>> + Send + 'static>(
         &self,
         name: &str,
         request: impl Fn(Node, String) -> F,
-    ) -> Result<bool, String> {
+    ) -> Result<(), String> {
         self.repeat_with_timeout(name, ADMINISTRATION_TIMEOUT, request).await
     }
 
@@ -136,10 +129,10 @@ impl<'a> CollectionChurn<'a> {
         name: &str,
         retry_timeout: Duration,
         request: impl Fn(Node, String) -> F,
-    ) -> Result<bool, String> {
+    ) -> Result<(), String> {
         let (cluster, runtime) = (self.cluster, self.cluster.simulation.get_runtime());
         let create_scope = || RequestScope { request_id: Some(cluster.get_generator().random()), api_key_id: None };
-        let (is_recorded, mut scope, mut attempt_count) = (cluster.has_latest_version(), create_scope(), 0);
+        let (mut scope, mut attempt_count) = (create_scope(), 0);
         let attempt = async || {
             attempt_count += 1;
             let member = cluster.choose_member();
@@ -147,8 +140,7 @@ impl<'a> CollectionChurn<'a> {
             let call = member.call(PROGRESS_TIMEOUT, |node| request(node.with_scope(scope.clone()), name.to_owned()));
             let result = runtime.timeout_at(runtime.now() + timeout, call).await.ok().flatten();
             match result.as_ref().map(|result| result.as_ref().map_err(|error| error.code)) {
-                Some(Ok(())) => return Ok(attempt_count == 1),
-                Some(Err(ErrorCode::CollectionNotFound)) if !is_recorded && attempt_count > 1 => return Ok(false),
+                Some(Ok(())) => return Ok(()),
                 // The cluster has too few nodes, and has recorded that refusal.
                 Some(Err(ErrorCode::InvalidRequest)) => scope = create_scope(),
                 _ => {}

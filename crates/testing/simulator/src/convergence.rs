@@ -73,12 +73,8 @@ impl Workload<'_> {
         self.read_documents().await?;
         // Each of the two readers checks its whole copy.
         for _ in 0..2 {
-            let read = async || match self.read_changes(&cluster.choose_member(), 1000, REQUEST_TIMEOUT).await {
-                Some(Err(error)) if error.code == ErrorCode::InvalidRequest && !cluster.has_latest_version() => {
-                    Ok(false)
-                }
-                result => require_success(result),
-            };
+            let read =
+                async || require_success(self.read_changes(&cluster.choose_member(), 1000, REQUEST_TIMEOUT).await);
             cluster.wait_until(PROGRESS_TIMEOUT, read).await?;
         }
         for member in cluster.list_members() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{CollectionSettings, ErrorCode, ReindexRequest, SettingsUpdate};
+use raftsearch_model::{CollectionSettings, ErrorCode, FormatVersion, ReindexRequest, SettingsUpdate};
 use raftsearch_node::Node;
 
 use crate::Client;
@@ -24,9 +24,9 @@ impl Client<'_> {
         settings.shards = request.shards.unwrap_or(settings.shards);
         if let Some(analyzer) = &request.analyzer {
             settings.analyzer.clone_from(analyzer);
-            if self.cluster.has_latest_version() {
-                settings.analyzer_version = Analyzer::CURRENT_VERSION;
-            }
+            let is_upgraded = self.cluster.has_latest_version();
+            let version = self.cluster.held_version.filter(|_| !is_upgraded).unwrap_or(FormatVersion::LATEST);
+            settings.analyzer_version = Analyzer::select_version(version);
         }
         self.history.borrow_mut().reindexes.push(settings);
         self.cluster.wait_until(PROGRESS_TIMEOUT, async || self.send_reindex_request(request).await.map(drop)).await
@@ -69,10 +69,6 @@ impl Client<'_> {
         let (cluster, mut generator) = (self.cluster, self.cluster.simulation.create_generator());
         cluster.sleep_millis(0..=1500).await;
         while cluster.simulation.get_elapsed() < end {
-            if !cluster.has_latest_version() {
-                cluster.sleep_millis(10..=200).await;
-                continue;
-            }
             let settings = self.get_settings();
             let shards = choose(&mut generator, &[1, 2, 3, 4, 6]);
             let analyzer = if settings.analyzer == "standard" { "english" } else { "standard" };
@@ -81,6 +77,11 @@ impl Client<'_> {
                 analyzer: (shards == settings.shards || cluster.sample_event(0.3)).then(|| analyzer.to_owned()),
                 max_documents_per_second: choose(&mut generator, &[None, None, Some(20)]),
             };
+            // A raise of the cluster version during the request would leave the analyzer's version unknown.
+            if request.analyzer.is_some() && !cluster.has_latest_version() {
+                cluster.sleep_millis(10..=200).await;
+                continue;
+            }
             self.begin_reindex(&request).await?;
             if cluster.sample_event(0.3) {
                 cluster.sleep_millis(0..=400).await;

@@ -37,9 +37,9 @@ pub fn run_seed(seed: u64) -> Report {
     run_cluster(seed, None, false)
 }
 
-/// Like [`run_seed`], but the cluster begins at version 1, and an operator raises its version during the faults.
+/// Like [`run_seed`], but the cluster begins at version 3, and an operator raises its version during the faults.
 pub fn run_upgrade_seed(seed: u64) -> Report {
-    run_cluster(seed, Some(FormatVersion::V1), false)
+    run_cluster(seed, Some(FormatVersion::OLDEST_SERVED), false)
 }
 
 /// Like [`run_seed`], but the collection is reindexed again and again during the faults.
@@ -49,7 +49,7 @@ pub fn run_reindex_seed(seed: u64) -> Report {
 
 /// Like [`run_upgrade_seed`], but the collection is reindexed again and again once the version has risen.
 pub fn run_upgrade_and_reindex_seed(seed: u64) -> Report {
-    run_cluster(seed, Some(FormatVersion::V1), true)
+    run_cluster(seed, Some(FormatVersion::OLDEST_SERVED), true)
 }
 
 fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bool) -> Report {

@@ -58,7 +58,6 @@ pub async fn churn_collections(cluster: &Cluster, mut generator: Generator) {
     for number in (0..).take_while(|_| cluster.is_running()) {
         let name = format!("{}-churn-{number}", cluster.name_prefix);
         let path = format_collection_path(&name);
-        let (is_recorded, mut attempt_count) = (cluster.has_latest_version(), 1);
         while cluster
             .create_collection(&generator.choose(&cluster.list_urls()), &name, &settings, Some(name.clone()))
             .await
@@ -67,12 +66,11 @@ pub async fn churn_collections(cluster: &Cluster, mut generator: Generator) {
             if !cluster.is_running() {
                 return;
             }
-            attempt_count += 1;
             sleep(RETRY_INTERVAL).await;
         }
         probe_collection(cluster, &path, true).await;
         sleep(Duration::from_millis(generator.0.random_range(0..2000))).await;
-        let idempotency_key = is_recorded.then(|| format!("drop-{name}"));
+        let idempotency_key = Some(format!("drop-{name}"));
         let request = Request { idempotency_key, ..Request::new(Method::DELETE, &path, "") };
         for retry_count in (0..).take_while(|_| cluster.is_running()) {
             match cluster.http.call::<SuccessJson>(&generator.choose(&cluster.list_urls()), &request).await {
@@ -80,13 +78,10 @@ pub async fn churn_collections(cluster: &Cluster, mut generator: Generator) {
                     sleep(RETRY_INTERVAL).await;
                     continue;
                 }
-                // Only an attempt without a key may miss the result of an earlier one.
-                Err(error) if is_recorded || retry_count == 0 => {
+                Err(error) => {
                     cluster.report_violation(format!("retry {retry_count} of the drop of {name} returned {error}"));
                 }
-                // Below version 3, a creation that failed may still arrive, and create the collection again.
-                Ok(_) if is_recorded || attempt_count == 1 => probe_collection(cluster, &path, false).await,
-                _ => {}
+                Ok(_) => probe_collection(cluster, &path, false).await,
             }
             break;
         }

@@ -221,28 +221,20 @@ impl Tenant<'_> {
             (Some(collection), Ok(documents.len() as u64)),
             (None, Err(ErrorCode::CollectionNotFound)),
         ];
-        let is_recorded = self.client.cluster.has_latest_version();
         for (number, (target, expected)) in steps.into_iter().enumerate() {
             let path = format!("/v1/aliases/{alias}");
             let change = match target {
                 Some(target) => Request::new(Method::PUT, path, json!({"collection": target}).to_string()),
                 None => Request::new(Method::DELETE, path, ""),
             };
-            let change = Request { idempotency_key: is_recorded.then(|| format!("{alias}-{number}")), ..change };
-            let Answer { result, has_unresolved_attempt } = self.client.resolve_request("alias change", change).await?;
-            let has_unresolved_attempt = has_unresolved_attempt && !is_recorded;
-            // A removal that follows its own unresolved attempt may find the alias gone.
-            let is_repeated_removal = expected.is_err() && has_unresolved_attempt;
-            let error = result.err().filter(|&code| !(is_repeated_removal && code == ErrorCode::NotFound));
+            let change = Request { idempotency_key: Some(format!("{alias}-{number}")), ..change };
+            let error = self.client.resolve_request("alias change", change).await?.result.err();
             self.compare_answer("the error of an alias change", error, None)?;
             let body = json!({"tenant": self.name, "timeout_ms": TIMEOUT_MS}).to_string();
             let count = Request::new(Method::POST, format!("{}/count", format_collection_path(&alias)), body);
             let count = self.client.resolve_request("count through an alias", count).await?.result;
             let count = count.map(|response| response["count"].as_u64().unwrap_or(u64::MAX));
             self.compare_answer("the count through the alias", count, expected)?;
-            if has_unresolved_attempt {
-                break;
-            }
         }
         Ok(())
     }

@@ -17,7 +17,6 @@ impl Workload {
     /// Reads pages through random nodes until the cluster's clients are stopped.
     pub async fn follow_changes(&self, reader: &mut FeedReader, mut generator: Generator) {
         let cluster = &self.recorder.cluster;
-        cluster.wait_for_upgrade().await;
         while cluster.is_running() {
             let keys: Vec<_> = (0..CHECKED_KEY_COUNT).map(|_| generator.sample_key(self.get_newest_tenant())).collect();
             self.read_page(reader, &keys, &mut generator).await;

@@ -117,8 +117,6 @@ impl Round<'_> {
                 scope.spawn(|| self.runtime.block_on(follow));
             }
             scope.spawn(|| {
-                // Version 1 has no appends.
-                self.runtime.block_on(cluster.wait_for_upgrade());
                 self.runtime.block_on(run_edit_client(DataClient::new(
                     cluster,
                     data_history,

@@ -41,7 +41,7 @@ pub struct History {
     /// The settings that each reindex has switched to, or may have. The log indexes after `n` of them are of epoch `n`.
     pub reindexes: Vec<CollectionSettings>,
     /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
-    /// Only a request that began earlier may get the response of an earlier version or release.
+    /// Only a request that began earlier may get the response of the previous version.
     pub upgrade_end: Duration,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
@@ -213,7 +213,6 @@ pub fn check_history(history: &History) -> Verdict {
     let searches = searches::check_envelopes(history, &mut verdict);
     let mut reads = reads::collect_reads(history, &searches, &mut verdict);
     reads::locate_unknown_writes(&mut writes, &mut reads, &mut verdict);
-    writes::check_version_refusals(history, &writes, &reads, &mut verdict);
     feed::check_expiries(history, &writes, &mut verdict);
     let orders = order::build_orders(history, &writes, &reads, &searches, &mut verdict);
     let timelines = timeline::replay_documents(history, &writes, &reads, &orders, &mut verdict);

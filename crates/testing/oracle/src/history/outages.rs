@@ -3,8 +3,6 @@
 use itertools::Itertools;
 use raftsearch_model::{Error, ErrorCode, ShardId};
 
-use super::History;
-
 /// The messages of a node that does not know which shards a collection has.
 const NO_METADATA_CAUSES: [&str; 2] = ["majority of the metadata group", "has not joined its cluster"];
 
@@ -22,13 +20,6 @@ pub fn is_read_outage(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> b
         ErrorCode::NoQuorum => lacks_metadata(error),
         _ => false,
     }
-}
-
-/// Returns whether `error` is what an earlier release answers to `event` instead of `no_quorum`.
-pub(super) fn is_outage_of_earlier_release(history: &History, event: usize, error: &Error) -> bool {
-    history.events[event].start < history.upgrade_end
-        && error.code == ErrorCode::ShardsUnreachable
-        && lacks_metadata(error)
 }
 
 fn lacks_metadata(error: &Error) -> bool {

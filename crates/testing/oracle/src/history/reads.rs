@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use raftsearch_model::{Consistency, Document, DocumentKey, ErrorCode, LogIndex};
 
-use super::outages::{is_outage_of_earlier_release, is_read_outage};
+use super::outages::is_read_outage;
 use super::register::{describe_state, is_author};
 use super::searches::Search;
 use super::writes::{Outcome, Write};
@@ -35,7 +35,6 @@ pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], v
             }
             Ok(_) => reads.push(read),
             Err(error) if error.code == ErrorCode::NotFound => reads.push(read),
-            Err(error) if is_outage_of_earlier_release(history, event, error) => {}
             Err(error) if is_read_outage(error, has_key) => {}
             Err(error) => {
                 verdict.report(ViolationKind::UnexpectedResponse, event, format!("{key:?} returned {error:?}"))

@@ -37,18 +37,11 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
     Ok(effect)
 }
 
-/// Returns whether `operation` patches named fields of the text. At format version 1, release 0.1.0 applies that, and
-/// this one refuses it.
-pub(super) fn is_field_patch(operation: &Operation) -> bool {
-    matches!(operation.change, Change::Patch(Content { text: Some(Text::Fields(_)), .. }))
-}
-
-/// Returns whether `operation` is an otherwise valid patch of named fields to an unnamed text. Format version 1 replaces
-/// that text, and version 2 refuses.
+/// Returns whether `operation` is an otherwise valid patch of named fields to an unnamed text, which a shard refuses.
 pub(super) fn erases_plain_text(state: &State, operation: &Operation) -> bool {
     let old_text = state.as_ref().and_then(|document| document.content.text.as_ref());
     matches!(old_text, Some(Text::Plain(text)) if !text.is_empty())
-        && is_field_patch(operation)
+        && matches!(operation.change, Change::Patch(Content { text: Some(Text::Fields(_)), .. }))
         && apply_operation(&mut state.clone(), operation, UNKNOWN_VERSION).is_ok()
 }
 

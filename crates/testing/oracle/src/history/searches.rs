@@ -8,7 +8,7 @@ use raftsearch_model::{
 };
 
 use super::order::ShardOrder;
-use super::outages::{has_shard_list, is_outage_of_earlier_release, is_read_outage};
+use super::outages::{has_shard_list, is_read_outage};
 use super::register::State;
 use super::timeline::Timeline;
 use super::{Call, History, Verdict, ViolationKind};
@@ -34,11 +34,10 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Search { request, result: Some(result) } = call else { continue };
         match result {
-            Ok(response) => match check_envelope(history, event, request, response) {
+            Ok(response) => match check_envelope(history, request, response) {
                 Ok(positions) => searches.push(Search { event, request, response, positions }),
                 Err((kind, message)) => verdict.report(kind, event, message),
             },
-            Err(error) if is_outage_of_earlier_release(history, event, error) => {}
             Err(error) => {
                 let is_shard = |shard| history.iterate_settings().any(|settings| shard < settings.shards);
                 // A token from before a reindex names other shards.
@@ -56,7 +55,6 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
 
 fn check_envelope(
     history: &History,
-    event: usize,
     request: &SearchRequest,
     response: &SearchResponse,
 ) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
@@ -98,10 +96,7 @@ fn check_envelope(
             return Err((ViolationKind::NotAPrefix, format!("{key:?} has version {version} at position {position:?}")));
         }
     }
-    // Release 0.1.0 has no such cursors.
-    if response.cursor.is_some() || history.events[event].start >= history.upgrade_end {
-        check_cursor(request, response)?;
-    }
+    check_cursor(request, response)?;
     Ok(positions)
 }
 

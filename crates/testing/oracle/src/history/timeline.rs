@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use raftsearch_model::{Document, DocumentKey, ErrorCode, LogIndex, ShardId};
 
 use super::order::{Evidence, ShardOrder};
 use super::reads::Read;
-use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state, erases_plain_text, is_field_patch};
+use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state, erases_plain_text};
 use super::writes::{Outcome, Write};
 use super::{History, Verdict, ViolationKind};
 
@@ -43,8 +42,6 @@ pub(super) struct Timeline<'a> {
     pub key: &'a DocumentKey,
     pub shard: ShardId,
     order: &'a ShardOrder,
-    /// See [`History::upgrade_end`].
-    upgrade_end: Duration,
     /// By ascending index, a write before the reads at its index.
     points: Vec<Point<'a>>,
     /// The unlocated writes, newest first, each with an index that its own must exceed.
@@ -74,9 +71,7 @@ pub(super) fn replay_documents<'a>(
     let replay = |(key, records): (&'a DocumentKey, Records<'a>)| {
         let shard = key.compute_shard(history.count_classes());
         let order = &orders[shard as usize];
-        let upgrade_end = history.upgrade_end;
-        let mut timeline =
-            Timeline { key, shard, order, upgrade_end, points: Vec::new(), unlocated_writes: Vec::new() };
+        let mut timeline = Timeline { key, shard, order, points: Vec::new(), unlocated_writes: Vec::new() };
         timeline.replay_facts(history, &records, verdict);
         timeline.check_failed_writes(&records, verdict);
         timeline.check_absences(history, &records, verdict);
@@ -119,11 +114,6 @@ impl<'a> Timeline<'a> {
             for state in states.iter().filter_map(|state| self.apply_fact(state, point.index, point.fact)) {
                 insert_state(&mut next_states, state);
             }
-            if let Fact::Write(write) = point.fact {
-                for state in states.iter().filter_map(|state| self.apply_with_refusals(state, write, point.index)) {
-                    insert_state(&mut next_states, state);
-                }
-            }
             (states, after) = (next_states, point.index);
         }
         self.add_unlocated_effects(&mut states, after, index)?;
@@ -138,9 +128,6 @@ impl<'a> Timeline<'a> {
         while let Some(state) = states.get(number).cloned() {
             for (_, write) in &writes {
                 insert_state(states, self.apply_write(&state, write, UNKNOWN_VERSION).0);
-                if let Some(state) = self.apply_with_refusals(&state, write, UNKNOWN_VERSION) {
-                    insert_state(states, state);
-                }
             }
             if states.len() > MAX_STATE_COUNT {
                 return None;
@@ -155,11 +142,7 @@ impl<'a> Timeline<'a> {
         let (mut state, mut is_consistent) = (state.clone(), true);
         for (line, operation) in write.operations.iter().enumerate().filter(|(_, line)| line.key == *self.key) {
             let is_invalid = matches!(&write.outcome, Outcome::Evaluated(results) if results[line] == Err(ErrorCode::InvalidRequest));
-            let may_be_version_1 = write.start < self.upgrade_end;
-            if is_invalid && may_be_version_1 && is_field_patch(operation) {
-                continue;
-            }
-            if (is_invalid || !may_be_version_1) && erases_plain_text(&state, operation) {
+            if erases_plain_text(&state, operation) {
                 is_consistent &= is_invalid || write.outcome == Outcome::Unknown;
                 continue;
             }
@@ -167,18 +150,6 @@ impl<'a> Timeline<'a> {
             is_consistent &= !matches!(&write.outcome, Outcome::Evaluated(results) if results[line] != result);
         }
         (state, is_consistent)
-    }
-
-    /// Returns the state after `write` if its patches of named fields were refused, as they may be before an upgrade
-    /// has ended. It is `None` if the write's results or its start time show what happened.
-    fn apply_with_refusals(&self, state: &State, write: &Write<'_>, version: LogIndex) -> Option<State> {
-        let mut state = (write.outcome == Outcome::Unknown && write.start < self.upgrade_end).then(|| state.clone())?;
-        for operation in write.operations.iter().filter(|operation| operation.key == *self.key) {
-            if !is_field_patch(operation) {
-                apply_operation(&mut state, operation, version).ok();
-            }
-        }
-        Some(state)
     }
 
     /// Returns the state after `fact`, or `None` if `state` contradicts it.
@@ -258,9 +229,6 @@ impl<'a> Timeline<'a> {
                     self.assume_results(&likely, write, index)
                 }
             };
-            if let Fact::Write(write) = fact {
-                is_certain &= self.apply_with_refusals(&likely, write, index).is_none_or(|other| other == state);
-            }
             self.points.push(Point { index, fact, state, is_certain });
         }
     }

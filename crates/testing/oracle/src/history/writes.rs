@@ -1,12 +1,11 @@
 //! Turns the attempts of writes into log entries.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raftsearch_model::{DocumentKey, Error, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{DocumentKey, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
 
-use super::reads::Read;
-use super::register::{LineResult, is_field_patch};
+use super::register::LineResult;
 use super::{Call, Event, History, Verdict, ViolationKind};
 
 /// What is known about a [`Write`].
@@ -34,8 +33,6 @@ pub(super) struct Write<'a> {
     pub start: Duration,
     /// The end of the first attempt that returned the results, if the outcome is [`Outcome::Evaluated`].
     pub end: Duration,
-    /// The start and the event of the last attempt that got the 400 with which version 1 refuses a patch of named fields.
-    pub version_refusal: Option<(Duration, usize)>,
 }
 
 impl<'a> Write<'a> {
@@ -50,7 +47,6 @@ impl<'a> Write<'a> {
     /// Adds another attempt of the same write.
     fn merge_attempt(&mut self, attempt: Self, verdict: &mut Verdict) {
         let start = self.start.min(attempt.start);
-        let version_refusal = self.version_refusal.max(attempt.version_refusal);
         match (&self.outcome, &attempt.outcome) {
             (_, Outcome::Refused) => {}
             (Outcome::Refused, _) => *self = attempt,
@@ -67,7 +63,6 @@ impl<'a> Write<'a> {
                 (self.start, self.end) = (start, self.end.min(attempt.end));
             }
         }
-        self.version_refusal = version_refusal;
     }
 }
 
@@ -75,13 +70,6 @@ impl<'a> Write<'a> {
 pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Write<'a>> {
     let mut writes = Vec::<Write>::new();
     let mut writes_by_scope = BTreeMap::<_, Vec<usize>>::new();
-    let get_early_key = |event: &'a Event| match &event.call {
-        Call::Write { idempotency_key, result, .. } if event.start < history.upgrade_end => {
-            idempotency_key.as_ref().filter(|_| may_have_invalid_line(result))
-        }
-        _ => None,
-    };
-    let early_keys: BTreeSet<_> = history.events.iter().filter_map(get_early_key).collect();
     for (event, Event { start, end, call }) in history.events.iter().enumerate() {
         let Call::Write { operations, is_bulk, idempotency_key, result } = call else { continue };
         let mut lines_by_shard = BTreeMap::<ShardId, Vec<usize>>::new();
@@ -89,22 +77,13 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
             lines_by_shard.entry(operation.key.compute_shard(history.count_classes())).or_default().push(line);
         }
         for (shard, lines) in lines_by_shard {
-            let (mut outcome, index) = classify_lines(history, shard, &lines, result).unwrap_or_else(|message| {
+            let (outcome, index) = classify_lines(history, shard, &lines, result).unwrap_or_else(|message| {
                 verdict.report(ViolationKind::UnexpectedResponse, event, message);
                 (Outcome::Unknown, None)
             });
             let operations: Vec<_> = lines.iter().map(|&line| &operations[line]).collect();
-            // A refusal by version 1 is recorded only with other lines, so a later retry may repeat it or be evaluated.
-            let is_version_refusal = (*start < history.upgrade_end
-                || idempotency_key.as_ref().is_some_and(|key| early_keys.contains(key)))
-                && operations.iter().copied().all(is_field_patch)
-                && outcome == Outcome::Evaluated(vec![Err(ErrorCode::InvalidRequest); lines.len()]);
-            if is_version_refusal {
-                outcome = Outcome::Refused;
-            }
-            let version_refusal = is_version_refusal.then_some((*start, event));
             let scope = idempotency_key.as_ref().map(|key| (key, shard, (!is_bulk).then_some(&operations[0].key)));
-            let attempt = Write { event, shard, operations, outcome, index, start: *start, end: *end, version_refusal };
+            let attempt = Write { event, shard, operations, outcome, index, start: *start, end: *end };
             let Some(scope) = scope else {
                 writes.push(attempt);
                 continue;
@@ -130,32 +109,6 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
         }
     }
     writes
-}
-
-/// Returns whether an attempt with `result` may have recorded a 400 under its idempotency key.
-fn may_have_invalid_line(result: &Option<Result<Vec<Result<WriteResult>>>>) -> bool {
-    let is_candidate = |error: &Error| matches!(error.code, ErrorCode::InvalidRequest | ErrorCode::OutcomeUnknown);
-    match result {
-        None => true,
-        Some(Err(error)) => is_candidate(error),
-        Some(Ok(results)) => results.iter().any(|result| result.as_ref().is_err_and(is_candidate)),
-    }
-}
-
-/// Reports each retry that version 1 refused although a response or a read had shown the write's evaluation.
-pub(super) fn check_version_refusals(history: &History, writes: &[Write], reads: &[Read], verdict: &mut Verdict) {
-    for write in writes {
-        let Some((start, event)) = write.version_refusal else { continue };
-        let is_earlier_read = |read: &Read| {
-            read.document.is_some_and(|document| Some(document.version) == write.index)
-                && write.list_keys().contains(&read.key)
-                && history.events[read.event].end < start
-        };
-        if (matches!(write.outcome, Outcome::Evaluated(_)) && write.end < start) || reads.iter().any(is_earlier_read) {
-            let message = format!("the retry returned `invalid_request`, but event {} was evaluated", write.event);
-            verdict.report(ViolationKind::Idempotency, event, message);
-        }
-    }
 }
 
 /// Returns the outcome and the log index of the `lines` of one attempt that belong to `shard`.

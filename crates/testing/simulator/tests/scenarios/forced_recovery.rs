@@ -500,13 +500,7 @@ fn recover_after_loss_of_recovered_metadata(version: FormatVersion) {
 
 #[test]
 fn recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost() {
-    recover_after_loss_of_recovered_metadata(FormatVersion::V3);
-}
-
-#[test]
-#[should_panic(expected = "the second recovery reuses the epoch of the metadata")]
-fn known_issue_recovery_begins_new_epochs_after_a_lost_survivor_and_a_restart_at_version_2() {
-    recover_after_loss_of_recovered_metadata(FormatVersion::V2);
+    [FormatVersion::V3, FormatVersion::LATEST].into_iter().for_each(recover_after_loss_of_recovered_metadata);
 }
 
 #[test]

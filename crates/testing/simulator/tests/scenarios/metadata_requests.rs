@@ -88,7 +88,7 @@ fn create_scope(number: u8) -> RequestScope {
 
 #[test]
 fn proposal_without_a_reply_does_not_revert_a_later_change() {
-    for (version, expected) in [(FormatVersion::V3, Ok(())), (FormatVersion::V2, Err(ErrorCode::OutcomeUnknown))] {
+    for version in [FormatVersion::V3, FormatVersion::LATEST] {
         let create_cluster =
             |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(version));
         for setting in SETTINGS {
@@ -108,7 +108,7 @@ fn proposal_without_a_reply_does_not_revert_a_later_change() {
                 };
                 let (result, ()) =
                     futures::join!(setting.set_value(follower, true, RequestScope::default()), revert_in_partition);
-                assert_eq!((setting.is_on(leader).await, result), (false, expected), "{setting:?}");
+                assert_eq!((setting.is_on(leader).await, result), (false, Ok(())), "{setting:?}");
             });
         }
     }

@@ -13,18 +13,19 @@ use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(40);
 
-fn run_held_scenario(version: FormatVersion, scenario: impl AsyncFn(&Harness)) {
-    let create_cluster =
-        |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(version));
+fn run_held_scenario(scenario: impl AsyncFn(&Harness)) {
+    let create_cluster = |simulation| {
+        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
+    };
     run_scenario_on(0..2, create_cluster, (1, 3), scenario);
 }
 
 #[test]
-fn a_patch_of_named_fields_is_refused_at_version_1_and_its_bulk_request_keeps_its_results() {
-    run_held_scenario(FormatVersion::V1, async |harness| {
+fn a_bulk_request_with_a_refused_line_keeps_its_results() {
+    run_held_scenario(async |harness| {
         let [member, _] = create_collection(harness).await;
         let create_patch = || {
-            let text = Some(Text::Fields(vec![("subject".into(), "Refund".into())]));
+            let text = Some(Text::Fields(Vec::new()));
             Operation {
                 change: Change::Patch(Content { text, vector: Some(vec![1.0; 2]), ..Content::default() }),
                 ..create_delete(0)
@@ -40,20 +41,16 @@ fn a_patch_of_named_fields_is_refused_at_version_1_and_its_bulk_request_keeps_it
             let results = node.write_bulk(COLLECTION, lines, options).await.unwrap();
             Vec::from_iter(results.into_iter().map(|result| result.map_err(|error| error.code)))
         };
-        let patch =
-            move |node: Node| async move { node.write(COLLECTION, create_patch(), WriteOptions::default()).await };
         let results = member.call(TIMEOUT, write_bulk).await.unwrap();
         assert!(matches!(results[..], [Ok(_), Err(ErrorCode::InvalidRequest), Ok(_)]), "{results:?}");
-        assert!(member.call(TIMEOUT, patch).await.unwrap().unwrap_err().message.contains("cluster version 2"));
         harness.cluster.wait_until_upgraded().await.unwrap();
         assert_eq!(member.call(TIMEOUT, write_bulk).await.unwrap(), results);
-        member.call(TIMEOUT, patch).await.unwrap().unwrap();
     });
 }
 
 #[test]
 fn retired_shards_do_not_delay_the_end_of_an_upgrade() {
-    run_held_scenario(FormatVersion::V2, async |harness| {
+    run_held_scenario(async |harness| {
         harness.commit(&harness.cluster.get_member(1), (0..10).map(|id| create_put(id, "open"))).await;
         let request = ReindexRequest { shards: Some(2), ..ReindexRequest::default() };
         harness.begin_reindex(&request).await.unwrap();
@@ -65,7 +62,7 @@ fn retired_shards_do_not_delay_the_end_of_an_upgrade() {
 
 #[test]
 fn a_feed_cursor_from_right_after_the_upgrade_does_not_expire() {
-    run_held_scenario(FormatVersion::V1, async |harness| {
+    run_held_scenario(async |harness| {
         let [member, _] = create_collection(harness).await;
         let read_changes = |node: Node, start| async move {
             node.read_changes(COLLECTION, ChangesRequest { start, ..ChangesRequest::default() }).await.unwrap().cursor
@@ -80,34 +77,4 @@ fn a_feed_cursor_from_right_after_the_upgrade_does_not_expire() {
         harness.converge().await;
         member.call(TIMEOUT, |node| read_changes(node, FeedStart::Cursor(cursor))).await.unwrap();
     });
-}
-
-#[test]
-fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
-    let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V1))
-    };
-    for shard_count in 1..6 {
-        run_scenario_on(0..1, create_cluster, (shard_count, 3), async |harness| {
-            let [leader, stale, _] = harness.list_metadata_roles();
-            let network = harness.cluster.simulation.get_network();
-            let last_entry = get_metadata_replica(&leader).get_last_term_and_index();
-            let cut_link = async {
-                while get_metadata_replica(&leader).get_last_term_and_index() == last_entry {
-                    harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
-                }
-                // The node still reaches a shard that another node leads.
-                network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
-            };
-            futures::join!(leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await), cut_link)
-                .0
-                .unwrap()
-                .unwrap();
-            let text = Some(Text::Fields(vec![("subject".into(), "Refund".into())]));
-            let patch = Operation { change: Change::Patch(Content { text, ..Content::default() }), ..create_delete(0) };
-            let write = async |node: Node| node.write("main", patch, WriteOptions::default()).await;
-            assert_eq!(stale.call(TIMEOUT, write).await.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
-            network.heal();
-        });
-    }
 }

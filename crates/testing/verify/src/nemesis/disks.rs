@@ -96,9 +96,6 @@ impl Nemesis<'_> {
 
     pub(super) fn corrupt_running_node(&mut self, fault: Fault) -> Result<()> {
         let (node, mut generator) = self.choose_target();
-        // The first release trusts mapped indexes once it has verified them, so it tolerates only damaged documents.
-        let is_tolerant = |&node: &NodeId| fault == Fault::CorruptWhileRunning || !self.runs_old_binary(node);
-        let Some(node) = [node].iter().chain(&self.members).copied().find(is_tolerant) else { return Ok(()) };
         self.latently_damaged_nodes.insert(node);
         self.write_segments(node)?;
         // The digests read every block, after which a node may take it as verified.

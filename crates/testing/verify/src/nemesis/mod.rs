@@ -75,7 +75,6 @@ impl<'a> Nemesis<'a> {
         let mut generator = Generator::new(seed, 1);
         let initial_member_count = arguments.nodes.unwrap_or(5 - 2 * (seed % 2));
         let binary = arguments.node_binary.clone().map_or_else(std::env::current_exe, Ok)?;
-        // The previous release would refuse an unknown flag, but ignores the variable.
         let hold = ("RAFTSEARCH_HOLD_CLUSTER_VERSION".to_owned(), (u8::from(FormatVersion::LATEST) - 1).to_string());
         // Without a cache, every request reads the damaged files.
         let no_cache = (seed % 4 >= 2).then(|| ("RAFTSEARCH_MAX_CACHE_MIB".to_owned(), "0".to_owned()));

@@ -62,7 +62,7 @@ impl Nemesis<'_> {
         self.run_episodes(end_count)
     }
 
-    pub(super) fn runs_old_binary(&self, node: NodeId) -> bool {
+    fn runs_old_binary(&self, node: NodeId) -> bool {
         self.arguments.upgrade_from.as_deref() == Some(self.nodes.get_binary(node))
     }
 
