@@ -13,7 +13,7 @@ from support.requests import encode_lines
 from support.system import BINARY, get_release_binary, run_checked_command, wait_until
 
 
-@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("version", [3, 4])
 def test_key_keeps_the_month_and_year_bounds_of_version_2(version):
     with Cluster(1, binary=get_release_binary(2), use_tls=True) as cluster:
         collection = cluster.create_collection()
@@ -33,14 +33,16 @@ def test_key_keeps_the_month_and_year_bounds_of_version_2(version):
         assert [page.get("documents") for page in read_pages()] == expected
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_key_reads_the_same_documents_through_both_releases_of_a_mixed_cluster(version):
     with Cluster(4, binary=get_release_binary(version), use_tls=True) as cluster:
         collection = cluster.create_collection(shards=8)
         cluster.write_bulk(collection, [{"id": it, "metadata": {"k": it}} for it in ("2024-01", "2024-10", "9999-12")])
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"k": {"$gte": "2024-03"}}})
+        cluster.upgrade_all_nodes(get_release_binary(3))
+        cluster.wait_until_upgraded()
         cluster.replace_binary(1)
-        reads = [("scroll", {}, "documents"), ("changes", {"include_deletions": False}, "changes")][:version]
+        reads = [("scroll", {}, "documents"), ("changes", {"include_deletions": False}, "changes")]
         for route, body, field in reads:
             request = ("POST", f"{collection}/{route}", {**body, "timeout_ms": 20_000})
             upgraded, earlier = (cluster.send_checked(node, *request, api_key=key["secret"])[field] for node in (1, 2))
@@ -49,13 +51,13 @@ def test_key_reads_the_same_documents_through_both_releases_of_a_mixed_cluster(v
 
 @pytest.mark.parametrize("document_count", [1, 2100])
 def test_bulk_retry_with_any_other_api_key_applies_once(document_count):
-    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster:
+    with Cluster(1, use_tls=True, binary=get_release_binary(2)) as cluster:
 
         def create_key(**scope):
             return cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["write"], **scope})["secret"]
 
         secrets = [create_key(), create_key(tenants=["a"]), create_key(tenants=["a"])]
-        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+        cluster.upgrade_all_nodes()
         secrets.append(create_key(tenants=["a"]))
         collection = cluster.create_collection(shards=1, multi_tenant=True)
         # Over 2,048 patches are committed in several parts.
@@ -139,10 +141,7 @@ def test_scores_of_a_key_with_a_filter_equal_those_without_the_hidden_documents(
         cluster.write_bulk(reference, [create_document(index) for index in range(20)])
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"public": True}})
         if version < 3:
-            for node in cluster.nodes:
-                cluster.binaries[node] = BINARY
-                cluster.restart_node(node)
-            wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 3)
+            cluster.upgrade_all_nodes()
         for hidden_id in ("1", "2"):
             cluster.send_checked(1, "PATCH", f"{collection}/documents/{hidden_id}", {"metadata": {"public": False}})
             cluster.send_checked(1, "DELETE", f"{reference}/documents/{hidden_id}")
@@ -173,18 +172,16 @@ def test_response_limit_of_mget_counts_nothing_hidden():
             assert [document and document["text"] for document in documents] == [expected] * 300
 
 
-STORES_INVERTIBLE_HASHES = pytest.mark.xfail(raises=AssertionError, reason="segments of version 2 store XXH3 hashes")
-
-
-@pytest.mark.parametrize("version", [pytest.param("2", marks=STORES_INVERTIBLE_HASHES), "3"])
+@pytest.mark.parametrize("version", [2, 4])
 def test_path_with_the_hash_of_a_hidden_key_reads_nothing(version):
-    with Cluster(1, use_tls=True, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
+    with Cluster(1, use_tls=True, binary=get_release_binary(2) if version == 2 else BINARY) as cluster:
         collection = cluster.create_collection(shards=1)
         cluster.write_bulk(
             collection, [{"id": "1", "text": "a"}, {"id": "2", "metadata": {"customer_email": "jo@example.com"}}]
         )
         grant = {"actions": ["search"], "hidden_fields": ["metadata.customer_email"]}
         api_key = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
+        cluster.upgrade_all_nodes()
         path = "x97877.6eXRBx1r"  # It has the same XXH3 hash as the hidden key.
         for _ in range(2):
             response = cluster.send_checked(

@@ -31,8 +31,8 @@ def test_vector_store_opens_an_alias_with_a_key_that_is_limited_to_it():
             assert store.similarity_search("refund")[0].page_content == "refund"
 
 
-def test_tenant_with_a_space_is_deleted_through_an_earlier_release():
-    with Cluster(1, binary=get_release_binary(2)) as cluster, Client(cluster.get_url()) as client:
+def test_tenant_with_a_space_is_deleted_through_the_previous_release():
+    with Cluster(1, binary=get_release_binary(3)) as cluster, Client(cluster.get_url()) as client:
         cluster.write_bulk(cluster.create_collection(multi_tenant=True), [{"id": "1", "tenant": "Acme Corp"}])
         tickets = client.open_collection("tickets")
         tickets.set_synonyms([{"terms": ["refund", "repayment"]}], tenant="Acme Corp")

@@ -12,6 +12,7 @@ import unicodedata
 import pytest
 
 from support.cluster import Cluster
+from support.system import BINARY, get_release_binary
 
 UNSPACED = "[\u0e00-\u0e7f\u3040-\u30ff\u4e00-\u9fff\uac00-\ud7af]"
 ALPHANUMERIC = "[a-z0-9\u0430-\u044f]"
@@ -100,7 +101,7 @@ def generate_request(generator):
     return {"text": " ".join(words), "syntax": syntax}
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 4])
 def test_deletion_selects_the_documents_that_have_its_words_whole_and_as_written(version):
     generator = random.Random(int(os.environ.get("RAFTSEARCH_TEST_SEED", "1")))
     documents, lines = {}, []
@@ -108,8 +109,9 @@ def test_deletion_selects_the_documents_that_have_its_words_whole_and_as_written
         fields = {name: generate_field(generator) for name in ("Name", "body")}
         documents[id] = {name: text for name, (text, _) in fields.items()}
         lines.append({"id": id, "text": {name: source for name, (_, source) in fields.items()}})
-    with Cluster(1, arguments=("--cores", "2", f"--hold-cluster-version={version}")) as cluster:
+    with Cluster(1, binary=get_release_binary(version) if version < 3 else BINARY) as cluster:
         collection = cluster.create_collection()
+        cluster.upgrade_all_nodes()
         cluster.write_bulk(collection, lines)
         differences, nonempty_count = [], 0
         for request in (generate_request(generator) for _ in range(300)):

@@ -5,8 +5,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.cluster import FIRST_GROUP_ID
 from support.network import PartitionableCluster, list_cut_links, run_nft
 from support.system import get_release_binary, poll_until, require_programs, wait_until
@@ -105,11 +103,9 @@ def test_node_without_a_link_to_the_metadata_leader_learns_of_a_new_collection()
         assert poll_until(lambda: cluster.send(*request).status == 200, 8), cluster.send(*request)
 
 
-@pytest.mark.parametrize("version", [1, 2])
-def test_large_write_commits_over_slow_links_to_an_earlier_release(version):
-    """That release gets padded handshakes and progress calls, and reports no progress."""
+def test_large_write_commits_over_slow_links_to_the_previous_release():
     require_programs("tc")
-    with PartitionableCluster(binary=get_release_binary(version)) as cluster:
+    with PartitionableCluster(binary=get_release_binary(3)) as cluster:
         collection = cluster.create_collection()
         cluster.replace_binary(1)
         wait_until(lambda: cluster.list_shards(collection)[0]["leader"] == 1)

@@ -1,4 +1,4 @@
-"""Fixes that depend on a node's release, and so also hold in a mixed cluster at version 2."""
+"""Revocations, recoveries and drains in a cluster of the previous release and this one."""
 
 import signal
 
@@ -7,7 +7,7 @@ from support.system import get_release_binary, wait_until
 
 
 def test_revocations_hold_through_and_on_both_releases():
-    with Cluster(binary=get_release_binary(2), use_tls=True) as cluster:
+    with Cluster(binary=get_release_binary(3), use_tls=True) as cluster:
         for node in (1, 2):
             cluster.replace_binary(node)
         for revoking_node in (1, 3):
@@ -21,8 +21,8 @@ def test_revocations_hold_through_and_on_both_releases():
             assert list_statuses() == [401] * 3
 
 
-def test_recovery_plan_has_the_commit_index_only_of_an_upgraded_node():
-    with Cluster(4, binary=get_release_binary(2)) as cluster:
+def test_recovery_plan_has_the_commit_index_of_both_releases():
+    with Cluster(4, binary=get_release_binary(3)) as cluster:
         collection = cluster.create_collection(replicas=4)
         cluster.replace_binary(1)
         version = cluster.write_bulk(collection, [{"id": "1"}])[0]["version"]
@@ -37,11 +37,11 @@ def test_recovery_plan_has_the_commit_index_only_of_an_upgraded_node():
             return next((group["last_kept_index"] for group in groups if group["shard"] == 0), -1)
 
         wait_until(lambda: get_kept_index(1) >= version)
-        assert get_kept_index(2) == 0
+        assert get_kept_index(2) > 0
 
 
 def test_drained_node_exits_with_the_previous_release_and_without_peers():
-    with Cluster(2, binary=get_release_binary(2)) as cluster:
+    with Cluster(2, binary=get_release_binary(3)) as cluster:
         cluster.replace_binary(2)
         current_binary = cluster.binaries[2]
         wait_until(lambda: cluster.send(1, "DELETE", "/v1/cluster/nodes/2").status == 200)
@@ -53,6 +53,6 @@ def test_drained_node_exits_with_the_previous_release_and_without_peers():
             cluster.start_node(2)
             return cluster.processes[2].wait(60)
 
-        assert run_drained_node(get_release_binary(2)) == 0
+        assert run_drained_node(get_release_binary(3)) == 0
         cluster.stop_node(1)
         assert run_drained_node(current_binary) == 0

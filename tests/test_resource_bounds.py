@@ -108,9 +108,8 @@ def test_write_flood_of_one_tenant_refuses_no_write_of_another():
         assert not poll_until(lambda: cluster.send(1, "PUT", f"{path}/1?tenant=other", {}).status == 429, 15)
 
 
-@pytest.mark.parametrize("version", ["2", "3"])
-def test_page_within_the_response_limit_crosses_the_network(version):
-    with Cluster(2, arguments=("--cores", "2", "--memory-limit", "2GiB", "--hold-cluster-version", version)) as cluster:
+def test_page_within_the_response_limit_crosses_the_network():
+    with Cluster(2, arguments=("--cores", "2", "--memory-limit", "2GiB")) as cluster:
         collection = cluster.create_collection(replicas=1)
         leader = wait_until(lambda: cluster.list_shards(collection)[0]["leader"])
         ids = [f"{index:0200}" for index in range(10_000)]

@@ -143,7 +143,7 @@ def test_first_write_through_a_moved_alias_applies_although_another_alias_used_i
         assert list(cluster.scroll_documents(ALIAS)) == ["1"]
 
 
-@pytest.mark.parametrize(("version", "names"), [("2", ["current"]), ("3", ["old", "current"])])
+@pytest.mark.parametrize(("version", "names"), [("3", ["old", "current"]), ("4", ["old", "current"])])
 def test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move(version, names):
     with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
         for name in ("new", "old"):
@@ -247,7 +247,7 @@ def test_rejection_through_an_alias_does_not_deny_an_earlier_attempt(is_bulk):
         assert codes == ["outcome_unknown", "invalid_request"]
 
 
-def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves_at_version_2():
+def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves():
     def drop_response_and_move_alias(request, forward):
         response = forward(request)
         if response.status != 200:
@@ -256,16 +256,14 @@ def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves_at_versi
         return None
 
     with (
-        Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "2"}) as cluster,
+        Cluster(1) as cluster,
         Proxy(cluster.get_port(1), drop_response_and_move_alias) as proxy,
         Client(proxy.url) as client,
     ):
         cluster.write_bulk(cluster.create_collection("old"), [{"id": "1"}])
         cluster.create_collection("new", dimensions=3)
         cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "old"})
-        with pytest.raises(ApiError) as raised:
-            client.open_collection("current").put("1", vector=[1, 0])
-        assert raised.value.code == "outcome_unknown"
+        assert client.open_collection("current").put("1", vector=[1, 0]).result == "updated"
 
 
 def test_collection_with_the_name_of_a_removed_alias_does_not_inherit_its_keys():

@@ -1,6 +1,6 @@
-"""Rolling upgrades from each earlier release."""
+"""Rolling upgrades from the previous release, and upgrades of older clusters by a restart of all nodes."""
 
-import json
+import signal
 from pathlib import Path
 
 import pytest
@@ -14,9 +14,8 @@ from support.system import BINARY, get_release_binary, run_command, wait_until
 WIDE_INTEGER = 89014103211118510720
 
 
-@pytest.mark.parametrize("version", [1, 2])
-def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
-    with Cluster(binary=get_release_binary(version)) as cluster:
+def test_upgrade_completes_and_keeps_tokens_and_keyed_results():
+    with Cluster(binary=get_release_binary(3)) as cluster:
         collection = cluster.create_collection(shards=3)
         other_collection = cluster.create_collection("articles", shards=1)
         lines = [{"id": str(index), "text": {"body": "new"}} for index in range(800)]
@@ -30,7 +29,6 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
             cluster.replace_binary(node)
         assert send_keyed_bulk() == response
 
-        # The first release writes a row for each patch, and so seals a segment that the later ones lack.
         text = "revision " * 150
         cluster.write_bulk(collection, [{"op": "patch", "id": str(index % 400), "text": text} for index in range(7200)])
         # A purge makes every group checkpoint.
@@ -43,11 +41,10 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results(version):
         assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
 
 
-@pytest.mark.parametrize("version", [1, 2])
-def test_keyed_patches_of_many_documents_apply_once_through_both_releases(version):
-    with Cluster(binary=get_release_binary(version)) as cluster:
+def test_keyed_patches_of_many_documents_apply_once_through_both_releases():
+    with Cluster(binary=get_release_binary(3)) as cluster:
         collection = cluster.create_collection(shards=1)
-        # The second release ends an entry after about 3,600 of these patches, and this one after 2,048.
+        # An entry ends after 2,048 of these patches.
         cluster.write_bulk(collection, [{"id": str(index), "text": "new".ljust(2000)} for index in range(5000)])
         cluster.replace_binary(1)
         body = encode_lines({"op": "patch", "id": str(index), "text": "patched"} for index in range(5000))
@@ -66,30 +63,6 @@ def test_keyed_patches_of_many_documents_apply_once_through_both_releases(versio
                 1, "POST", f"{collection}/mget", {"ids": list(range(5000)), "timeout_ms": 30_000}
             )
             assert [document["version"] for document in page["documents"]] == [item["version"] for item in items]
-
-
-def test_keyed_patch_of_named_fields_has_one_result_through_both_releases():
-    with Cluster(binary=get_release_binary(1)) as cluster:
-        collection = cluster.create_collection(shards=1)
-        cluster.write_bulk(collection, [{"id": "1", "text": {"body": "new"}}])
-        cluster.replace_binary(1)
-        patch = {"text": {"body": "patched"}}
-
-        def send_keyed(node, key, method="PATCH", path="documents/1", body=patch):
-            def send():
-                return cluster.send(node, method, f"{collection}/{path}", body, headers={"Idempotency-Key": key})
-
-            return wait_until(lambda: (response := send()).status < 500 and response)
-
-        assert send_keyed(2, "applied").require_success() == send_keyed(1, "applied").body
-        assert send_keyed(1, "refused").code == "invalid_request"
-        for node in (1, 2):
-            response = send_keyed(node, "bulk", "POST", "bulk", encode_lines([{"op": "patch", "id": "1", **patch}]))
-            assert response.body["items"][0]["error"]["code"] == "invalid_request"
-        for node in (2, 3):
-            cluster.replace_binary(node)
-        cluster.wait_until_upgraded()
-        assert send_keyed(1, "refused").require_success() == send_keyed(2, "refused").body
 
 
 def test_repeated_reindex_request_sets_the_rate_after_the_upgrade():
@@ -127,12 +100,13 @@ def test_repeated_deletions_do_not_read_a_file_of_versions_for_each_line():
 
 
 def test_time_with_a_small_negative_offset_equals_itself_in_a_segment_of_version_2():
-    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version=2")) as cluster:
+    with Cluster(1, binary=get_release_binary(2)) as cluster:
         collection = cluster.create_collection()
         metadata = {"date": "Mon, 01 Jan 2024 10:00:00 -0030"}
         cluster.write_bulk(collection, [{"id": str(index), "metadata": metadata} for index in range(20_000)])
         cluster.write_bulk(collection, [{"op": "delete", "id": "0"}])
         cluster.send_checked(1, "POST", f"{collection}/purge")
+        cluster.upgrade_all_nodes()
         request = {"filter": metadata, "timeout_ms": 20_000}
         assert cluster.send_checked(1, "POST", f"{collection}/count", request)["count"] == 19_999
 
@@ -178,69 +152,70 @@ def test_deletion_is_refused_if_it_depends_on_an_integer_that_the_first_release_
         assert list(cluster.scroll_documents(collection)) == ["rounded"]
 
 
-@pytest.mark.parametrize("line", [{"id": "a/../b"}, {"id": "2", "text": {"body": None}}])
-def test_keyed_retry_of_a_line_that_only_one_release_accepts_returns_the_first_result(line):
-    with Cluster(1, binary=get_release_binary(1)) as cluster:
-        request = (1, "POST", f"{cluster.create_collection(shards=1)}/bulk", encode_lines([{"id": "1"}, line]))
-        expected = cluster.send_checked(*request, headers={"Idempotency-Key": "key"})
-        cluster.replace_binary(1)
-        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == 3)
-        assert cluster.send(*request, headers={"Idempotency-Key": "key"}).body == expected
+def check_no_client_is_served(cluster, collection, version):
+    wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
+    for request in (("PUT", f"{collection}/documents/2", {}), ("POST", f"{collection}/count", {}), ("GET", collection)):
+        response = cluster.send(1, *request)
+        assert response.code == "no_quorum" and "cluster version is below 3" in response.error["message"], response
+    health = cluster.get_health()
+    assert health["status"] == "red" and "upgrade_required" in [reason["code"] for reason in health["reasons"]]
+    assert cluster.send(1, "GET", "/ready").status == 503
 
 
-def list_outcomes(response):
-    return [item.get("error", {}).get("code") or item for item in response.body.get("items", [response.body])]
+@pytest.mark.parametrize(("version", "remedy"), [(1, "drain"), (2, "drain"), (1, "replace"), (2, "recover")])
+def test_old_cluster_serves_no_client_while_a_lost_member_keeps_its_version_from_rising(version, remedy):
+    with Cluster(4 if remedy == "drain" else 3, binary=get_release_binary(version)) as cluster:
+        collection = cluster.create_collection(shards=4)
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        cluster.stop_all_nodes()
+        cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
+        lost_nodes = [2, 3] if remedy == "recover" else [3]
+        for node in set(cluster.nodes) - set(lost_nodes):
+            cluster.start_node(node)
+        check_no_client_is_served(cluster, collection, version)
+
+        if remedy == "recover":
+            cluster.force_recovery(1, lost_nodes)
+        if remedy == "drain":
+            wait_until(lambda: cluster.send(1, "DELETE", "/v1/cluster/nodes/3").status == 200)
+        else:
+            for node in lost_nodes:
+                cluster.erase_directory(node)
+                cluster.start_node(node)
+        cluster.wait_until_upgraded()
+        assert list(cluster.scroll_documents(collection)) == ["1"]
 
 
-@pytest.mark.parametrize("version", [1, 3])
-def test_keyed_retry_returns_the_first_results_although_the_first_release_accepted_other_lines(version):
-    unknown_lines = [
-        {"id": "null", "text": {"body": None}},
-        {"id": 1},
-        {"id": "surrogate", "text": "\ud83d"},
-        {"id": "versioned", "external_version": 1},
-    ]
-    bodies = [[{"id": "a/../b"}], *([{"id": "plain"}, line] for line in [{"id": "c/./d"}, *unknown_lines])]
-    bodies.append([*unknown_lines, *({"id": f"{index}{'/..' * (index % 2)}"} for index in range(100, 200))])
-    with Cluster(1, binary=get_release_binary(1)) as cluster:
-        collection = cluster.create_collection(shards=1)
-        requests = [("POST", f"{collection}/bulk", "\n".join(map(json.dumps, lines)).encode()) for lines in bodies]
-        requests.append(("PUT", f"{collection}/documents/e%2F..%2Ff", {}))
-
-        def send_request(index, key):
-            return list_outcomes(cluster.send(1, *requests[index], headers={"Idempotency-Key": str(key)}))
-
-        expected = [send_request(index, index) for index in range(len(requests))]
-        assert expected[0][0]["result"] == expected[-1][0]["result"] == "created"
-        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = str(version)
-        cluster.replace_binary(1, BINARY)
-        wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
-        documents = cluster.scroll_documents(collection)
-        assert [send_request(index, index) for index in range(len(requests))] == expected
-        # Neither a new key, its repetition nor the key of another body lets a dot segment through.
-        for index, key in [(0, "new"), (0, "new"), (0, 1), (-1, "new"), (-1, "new")]:
-            assert send_request(index, key) == ["invalid_request"]
-        assert send_request(1, 0) == ["idempotency_conflict"]
-        assert cluster.scroll_documents(collection) == documents
+@pytest.mark.parametrize("version", [1, 2])
+def test_single_upgraded_node_of_an_old_cluster_names_the_procedure_and_can_be_rolled_back(version):
+    with Cluster(binary=get_release_binary(version)) as cluster:
+        collection = cluster.create_collection()
+        cluster.stop_node(1, signal.SIGTERM)
+        cluster.binaries[1] = BINARY
+        cluster.start_node(1)
+        wait_until(lambda: "stop all nodes" in cluster.read_log(1))
+        check_no_client_is_served(cluster, collection, version)
+        cluster.write_bulk(collection, [{"id": "1"}], 2)
+        cluster.binaries[1] = get_release_binary(version)
+        cluster.restart_node(1)
+        assert list(cluster.scroll_documents(collection)) == ["1"]
+        assert not list(cluster.get_data_directory(1).glob("quarantine-*"))
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
-def test_keyed_retry_of_an_integer_that_the_first_release_rounded_returns_the_first_result(version):
-    with Cluster(1, binary=get_release_binary(1)) as cluster:
-        collection, content = cluster.create_collection(), {"metadata": {"iccid": WIDE_INTEGER}}
-        requests = [
-            (1, "PUT", f"{collection}/documents/1", content),
-            (1, "POST", f"{collection}/bulk", encode_lines([{"id": "2", **content}])),
-        ]
-        headers = {"Idempotency-Key": "key"}
-        expected = [cluster.send_checked(*request, headers=headers) for request in requests]
-        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = str(version)
-        for binary in [get_release_binary(2), BINARY] if version == 2 else [BINARY]:
-            cluster.replace_binary(1, binary)
-            wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
-        assert [cluster.send(*request, headers=headers).body for request in requests] == expected
-        new_request = (1, "PUT", f"{collection}/documents/3", content)
-        assert cluster.send(*new_request, headers=headers).status == (400 if version == 1 else 200)
-        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
-        cluster.send_checked(*new_request, headers=headers)
-        assert cluster.read_json(f"{collection}/documents/3")["metadata"] == content["metadata"]
+def test_old_cluster_that_is_held_at_version_3_accepts_an_empty_node_of_the_previous_release():
+    with Cluster(binary=get_release_binary(1), environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "3"}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.upgrade_all_nodes()
+        cluster.stop_node(3)
+        cluster.erase_directory(3)
+        cluster.binaries[3] = get_release_binary(3)
+        cluster.start_node(3)
+        cluster.wait_until_ready()
+        assert list(cluster.scroll_documents(collection, 3)) == ["1"]
+
+
+def test_version_below_3_cannot_be_held():
+    result = run_command("node", "--hold-cluster-version=2")
+    assert result.returncode == 2 and "serves no client below cluster version 3" in result.stderr

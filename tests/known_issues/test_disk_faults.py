@@ -9,23 +9,9 @@ from http.client import HTTPConnection
 import pytest
 
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, damage_marker, fill_volume, write_large_documents
+from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, write_large_documents
 from support.requests import encode_json
 from support.system import BINARY, get_release_binary, poll_until
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the earlier releases cannot read a log with two copies")
-@pytest.mark.parametrize("later_write_count", [0, 3])
-def test_only_replica_survives_a_damaged_log_record_at_version_2(later_write_count):
-    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version", "2")) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "text": "acknowledged"}])
-        for _ in range(later_write_count):
-            cluster.write_bulk(collection, [{"id": "2"}])
-        cluster.stop_node(1)
-        damage_marker(cluster, 1, "acknowledged")
-        cluster.start_node(1)
-        assert poll_until(lambda: cluster.read_json(f"{collection}/documents/1"), 8)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="0.1.0 keeps no space for the checkpoint that would shorten its log")

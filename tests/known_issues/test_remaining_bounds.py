@@ -23,18 +23,6 @@ def test_bulk_request_stores_each_edited_document_once(document_count, content, 
         assert len({item["version"] for item in items[::document_count]}) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the first release continues a keyed request only at its 32 parts")
-def test_keyed_entry_of_version_1_patches_at_most_64_documents():
-    with Cluster(1, arguments=("--hold-cluster-version", "1")) as cluster:
-        collection = cluster.create_collection(shards=1)
-        cluster.write_bulk(collection, [{"id": id} for id in range(4096)])
-        body = encode_lines({"op": "patch", "id": id, "text": "edit"} for id in range(4096))
-        response = cluster.send(
-            1, "POST", f"{collection}/bulk?timeout_ms=30000", body, headers={"Idempotency-Key": "1"}
-        )
-        assert len({item["version"] for item in response.require_success()["items"]}) >= 64
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="without a majority nothing is sealed, and all replicas open")
 def test_start_without_a_majority_stays_within_a_lowered_memory_limit():
     with Cluster(2, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:

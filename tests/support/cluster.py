@@ -162,6 +162,13 @@ class Cluster:
         self.binaries[node] = binary
         self.restart_node(node)
 
+    def upgrade_all_nodes(self, binary=BINARY):
+        """Follow the procedure of docs/operations.md for a cluster below version 3."""
+        for node in self.nodes:
+            self.stop_node(node, signal.SIGTERM)
+            self.binaries[node] = binary
+        self.start_all_nodes()
+
     def force_recovery(self, node, lost_nodes):
         request = {"lost_nodes": lost_nodes, "accept_data_loss": True}
         wait_until(lambda: self.send(node, "POST", "/v1/cluster/recovery", request).status == 200)

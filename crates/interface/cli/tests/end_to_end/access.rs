@@ -25,6 +25,10 @@ impl SecureCluster {
     }
 
     pub fn start_with_arguments(node_count: usize, node_arguments: &[&str]) -> Self {
+        Self::start_binary(BINARY.into(), node_count, node_arguments)
+    }
+
+    pub fn start_binary(binary: std::path::PathBuf, node_count: usize, node_arguments: &[&str]) -> Self {
         let credentials = tempfile::tempdir().unwrap();
         let directory = credentials.path().to_str().unwrap();
         run_command(&["create-credentials", directory]).unwrap();
@@ -32,6 +36,7 @@ impl SecureCluster {
         let authority = Certificate::from_pem(read_file("ca.pem").as_bytes()).unwrap();
         let cluster = Self {
             cluster: TestCluster::start_with(node_count, |config| {
+                config.binary = binary;
                 config.node_arguments = vec![format!("--credentials={directory}/node")];
                 config.node_arguments.extend(node_arguments.iter().map(ToString::to_string));
                 config.environment = vec![("RUST_LOG".into(), "info,raftsearch_server=debug".into())];
@@ -241,10 +246,8 @@ fn change_feed_omits_hidden_fields() {
 
 #[test]
 fn backup_key_takes_a_whole_backup_and_changes_nothing() {
-    let cluster = SecureCluster::start_with_arguments(1, &["--hold-cluster-version=1"]);
+    let cluster = SecureCluster::start(1);
     let grant = json!({"actions": ["backup"]});
-    cluster.send(&cluster.admin_key, Method::POST, "/v1/keys", &grant).expect_invalid("cluster version 2");
-    cluster.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
     let tenant_grant = json!({"actions": ["backup"], "tenants": ["acme"]});
     cluster.send(&cluster.admin_key, Method::POST, "/v1/keys", tenant_grant).expect_invalid("`tenants`");
     let key = cluster.create_key(grant);
@@ -340,19 +343,13 @@ fn metrics_report_the_expiry_of_the_http_certificate() {
 }
 
 #[test]
-fn keys_beyond_32_mib_need_version_2_and_survive_checkpoints_and_snapshots() {
-    let mut secure = SecureCluster::start_with_arguments(3, &["--hold-cluster-version=1"]);
+fn keys_beyond_32_mib_survive_checkpoints_and_snapshots() {
+    let mut secure = SecureCluster::start(3);
     secure.load_tickets();
     let tenants: Vec<_> = (0..39).map(|number| format!("long-tenant-{number:088}")).chain(["acme".into()]).collect();
     let grant = json!({"actions": ["search"], "tenants": tenants});
     let first_key = secure.create_key(grant.clone());
-    let create_until_refused = || {
-        let mut replies = (0..10_000).map(|_| secure.send(&secure.admin_key, Method::POST, "/v1/keys", &grant));
-        replies.find(|reply| reply.status != 200).unwrap().expect_invalid("API keys needs cluster version 2");
-    };
-    std::thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(create_until_refused))));
-    secure.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
-    let create_more = || (0..40).for_each(|_| drop(secure.create_key(grant.clone())));
+    let create_more = || (0..540).for_each(|_| drop(secure.create_key(grant.clone())));
     std::thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(create_more))));
     let last_key = secure.create_key(grant.clone());
 

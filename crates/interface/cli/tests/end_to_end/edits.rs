@@ -94,12 +94,11 @@ fn a_refused_edit_changes_nothing() {
     assert_eq!(read_documents(), original);
 }
 
-/// From version 3 on, an entry counts each document once.
+/// An entry counts each document once.
 #[test]
 fn many_appends_to_a_large_document_are_split_into_bounded_entries() {
-    for (version, document_count, entry_line_counts) in [(2, 1, 1..=8), (3, 10, 1..=8), (3, 1, 30..=30)] {
-        let arguments = vec![format!("--hold-cluster-version={version}")];
-        let cluster = TestCluster::start_with(3, |config| config.node_arguments = arguments);
+    for (document_count, entry_line_counts) in [(10, 1..=8), (1, 30..=30)] {
+        let cluster = TestCluster::start(3);
         let collection = create_collection(&cluster);
         let text = format!("{} ", "a".repeat(1023)).repeat(1 << 10);
         for id in 0..document_count {

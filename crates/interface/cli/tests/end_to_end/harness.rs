@@ -1,7 +1,7 @@
 //! Starts clusters and sends requests to them.
 
 use std::ops::{Deref, DerefMut};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_raftsearch");
+pub const LATEST_VERSION: u8 = raftsearch_model::FormatVersion::LATEST as u8;
 /// Long enough for a loaded machine. No test expects it to elapse.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -22,6 +23,19 @@ static HTTP: LazyLock<Client> = LazyLock::new(|| {
     // Without pooling, no request is sent on a connection to a process that a test has killed.
     Client::builder().no_proxy().pool_max_idle_per_host(0).timeout(2 * TIMEOUT).build().unwrap()
 });
+
+/// Returns the binary of the release of format `version`. Without one, it prints that the caller skips its checks.
+pub fn find_release_binary(version: u8) -> Option<PathBuf> {
+    if version == LATEST_VERSION {
+        return Some(BINARY.into());
+    }
+    let variable = format!("RAFTSEARCH_VERSION_{version}_BINARY");
+    let binary = std::env::var_os(&variable).map(PathBuf::from);
+    if binary.is_none() {
+        eprintln!("skipping the checks that need {variable}");
+    }
+    binary
+}
 
 /// A cluster in a temporary directory.
 pub struct TestCluster {
@@ -39,6 +53,18 @@ impl TestCluster {
         let mut config = ClusterConfig::new(BINARY, directory.path(), node_count);
         configure(&mut config);
         Self { cluster: LocalCluster::start(config).unwrap(), _directory: directory }
+    }
+
+    /// Starts one node of the release of format `version`, if [`find_release_binary`] finds it.
+    pub fn start_release(version: u8) -> Option<Self> {
+        find_release_binary(version).map(|binary| Self::start_with(1, |config| config.binary = binary))
+    }
+
+    /// Stops all nodes, and starts them with the binary under test.
+    pub fn upgrade_all_nodes(&mut self) {
+        self.stop_all().unwrap();
+        self.list_nodes().into_iter().for_each(|id| self.set_binary(id, Some(BINARY.as_ref())));
+        self.start_all().unwrap();
     }
 
     /// Returns the three-node cluster, with zones `a`, `b` and `c`, that all tests without faults share.

@@ -61,20 +61,23 @@ fn open_request_ends_with_the_revocation_of_its_key() {
 
 #[test]
 fn bulk_retry_applies_once_across_an_upgrade_and_a_renewed_key() {
-    let cluster = SecureCluster::start_with_arguments(1, &["--hold-cluster-version=2"]);
-    let write_line = |secret: &str, id: &str| {
+    let Some(binary) = find_release_binary(2) else { return };
+    let mut cluster = SecureCluster::start_binary(binary, 1, &[]);
+    let write_line = |cluster: &SecureCluster, secret: &str, id: &str| {
         cluster
             .send(secret, Method::POST, &format!("{TICKETS}/bulk"), json!({"tenant": "acme", "id": id}))
             .expect_success()
     };
-    let create_key = |tenants: &[&str]| cluster.create_key(json!({"actions": ["write"], "tenants": tenants}));
-    let old_secret = create_key(&["acme"]);
-    let first_result = write_line(&old_secret, "1");
-    cluster.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
-    assert_eq!(write_line(&old_secret, "1"), first_result);
-    let first_result = write_line(&create_key(&["acme"]), "2");
+    let create_key = |cluster: &SecureCluster, tenants: &[&str]| {
+        cluster.create_key(json!({"actions": ["write"], "tenants": tenants}))
+    };
+    let old_secret = create_key(&cluster, &["acme"]);
+    let first_result = write_line(&cluster, &old_secret, "1");
+    cluster.cluster.upgrade_all_nodes();
+    assert_eq!(write_line(&cluster, &old_secret, "1"), first_result);
+    let first_result = write_line(&cluster, &create_key(&cluster, &["acme"]), "2");
     assert_eq!(first_result["items"][0]["result"], "created");
-    assert_eq!(write_line(&create_key(&["acme", "globex"]), "2"), first_result);
+    assert_eq!(write_line(&cluster, &create_key(&cluster, &["acme", "globex"]), "2"), first_result);
 }
 
 #[test]
@@ -89,7 +92,8 @@ fn upgrade_does_not_change_the_documents_of_a_key() {
         json!({"k": {"$gt": "2024-01-01T00:00:00Z"}}),
     ];
     for version in [1, 2] {
-        let mut cluster = SecureCluster::start_with_arguments(1, &[&format!("--hold-cluster-version={version}")]);
+        let Some(binary) = find_release_binary(version) else { continue };
+        let mut cluster = SecureCluster::start_binary(binary, 1, &[]);
         let metadata = values.iter().map(|value| json!({"k": value})).chain([json!({})]);
         let lines =
             metadata.enumerate().map(|(id, it)| json!({"tenant": "acme", "id": id.to_string(), "metadata": it}));
@@ -109,7 +113,7 @@ fn upgrade_does_not_change_the_documents_of_a_key() {
             })
         };
         let expected = read_documents(&cluster);
-        cluster.send_as_admin(Method::POST, "/v1/cluster/upgrade", "");
+        cluster.cluster.upgrade_all_nodes();
         assert_eq!(read_documents(&cluster), expected, "version {version}");
         // It writes segments and a checkpoint of the metadata.
         cluster.send_as_admin(Method::POST, &format!("{TICKETS}/purge"), "");

@@ -32,10 +32,9 @@ fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
     metrics.as_str().unwrap().lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0.0)
 }
 
-/// Entries of version 1 have no bound on their work, so these are the entries that a released node could not apply.
 #[test]
 fn small_lines_with_large_targets_are_applied_and_replayed_in_little_memory() {
-    let mut cluster = start_node(&["--hold-cluster-version=1", "--memory-limit=512MiB"]);
+    let mut cluster = start_node(&["--memory-limit=512MiB"]);
     let collection = &cluster.create_collection(json!({"dimensions": 3072, "shards": 1}))[0];
     let many_keys = Value::from_iter((0..80_000).map(|key| (format!("k{key}"), 1)));
     collection.load([
@@ -70,17 +69,15 @@ fn patches_of_many_large_documents_span_entries_and_apply_once() {
 
 #[test]
 fn an_entry_patches_a_bounded_number_of_documents() {
-    for (version, document_count) in [(1, 65), (2, 2049)] {
-        let cluster = start_node(&[&format!("--hold-cluster-version={version}")]);
-        let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
-        collection.load((0..document_count).map(|id| json!({"id": id})));
-        let patches = format_lines((0..document_count).map(|id| json!({"op": "patch", "id": id, "text": "edit"})));
-        let path = format!("/bulk?timeout_ms={}", TIMEOUT.as_millis());
-        let response = collection.send_with_key(Method::POST, &path, "key", &patches).expect_success();
-        assert_eq!(response["errors"], false);
-        assert_ne!(response["items"][0]["version"], response["items"][document_count - 1]["version"]);
-        assert_eq!(collection.send_with_key(Method::POST, &path, "key", &patches).expect_success(), response);
-    }
+    let (cluster, document_count) = (start_node(&[]), 2049);
+    let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 1}))[0];
+    collection.load((0..document_count).map(|id| json!({"id": id})));
+    let patches = format_lines((0..document_count).map(|id| json!({"op": "patch", "id": id, "text": "edit"})));
+    let path = format!("/bulk?timeout_ms={}", TIMEOUT.as_millis());
+    let response = collection.send_with_key(Method::POST, &path, "key", &patches).expect_success();
+    assert_eq!(response["errors"], false);
+    assert_ne!(response["items"][0]["version"], response["items"][document_count - 1]["version"]);
+    assert_eq!(collection.send_with_key(Method::POST, &path, "key", &patches).expect_success(), response);
 }
 
 #[test]

@@ -41,18 +41,6 @@ fn a_patch_merges_text_fields_and_null_removes_one() {
 }
 
 #[test]
-fn a_cluster_of_version_1_refuses_a_patch_or_removal_of_text_fields() {
-    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=1".into()]);
-    let collection = &cluster.create_collection(json!({"dimensions": 2}))[0];
-    collection.load([json!({"id": "1", "text": {"subject": "printer"}})]);
-    collection.patch("/documents/1", json!({"text": {"body": "jam"}})).expect_invalid("version");
-    assert_eq!(collection.get("/documents/1").expect_success()["text"], json!({"subject": "printer"}));
-    collection.patch("/documents/1", json!({"text": {"body": null}})).expect_invalid("version");
-    let response = collection.post("/bulk", json!({"op": "patch", "id": "1", "text": {"body": null}})).expect_success();
-    assert_eq!(response["items"][0]["error"]["code"], "invalid_request");
-}
-
-#[test]
 fn an_integer_stands_for_its_digits_as_an_id_or_a_tenant() {
     let cluster = TestCluster::get_shared();
     let collection = &cluster.create_collection(json!({"dimensions": 2, "multi_tenant": true}))[0];

@@ -2,19 +2,22 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::TestCluster;
+use crate::harness::{LATEST_VERSION, TestCluster};
 
 /// A deletion's text, the documents that it selects, and those that it spares.
 type Case = (&'static str, &'static [&'static str], &'static [&'static str]);
 
 fn check_cases(analyzers: &[&str], options: &Value, cases: &[Case]) {
     let mut failures = Vec::new();
-    for version in 1..=3 {
-        let arguments = vec![format!("--hold-cluster-version={version}")];
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
-        for analyzer in analyzers.iter().filter(|&&analyzer| analyzer != "multilingual" || version > 1) {
+    for version in [1, 2, LATEST_VERSION] {
+        let Some(mut cluster) = TestCluster::start_release(version) else { continue };
+        let analyzers = analyzers.iter().filter(|&&analyzer| analyzer != "multilingual" || version > 1);
+        let collections = Vec::from_iter(analyzers.map(|analyzer| {
             let settings = json!({"dimensions": 1, "shards": 1, "analyzer": analyzer, "multi_tenant": true});
-            let collection = cluster.create_collection(settings).remove(0);
+            (analyzer, cluster.create_collection(settings).remove(0))
+        }));
+        cluster.upgrade_all_nodes();
+        for (analyzer, collection) in collections {
             for (index, &(text, selected, spared)) in cases.iter().enumerate() {
                 let (tenant, texts) = (index.to_string(), [selected, spared].concat());
                 let create_line =

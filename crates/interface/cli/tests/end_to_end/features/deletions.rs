@@ -4,13 +4,13 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::filters::{find_ids, format_days_ago, load_metadata};
-use crate::harness::{TestCluster, generate_tickets};
+use crate::harness::{LATEST_VERSION, TestCluster, generate_tickets};
 
 #[test]
 fn a_deletion_needs_every_word_and_whole_identifiers_in_both_versions() {
-    for arguments in [vec!["--hold-cluster-version=1".into()], Vec::new()] {
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+    for mut cluster in [1, LATEST_VERSION].into_iter().filter_map(TestCluster::start_release) {
         let collection = cluster.create_collection(json!({"dimensions": 1, "analyzer": "english"})).remove(0);
+        cluster.upgrade_all_nodes();
         let texts = [
             "Mail from John.Smith@gmail.com.",
             "Mail from jane.doe@gmail.com",
@@ -40,9 +40,9 @@ fn a_deletion_needs_every_word_and_whole_identifiers_in_both_versions() {
 
 #[test]
 fn a_deletion_needs_identifiers_as_written_in_both_versions() {
-    for arguments in [vec!["--hold-cluster-version=1".into()], Vec::new()] {
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+    for mut cluster in [1, LATEST_VERSION].into_iter().filter_map(TestCluster::start_release) {
         let collection = cluster.create_collection(json!({"dimensions": 1})).remove(0);
+        cluster.upgrade_all_nodes();
         let texts = ["proj-12", "PROJ-1-2", "Müller@x.de", "muller@x.de"];
         collection.load((1..).zip(texts).map(|(id, text)| json!({"id": id.to_string(), "text": text})));
         for (text, remaining_ids) in [("PROJ-12", "2 3 4"), ("müller@x.de", "2 4")] {
@@ -126,12 +126,12 @@ fn a_dry_run_counts_every_match_and_deletes_nothing() {
 }
 
 #[test]
-fn a_filter_deletes_by_the_latest_rules_at_every_cluster_version() {
-    for version in 1..=3 {
-        let arguments = vec![format!("--hold-cluster-version={version}")];
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+fn a_filter_deletes_the_documents_of_every_release_by_the_latest_rules() {
+    for version in [1, 2, LATEST_VERSION] {
+        let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let values = ["2023-06-01", "2023-06", "2024-06-01", "", "03/15/2025", "19.03.2025"];
         let collection = load_metadata(&cluster, json!(values.map(|value| json!({"at": value, "sent": "2023-01-01"}))));
+        cluster.upgrade_all_nodes();
         let preview = |filter| collection.post("/delete_by_query", json!({"filter": filter, "dry_run": true}));
         for (filter, expected_count) in [
             (json!({"deleted_at": {"$ne": null}}), 0),

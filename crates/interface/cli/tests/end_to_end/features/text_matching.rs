@@ -2,13 +2,20 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Resource, TestCluster};
+use crate::harness::{LATEST_VERSION, Resource, TestCluster};
 
 /// Creates a collection whose documents have the ids 1, 2, ... and these `texts`. Earlier ones are nearer to `[1, 0]`.
 fn load_texts(cluster: &TestCluster, analyzer: &str, texts: &[&str]) -> Resource {
     let collection = cluster.create_collection(json!({"dimensions": 2, "shards": 2, "analyzer": analyzer})).remove(0);
     let create_line = |(id, text): (u32, _)| json!({"id": id.to_string(), "text": text, "vector": [1, id], "metadata": {"language": "en"}});
     collection.load((1..).zip(texts).map(create_line));
+    collection
+}
+
+/// Like [`load_texts`]. The collection keeps the analyzer version of the release that `cluster` runs at first.
+fn load_and_upgrade(cluster: &mut TestCluster, analyzer: &str, texts: &[&str]) -> Resource {
+    let collection = load_texts(cluster, analyzer, texts);
+    cluster.upgrade_all_nodes();
     collection
 }
 
@@ -95,11 +102,10 @@ fn a_hit_is_highlighted_in_its_own_language() {
 
 #[test]
 fn synonyms_ignore_accents_and_hyphens_but_not_symbols() {
-    for version in [2, 3] {
-        let arguments = vec![format!("--hold-cluster-version={version}")];
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+    for version in [2, LATEST_VERSION] {
+        let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let texts = ["securite wifi", "protection wlan helpdesk", "cpp", "C++", "csharp", "C#", "USB-C"];
-        let collection = load_texts(&cluster, "french", &texts);
+        let collection = load_and_upgrade(&mut cluster, "french", &texts);
         let rules = [
             ["sécurité", "protection"],
             ["Wi-Fi", "wlan"],
@@ -149,17 +155,17 @@ fn a_phrase_skips_no_character_at_the_end_of_a_run() {
         ("\"3号楼\"*", "7"),
         ("\"เลขที่3 ห้อง\"", "8"),
     ];
-    for version in [2, 3] {
-        let arguments = vec![format!("--hold-cluster-version={version}")];
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
-        check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+    for version in [2, LATEST_VERSION] {
+        let Some(mut cluster) = TestCluster::start_release(version) else { continue };
+        check_ids(&load_and_upgrade(&mut cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
     }
 }
 
 #[test]
 fn a_phrase_skips_no_character_in_segments_of_analyzer_version_2() {
-    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=2".into()]);
+    let Some(mut cluster) = TestCluster::start_release(2) else { return };
     let collection = cluster.create_collection(json!({"dimensions": 1, "shards": 1})).remove(0);
+    cluster.upgrade_all_nodes();
     let texts =
         [json!({"a": "3个月", "b": "份"}), json!({"a": "一个月", "b": "3月5日"}), json!("3月月5"), json!("deleted")];
     collection.load((1..).zip(texts).map(|(id, text): (u32, _)| json!({"id": id.to_string(), "text": text})));
@@ -170,8 +176,9 @@ fn a_phrase_skips_no_character_in_segments_of_analyzer_version_2() {
 
 #[test]
 fn a_space_before_the_last_character_of_a_run_is_optional_under_analyzer_version_2() {
-    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=2".into()]);
-    let collection = load_texts(&cluster, "standard", &["山田花", "山田 花", "山田、菊花", "山田花 ok", "山田菊花"]);
+    let Some(mut cluster) = TestCluster::start_release(2) else { return };
+    let collection =
+        load_and_upgrade(&mut cluster, "standard", &["山田花", "山田 花", "山田、菊花", "山田花 ok", "山田菊花"]);
     check_ids(&collection, json!({"syntax": "simple"}), &[("\"山田 花\"", "1 2 4"), ("\"山田 花 ok\"", "4")]);
 }
 
@@ -186,9 +193,9 @@ fn a_phrase_skips_no_character_in_another_form_under_analyzer_version_2() {
         "月份 3\u{2f49}",
         "ガス 3ｶﾞ",
     ];
-    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--hold-cluster-version=2".into()]);
+    let Some(mut cluster) = TestCluster::start_release(2) else { return };
     let cases = [("\"3月\"", "6"), ("\"3ガ\"", "7")];
-    check_ids(&load_texts(&cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
+    check_ids(&load_and_upgrade(&mut cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
 }
 
 #[test]
@@ -201,10 +208,10 @@ fn a_word_without_spaces_is_found_in_a_longer_or_interrupted_run() {
 
 #[test]
 fn a_labelled_value_is_a_phrase_in_its_field_or_after_its_label() {
-    for version in [2, 3] {
-        let arguments = vec![format!("--hold-cluster-version={version}")];
-        let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments);
+    for version in [2, LATEST_VERSION] {
+        let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let collection = cluster.create_collection(json!({"dimensions": 1})).remove(0);
+        cluster.upgrade_all_nodes();
         collection.load([
             json!({"id": "1", "text": {"Name": "王小红和李小明", "body": "王小明"}}),
             json!({"id": "2", "text": {"Name": "是王小明", "body": "Name:李四"}}),
