@@ -7,7 +7,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 
 | Bug | Expected failure |
 |---|---|
-| Clones without `/sys`, and block-level clones at cluster version 2 | Cases of `test_clones_under_the_device_number_of_their_originals_do_not_replace_them` |
+| Clones without `/sys` | Cases of `test_clones_under_the_device_number_of_their_originals_do_not_replace_them` |
 | The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
 | An entry that a full follower cannot store | `known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion` |
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
@@ -23,11 +23,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
-| At cluster version 2: drained seeds | A case of `test_current_copy_starts_at_another_address` |
-| At cluster version 2: a survivor that is lost during `recover` | `known_issue_recovery_begins_new_epochs_after_a_lost_survivor_and_a_restart_at_version_2` |
 | Under analyzer version 2: CDATA | `known_issue_cdata_is_text_under_analyzer_version_2` |
-| At cluster version 2: a crafted path | A case of `test_path_with_the_hash_of_a_hidden_key_reads_nothing` |
-| At cluster version 2: the causes of a stalled and of a quadratic reindex | `known_issue_a_repeated_import_indexes_its_document_once_at_version_2`, `known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2` |
 
 A bug with several triggers or symptoms has a test for at least one: `offset` pages for a merge, but not for a node's failure, and a reindex on slow disks only for 500 ms.
 
@@ -40,4 +36,3 @@ A bug with several triggers or symptoms has a test for at least one: `offset` pa
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
 | `recover` omits a shard whose node recovered it without an answer | Tested the fixes of `recover` | None was written |
 | Virtual machines that were cloned with their memory | Tested the fix for moved nodes | It takes a virtual machine |
-| At cluster version 2, replicas differ after the second release has trimmed external versions | Fixed that for version 3 | Only that release trims, after 75 minutes of log time and at a moment that depends on its memory |

@@ -277,8 +277,6 @@ class CollectionCalls:
         vector changes only together with `vector` or `remove_vector`.
         """
         edits = {"append": append, "add": add, "remove": remove, "remove_vector": remove_vector or None}
-        # Nodes of the first release refuse these fields, even if they are null.
-        edits = {name: value for name, value in edits.items() if value is not None}
         return self._write("PATCH", id, {"text": text, "vector": vector, "metadata": metadata, **edits}, options)
 
     def _delete(self, id: Identifier, **options: Unpack[WriteOptions]) -> Call[WriteResult]:
@@ -399,23 +397,11 @@ class CollectionCalls:
         """Delete the documents and synonyms of `tenant`, and return how many documents the last attempt deleted."""
         tenant = _require_identifier("tenant", tenant)
         if not is_path_safe(tenant):
-            return self._post_tenant_deletion(tenant)
+            call = self._send("POST", "delete_tenant", _DELETION_TIMEOUT_MS, is_mutation=True, tenant=tenant)
+            return self._record_deletion(call)
         path = f"{self._path}/tenants/{escape_segment('tenant', tenant)}"
         request = Request("DELETE", path, _DELETION_TIMEOUT_MS / 1000, resource="tenant")
         return self._record_deletion(self._cluster.send_mutation(request))
-
-    def _post_tenant_deletion(self, tenant: str) -> Call[int]:
-        call = self._send("POST", "delete_tenant", _DELETION_TIMEOUT_MS, is_mutation=True, tenant=tenant)
-        try:
-            return (yield from self._record_deletion(call))
-        except ApiError as error:
-            if error.code != "not_found":
-                raise
-        # Nodes of format version 2 lack that route.
-        deleted_count = yield from self._delete_by_query(tenant=tenant, filter={})
-        if (yield from self._get_synonyms(tenant=tenant)):
-            yield from self._set_synonyms([], tenant=tenant)
-        return deleted_count
 
     def _list_tenants(self) -> Call[dict[str, int]]:
         """Return the document count of each tenant that has documents."""

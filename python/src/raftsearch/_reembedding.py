@@ -45,7 +45,7 @@ def reembed_documents(
 
     Each write carries the source's version as its `source_version`. A repeated or late write therefore neither
     overwrites a later edit nor brings a deleted document back, even if several copies run at once. External versions
-    are copied unchanged, also those of deleted documents. It needs cluster version 3.
+    are copied unchanged, also those of deleted documents.
 
     Args:
         source: The collection that receives the edits.

@@ -110,6 +110,8 @@ pub enum HealthCode {
     ReplicasDiffer,
     /// A node's write-ahead log is not being truncated.
     WalGrowing,
+    /// The cluster version is below 3, so no client is served.
+    UpgradeRequired,
 }
 
 /// One cause of a cluster's status, or of a refusal to stop a node.

@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::relative_time::is_relative_time;
-
 /// The key that stands for the document's id in a filter or a sort order.
 pub const ID_KEY: &str = "$id";
 
@@ -49,43 +47,6 @@ impl Filter {
     pub fn get_restriction(&self) -> Option<&Self> {
         let Self::And(filters) = self else { return None };
         filters.first().filter(|filter| matches!(filter, Self::Restriction(_)))
-    }
-
-    /// Returns whether the filter is a [`Filter::Versioned`], or a conjunction that begins with one.
-    pub fn is_versioned(&self) -> bool {
-        match self {
-            Self::And(filters) => filters.first().is_some_and(Self::is_versioned),
-            _ => matches!(self, Self::Versioned(..)),
-        }
-    }
-
-    /// Replaces the [`Filter::Versioned`] that [`Filter::is_versioned`] finds with its operand.
-    pub fn remove_version(&mut self) {
-        match self {
-            Self::And(filters) => filters.iter_mut().take(1).for_each(Self::remove_version),
-            Self::Versioned(_, filter) => *self = Self::clone(filter),
-            _ => {}
-        }
-    }
-
-    /// Returns the name of a part of the filter that nodes of format version 1 cannot evaluate.
-    pub fn find_version2_feature(&self) -> Option<&'static str> {
-        match self {
-            Self::And(filters) | Self::Or(filters) => filters.iter().find_map(Self::find_version2_feature),
-            Self::Not(filter) | Self::Versioned(_, filter) | Self::Restriction(filter) => {
-                filter.find_version2_feature()
-            }
-            Self::Id(_) => Some("`$id`"),
-            Self::ElementMatch { .. } => Some("`$elemMatch`"),
-            Self::Condition { predicate: Predicate::Prefix(_), .. } => Some("`$prefix`"),
-            Self::Condition { predicate, .. } => predicate.get_operands().iter().find_map(|operand| match operand {
-                _ if operand.round_wide_integer().is_some() => Some("an integer beyond 64 bits"),
-                Scalar::String(text) if !matches!(predicate, Predicate::In(_)) && is_relative_time(text) => {
-                    Some("a relative time")
-                }
-                _ => None,
-            }),
-        }
     }
 }
 

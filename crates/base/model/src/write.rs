@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Content, DocumentKey, Edit, Error, FormatVersion, LogIndex, Result, Text, Token};
+use crate::{Content, DocumentKey, Edit, Error, LogIndex, Result, Text, Token};
 
 /// The metadata key that holds a document's external version.
 pub const EXTERNAL_VERSION_KEY: &str = "_external_version";
@@ -106,24 +106,6 @@ impl Change {
     pub fn is_delete(&self) -> bool {
         self.get_content().is_none()
     }
-
-    /// Fails if a cluster of `version` cannot apply the change.
-    fn check_version(&self, version: FormatVersion) -> Result<()> {
-        let feature = match self {
-            Self::Edit(edit) if !edit.removed_fields.is_empty() => "removing a field of `text`",
-            Self::Edit(_) => "a patch with `append`, `add`, `remove` or `remove_vector`",
-            Self::Copied { .. } => return version.check_feature(FormatVersion::V3, "`source_version`"),
-            Self::Versioned { .. } => "`external_version`",
-            Self::Patch(Content { text: Some(Text::Fields(_)), .. }) => "a patch of named fields of `text`",
-            Self::Put(content) | Self::Patch(content)
-                if version == FormatVersion::V1 && content.metadata.has_wide_integer() =>
-            {
-                "an integer beyond 64 bits in `metadata`"
-            }
-            _ => return Ok(()),
-        };
-        version.check_feature(FormatVersion::V2, feature)
-    }
 }
 
 /// A write to one document.
@@ -146,10 +128,8 @@ impl Operation {
         Some(rounded)
     }
 
-    /// Fails if a shard would not give the operation its documented meaning in a cluster of `version`. An earlier release
-    /// or a later version may accept what this refuses.
-    pub fn validate_semantics(&self, version: FormatVersion) -> Result<()> {
-        self.change.check_version(version)?;
+    /// Fails if the operation patches `vector` with an empty text and no `if_version`, which a shard would accept.
+    pub fn check_vector_patch(&self) -> Result<()> {
         let (content, appended_text) = match &self.change {
             Change::Patch(content) => (content, None),
             Change::Edit(edit) if edit.removed_fields.is_empty() => (&edit.content, edit.appended_text.as_ref()),

@@ -194,7 +194,7 @@ fn an_empty_text_does_not_let_a_vector_change_without_if_version() {
     let is_accepted = |fields: &str, if_version| {
         let change = decode_patch(format!(r#"{{"vector": [1], {fields}}}"#).as_bytes()).unwrap();
         let operation = Operation { key: DocumentKey::new("", "1"), change, if_version };
-        operation.validate_semantics(raftsearch_model::FormatVersion::LATEST).is_ok()
+        operation.check_vector_patch().is_ok()
     };
     for fields in
         [r#""text": {}"#, r#""append": {}"#, r#""append": {"a": null}"#, r#""append": {"a": ""}"#, r#""append": """#]

@@ -65,7 +65,6 @@ impl KeyLease {
 /// What a node knows of revocations and members.
 #[derive(Default, Serialize, Deserialize)]
 struct LeaseVote {
-    /// Releases before version 3 send only this.
     #[serde(with = "postcard::fixint::le")]
     revocation_index: LogIndex,
     /// The version of the metadata group's target, which every join and removal raises.
@@ -73,26 +72,11 @@ struct LeaseVote {
     is_voter: bool,
 }
 
-impl LeaseVote {
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        match bytes.try_into() {
-            Ok(index) => Some(Self { revocation_index: LogIndex::from_le_bytes(index), ..Self::default() }),
-            Err(_) => postcard::from_bytes(bytes).ok(),
-        }
-    }
-}
-
 fn register_service(lease: &Arc<KeyLease>) {
     let weak_lease = Arc::downgrade(lease);
     lease.member.multiraft.get_transport().register_service(REVOCATION_SERVICE, move |request| {
         let Some(vote) = weak_lease.upgrade().map(|lease| lease.create_vote()) else { return };
-        // An earlier release sends an empty request, and counts every index that it receives as a vote.
-        let response = match (request.payload.is_empty(), vote.is_voter) {
-            (false, _) => postcard::to_stdvec(&vote).expect("a vote has a known length"),
-            (true, true) => vote.revocation_index.to_le_bytes().to_vec(),
-            (true, false) => Vec::new(),
-        };
-        request.responder.respond(&response);
+        request.responder.respond(&postcard::to_stdvec(&vote).expect("a vote has a known length"));
     });
 }
 
@@ -220,10 +204,9 @@ impl KeyLease {
             if node == self.member.config.id {
                 return Some((node, self.create_vote()));
             }
-            let request: &[u8] = if self.member.supports_version_3(node) { &[1] } else { &[] };
             let call =
-                self.member.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, request, deadline);
-            Some((node, LeaseVote::decode(&call.await.ok()?)?))
+                self.member.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &[1], deadline);
+            Some((node, postcard::from_bytes(&call.await.ok()?).ok()?))
         });
         join_all(calls).await.into_iter().flatten().collect()
     }

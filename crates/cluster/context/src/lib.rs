@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicBool;
 use raftsearch_admission::Admission;
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{FormatVersion, LogIndex, NodeId};
+use raftsearch_model::{FormatVersion, LogIndex};
 use raftsearch_multiraft::MultiRaft;
 use raftsearch_runtime::Runtime;
 
@@ -47,8 +47,8 @@ pub struct MemberContext {
 }
 
 impl MemberContext {
-    /// Returns whether the release that `peer` ran at its last handshake supports version 3, whatever the cluster version.
-    pub fn supports_version_3(&self, peer: NodeId) -> bool {
-        self.multiraft.get_identity().get_peer_version(peer) >= Some(FormatVersion::V3.into())
+    /// Returns whether the cluster is known to have reached [`FormatVersion::OLDEST_SERVED`].
+    pub fn serves_clients(&self) -> bool {
+        self.catalog.get_cluster_version() >= FormatVersion::OLDEST_SERVED
     }
 }

@@ -36,11 +36,7 @@ impl MemberContext {
     ) -> Result<Result<Outcome>> {
         let entry = command.encode_at(self.catalog.get_state().version);
         let (route, action) = (&self.metadata_route, LeaderAction::Propose(entry));
-        let may_retry = || {
-            *is_unresolved = true;
-            command.is_repeatable()
-        };
-        let reply = self.coordinator.call_leader_with_retry_check(route, action, deadline, may_retry).await;
+        let reply = self.coordinator.call_leader_with_callback(route, action, deadline, || *is_unresolved = true).await;
         let reply = reply.map_err(|failure| failure.into_error("the metadata group"))?;
         let create_error =
             |cause: String| Error::new(ErrorCode::OutcomeUnknown, format!("the change was committed, but {cause}"));

@@ -2,15 +2,13 @@
 //!
 //! The lines of one shard are one log entry, unless the throttle's budget is smaller than that entry. They are then
 //! committed in parts, one after another, because applying a large entry takes a core of each replica for too long.
-//! From format version 2 on, a shard also ends an entry at a bound on its work, and the next part begins there.
+//! A shard also ends an entry at a bound on its work, and the next part begins there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{
-    Change, Content, Error, ErrorCode, FormatVersion, Operation, Result, ShardId, WriteOptions, WriteResult,
-};
+use raftsearch_model::{Error, ErrorCode, Operation, Result, ShardId, WriteOptions, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
     Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes, create_placeholder,
@@ -27,8 +25,6 @@ const MAX_PART_COUNT: usize = 32;
 const MAX_ENTRY_OPERATIONS: usize = 32 << 10;
 /// The work of an entry omits the names of the fields that its patches copy, which take up to 19 KiB for each document.
 const MAX_PATCHED_DOCUMENTS: usize = 2048;
-/// An entry of version 1 has no bound on its work, and a document may have 5 MiB.
-const MAX_VERSION_1_PATCHED_DOCUMENTS: usize = 64;
 /// A request with less time may not have enough for one commit after another.
 const MIN_SPLITTING_TIME: Duration = Duration::from_secs(2);
 
@@ -38,8 +34,6 @@ struct BulkWrite<'a> {
     routes: &'a CollectionRoutes,
     idempotency_key: Option<RequestKey<'a>>,
     is_throttled: bool,
-    /// Whether a vector for each line would fit one entry.
-    has_room_for_vectors: bool,
     start: Instant,
     deadline: Instant,
 }
@@ -91,17 +85,7 @@ impl Coordinator {
     ) -> Vec<Result<WriteResult>> {
         let is_throttled = line_numbers.len() > MAX_UNTHROTTLED_OPERATIONS && !routes.generation.is_retired;
         let start = self.runtime.now();
-        let has_room_for_vectors =
-            line_numbers.len() * routes.settings.dimensions as usize * size_of::<f32>() <= MAX_ENTRY_WORK_BYTES;
-        let write = &BulkWrite {
-            coordinator: self,
-            routes,
-            idempotency_key,
-            is_throttled,
-            has_room_for_vectors,
-            start,
-            deadline,
-        };
+        let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
         let mut results = Vec::with_capacity(line_numbers.len());
         let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
         for &line in line_numbers {
@@ -120,7 +104,7 @@ impl Coordinator {
             }
         }
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
-            let results = write.write_or_repeat_batch(shard, &operations, &lines).await;
+            let results = write.write_batch(shard, &operations, &lines).await;
             lines.into_iter().zip(results)
         });
         results.extend(join_all(writes).await.into_iter().flatten());
@@ -159,35 +143,16 @@ fn create_shard_key(key: &str, last_line: &Operation) -> String {
 }
 
 impl BulkWrite<'_> {
-    /// Like [`BulkWrite::write_batch`], but also continues a request in which release 0.1.0 has rounded integers beyond 64 bits.
-    /// The idempotency key is then in use, so any other request gets a conflict for the rounded lines too.
-    async fn write_or_repeat_batch(
-        &self,
-        shard: ShardId,
-        lines: &[&Operation],
-        line_numbers: &[usize],
-    ) -> Vec<Result<WriteResult>> {
-        let results = self.write_batch(shard, lines, line_numbers).await;
-        let is_conflict = results[0].as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
-        if !is_conflict || lines.iter().all(|line| line.round_wide_integers().is_none()) {
-            return results;
-        }
-        let rounded = Vec::from_iter(lines.iter().map(|line| line.round_wide_integers()));
-        let lines = Vec::from_iter(rounded.iter().zip(lines).map(|(rounded, line)| rounded.as_ref().unwrap_or(line)));
-        self.write_batch(shard, &lines, line_numbers).await
-    }
-
-    /// Returns the result of each of the `lines` of `shard`. Which of them [`Operation::validate_semantics`] refuses may differ
-    /// between the attempts of one idempotency key, so those count in the fingerprint and become placeholders.
+    /// Returns the result of each of the `lines` of `shard`. Those that [`Operation::check_vector_patch`] refuses count
+    /// in the fingerprint and become placeholders, as in the attempts that release 0.3.0 coordinates.
     async fn write_batch(
         &self,
         shard: ShardId,
         lines: &[&Operation],
         line_numbers: &[usize],
     ) -> Vec<Result<WriteResult>> {
-        let version = self.coordinator.get_cluster_version();
         let refusals = Vec::from_iter(lines.iter().enumerate().filter_map(|(index, line)| {
-            Some((index, line.validate_semantics(version).err()?, self.replace_line(line)))
+            Some((index, line.check_vector_patch().err()?, create_placeholder(&line.key)))
         }));
         let (mut operations, mut results) = (lines.to_vec(), Vec::with_capacity(lines.len()));
         refusals.iter().for_each(|(index, _, placeholder)| operations[*index] = placeholder);
@@ -201,17 +166,6 @@ impl BulkWrite<'_> {
             }
         }
         results
-    }
-
-    /// Returns an operation without effect for a refused `line`. Every release reports a patch of only the vector as invalid,
-    /// whereas an earlier one reports the general placeholder as a version conflict.
-    fn replace_line(&self, line: &Operation) -> Operation {
-        if !(self.has_room_for_vectors && matches!(line.change, Change::Patch(_))) {
-            return create_placeholder(&line.key);
-        }
-        let content =
-            Content { vector: Some(vec![0.0; self.routes.settings.dimensions as usize]), ..Content::default() };
-        Operation { key: line.key.clone(), change: Change::Patch(content), if_version: None }
     }
 
     /// Appends the result of each operation to `results`, or returns the error of all that have none yet. `fingerprint`
@@ -235,15 +189,8 @@ impl BulkWrite<'_> {
         while results.len() < total_count {
             let offset = results.len();
             let mut end = if is_split || offset > 0 { total_count.min(offset + part_size) } else { total_count };
-            if coordinator.get_cluster_version() > FormatVersion::V1 {
-                end = offset + count_fitting_operations(&operations[offset..end], routes.settings.dimensions);
-                end = offset + limit_patched_documents(&operations[offset..end], MAX_PATCHED_DOCUMENTS);
-            } else if let count = limit_patched_documents(&operations[offset..end], MAX_VERSION_1_PATCHED_DOCUMENTS)
-                && offset + count < end
-            {
-                // The first release can continue a keyed request only at the start of a part.
-                end = end.min(offset + if self.idempotency_key.is_some() { part_size } else { count });
-            }
+            end = offset + count_fitting_operations(&operations[offset..end], routes.settings.dimensions);
+            end = offset + limit_patched_documents(&operations[offset..end], MAX_PATCHED_DOCUMENTS);
             let identity = self.idempotency_key.map(|key| {
                 let mut get_fingerprint = || *fingerprint.get_or_insert_with(|| compute_fingerprint(&operations));
                 let scope = match offset {

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
-    FeedHistory, FeedPosition, FeedStart, FormatVersion, LogIndex, Result, ShardChanges, ShardId,
+    FeedHistory, FeedPosition, FeedStart, LogIndex, Result, ShardChanges, ShardId,
 };
 use raftsearch_runtime::{Instant, MemoryUse};
 
@@ -32,16 +32,13 @@ impl Coordinator {
         request: &ChangesRequest,
         deadline: Instant,
     ) -> Result<ChangesPage> {
-        self.get_cluster_version().check_feature(FormatVersion::V2, "the change feed")?;
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
         self.wait_for_feed_support(routes, deadline).await?;
         let mut read_indexes = self.get_all_read_indexes(routes, deadline).await?;
-        if self.get_cluster_version() >= FormatVersion::V3 || !cursor.histories.is_empty() {
-            cursor.histories.resize(cursor.positions.len(), FeedHistory::default());
-        }
+        cursor.histories.resize(cursor.positions.len(), FeedHistory::default());
         for (shard, (position, &read_index)) in cursor.positions.iter_mut().zip(&read_indexes).enumerate() {
-            let index_offset = cursor.histories.get(shard).map_or(0, |history| history.index_offset);
+            let index_offset = cursor.histories[shard].index_offset;
             if request.start == FeedStart::Now {
                 *position = FeedPosition::after_version(read_index);
             } else if *position == FeedPosition::default() {
@@ -74,9 +71,8 @@ impl Coordinator {
         })?;
         let _memory = self.runtime.memory.charge(MemoryUse::Searches, MAX_PAGE_BYTES as u64);
         let last_call_time = compute_midpoint(self.runtime.now());
-        let version = self.get_cluster_version().max(FormatVersion::V2);
-        let filter = request.filter.as_ref().map(|filter| self.resolve_filter(filter, version)).transpose()?;
-        let document_filter = filter.as_ref().map(|filter| DocumentFilter::new(filter, version));
+        let filter = request.filter.as_ref().map(|filter| self.resolve_filter(filter)).transpose()?;
+        let document_filter = filter.as_ref().map(|filter| DocumentFilter::new(filter, self.get_cluster_version()));
         let (mut changes, mut byte_count) = (Vec::new(), 0);
         let mut called_shards = BTreeSet::new();
         // A replica counts hidden bytes, so the page must not show where its replies end. With hidden fields, it reads each
@@ -103,7 +99,7 @@ impl Coordinator {
                     include_vector: request.include_vector,
                     include_deletions: request.include_deletions,
                 };
-                let history = cursor.histories.get(shard as usize).copied();
+                let history = cursor.histories[shard as usize];
                 self.continue_history(routes, shard, query, history, read_indexes[shard as usize], deadline)
             });
             for (&shard, reply) in shards.iter().zip(join_all(calls).await) {
@@ -129,7 +125,7 @@ impl Coordinator {
                 if hides_fields && is_full && filter.is_some() {
                     rewind_to_last_change(&mut reply, &mut history, cursor.positions[shard as usize].start);
                 }
-                cursor.histories.get_mut(shard as usize).into_iter().for_each(|stored| *stored = history);
+                cursor.histories[shard as usize] = history;
                 cursor.positions[shard as usize] = reply.next;
                 // A position past the read index is not enough: an earlier write may be superseded by a later one.
                 queue.extend((!reply.is_complete).then_some(shard));
@@ -146,7 +142,7 @@ impl Coordinator {
         Ok(ChangesPage { changes, cursor, has_more: !queue.is_empty() })
     }
 
-    /// Returns the next changes of `shard` from a replica that has applied `minimum_index`. It needs cluster version 2.
+    /// Returns the next changes of `shard` from a replica that has applied `minimum_index`.
     pub async fn read_shard_changes(
         &self,
         routes: &CollectionRoutes,

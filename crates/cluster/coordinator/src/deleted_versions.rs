@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, MAX_IMPORTED_VERSIONS, Result, ShardId, VersionPage,
+    ChangesRequest, DocumentKey, ExportedVersion, MAX_IMPORTED_VERSIONS, Result, ShardId, VersionPage,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, decode_output};
@@ -12,8 +12,6 @@ use raftsearch_shard::{Command, DeletedVersion, decode_output};
 use crate::changes::open_cursor;
 use crate::protocol::{LeaderAction, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
-
-const FEATURE: &str = "copying the external versions of deleted documents";
 
 impl Coordinator {
     /// Returns the page of versions that the `start` and the `tenant` of `request` select.
@@ -23,7 +21,6 @@ impl Coordinator {
         request: &ChangesRequest,
         deadline: Instant,
     ) -> Result<VersionPage> {
-        self.get_cluster_version().check_feature(FormatVersion::V3, FEATURE)?;
         let mut cursor = open_cursor(routes, request)?;
         let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
         let now = self.runtime.now();
@@ -51,7 +48,6 @@ impl Coordinator {
         versions: &[ExportedVersion],
         deadline: Instant,
     ) -> Result<()> {
-        self.get_cluster_version().check_feature(FormatVersion::V3, FEATURE)?;
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for &version in versions {
             let shard = DocumentKey::compute_shard_of_hash(version.key_hash, routes.settings.shards);

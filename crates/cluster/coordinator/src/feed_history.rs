@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use raftsearch_model::{
-    ChangeQuery, FeedCursor, FeedHistory, FeedPosition, FormatVersion, HashedToken, HistoryHash, LogIndex, Result,
-    ShardChanges, ShardId, Token,
+    ChangeQuery, FeedCursor, FeedHistory, FeedPosition, HashedToken, HistoryHash, LogIndex, Result, ShardChanges,
+    ShardId, Token,
 };
 use raftsearch_runtime::Instant;
 
@@ -21,16 +21,10 @@ impl Coordinator {
         routes: &CollectionRoutes,
         shard: ShardId,
         query: ChangeQuery,
-        history: Option<FeedHistory>,
+        history: FeedHistory,
         minimum_index: LogIndex,
         deadline: Instant,
     ) -> Result<(ShardChanges, FeedHistory)> {
-        let Some(history) = history else {
-            return Ok((
-                self.read_shard_changes(routes, shard, query, minimum_index, deadline).await?,
-                FeedHistory::default(),
-            ));
-        };
         let history_index = query.after.get_minimum_index().saturating_add(history.index_offset);
         let minimum_index = minimum_index.max(history_index);
         let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
@@ -48,9 +42,6 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<()> {
         let FeedCursor { positions, histories, .. } = cursor;
-        if histories.is_empty() {
-            return Ok(());
-        }
         let find_hash = async |shard: ShardId| -> Result<HistoryHash> {
             let (position, cache) = (positions[shard as usize], &routes.shards[shard as usize].history_hash);
             let (index, cached) = (position.version, *cache.lock());
@@ -73,7 +64,7 @@ impl Coordinator {
     }
 
     /// Returns `tokens` with their hashes, unless a shard's log contradicts one of `expected` or `routes` has not issued
-    /// it. In both lists, it skips the tokens of replaced shards, and below cluster version 3 all.
+    /// it. In both lists, it skips the tokens of replaced shards.
     pub async fn hash_tokens(
         &self,
         routes: &CollectionRoutes,
@@ -81,9 +72,6 @@ impl Coordinator {
         expected: &[HashedToken],
         deadline: Instant,
     ) -> Result<Vec<HashedToken>> {
-        if self.get_cluster_version() < FormatVersion::V3 {
-            return Ok(Vec::new());
-        }
         if let Some(unknown) = expected.iter().find(|it| !routes.has_issued(&it.token)) {
             return Err(create_recovery_error(&unknown.token));
         }

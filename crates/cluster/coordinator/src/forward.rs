@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use metrics::{Counter, counter};
 use raftsearch_admission::Credits;
-use raftsearch_model::{Error, ErrorCode, Filter, FormatVersion, NodeId, Result, SearchRequest, SearchResponse};
+use raftsearch_model::{Error, ErrorCode, NodeId, Result, SearchRequest, SearchResponse};
 use raftsearch_runtime::{BoxFuture, Instant};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
@@ -61,12 +61,7 @@ impl Coordinator {
     ) -> Result<SearchResponse> {
         let now = self.runtime.now();
         let is_cheap = request.get_page_end() <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
-        let needs_version_3 =
-            || routes.find_synonyms(request).is_some() || request.filter.as_ref().is_some_and(Filter::is_versioned);
-        let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always)
-            && deadline - now >= MIN_REMAINING_TIME
-            && (self.get_cluster_version() >= FormatVersion::V3 || !needs_version_3())
-            && self.get_cluster_version() >= FormatVersion::V2;
+        let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always) && deadline - now >= MIN_REMAINING_TIME;
         let batch = match is_suitable.then(|| self.choose_owner(routes, now)).flatten() {
             None => None,
             Some((owner, slot)) if owner == self.node_id => Some(self.slots.schedule_search(slot, now)),

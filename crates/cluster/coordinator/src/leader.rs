@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 use raftsearch_shard::is_lookup_entry;
 use smallvec::SmallVec;
@@ -81,16 +81,16 @@ impl Coordinator {
         action: LeaderAction,
         deadline: Instant,
     ) -> Result<LeaderReply, LeaderFailure> {
-        self.call_leader_with_retry_check(route, action, deadline, || true).await
+        self.call_leader_with_callback(route, action, deadline, || ()).await
     }
 
-    /// Like [`Coordinator::call_leader`], but asks `may_retry` after each attempt whose outcome is unknown.
-    pub async fn call_leader_with_retry_check(
+    /// Like [`Coordinator::call_leader`], but calls `on_unknown_outcome` after each attempt whose outcome is unknown.
+    pub async fn call_leader_with_callback(
         &self,
         route: &GroupRoute,
         action: LeaderAction,
         deadline: Instant,
-        mut may_retry: impl FnMut() -> bool,
+        mut on_unknown_outcome: impl FnMut(),
     ) -> Result<LeaderReply, LeaderFailure> {
         // A lookup changes no document, so it fails as a read does, whatever became of its earlier attempts.
         let is_proposal = matches!(&action, LeaderAction::Propose(entry) if !is_lookup_entry(entry));
@@ -143,8 +143,8 @@ impl Coordinator {
                     asked.extend(route.get_placement().nodes.iter().copied());
                 }
                 Refusal::NoQuorum | Refusal::Overloaded | Refusal::DiskFull => {}
-                Refusal::Unknown if !may_retry() => break LeaderFailure::Unknown,
                 Refusal::Unknown => {
+                    on_unknown_outcome();
                     is_unresolved |= is_proposal;
                     may_have_leader = true;
                     attempt_timeout = attempt_timeout.saturating_mul(2);
@@ -223,9 +223,7 @@ impl Coordinator {
     ) -> Result<Response, CallError> {
         match self.attempt_call(group, node, action.clone(), deadline).await {
             Ok(Response::Leader(Err(Refusal::NotLeader(Some(leader)))))
-                if node != self.node_id
-                    && !self.cluster.is_node_alive(leader)
-                    && self.cluster.get_version() >= FormatVersion::V3 =>
+                if node != self.node_id && !self.cluster.is_node_alive(leader) =>
             {
                 let request = Request::Relay { leader, group, action: action.clone() };
                 self.supervise_call(node, request, deadline, || false).await

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use futures::future::join_all;
-use raftsearch_model::{FormatVersion, NodeId, SearchRequest, ShardId};
+use raftsearch_model::{NodeId, SearchRequest, ShardId};
 use raftsearch_runtime::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -73,11 +73,7 @@ impl PageGroupings {
 }
 
 /// Returns the hash that all pages of `request` share, if their order depends on the grouping.
-pub(crate) fn hash_paged_search(
-    routes: &CollectionRoutes,
-    request: &SearchRequest,
-    version: FormatVersion,
-) -> Option<u64> {
+pub(crate) fn hash_paged_search(routes: &CollectionRoutes, request: &SearchRequest) -> Option<u64> {
     (request.has_vector_ranking() && !request.exact && !request.is_sorted()).then(|| {
         let inputs = [
             request.tenant.as_bytes(),
@@ -86,10 +82,6 @@ pub(crate) fn hash_paged_search(
             bytemuck::cast_slice(request.vector.as_deref().unwrap_or_default()),
         ];
         let hash = inputs.into_iter().fold(routes.first_group, |seed, bytes| xxh3_64_with_seed(bytes, seed));
-        // All nodes must compute the same hash, and those of version 2 omit the options.
-        if version < FormatVersion::V3 {
-            return hash;
-        }
         // A forwarded page has resolved weights and synonyms, and must have the hash of one that is not forwarded.
         let mut text_options = request.text_options.clone();
         text_options.field_weights.get_or_insert_with(|| routes.settings.field_weights.clone());
@@ -115,9 +107,6 @@ impl Coordinator {
         search_hash: u64,
         deadline: Instant,
     ) -> Option<Vec<Assignment>> {
-        if self.get_cluster_version() < FormatVersion::V2 {
-            return None;
-        }
         let now = self.runtime.now();
         let (mut nodes, deadline) =
             (routes.get_cover(now).nodes.clone(), now + GROUPING_TIMEOUT.min((deadline - now) / 8));

@@ -1,7 +1,7 @@
 //! Removes deleted documents from every node's disk.
 
 use futures::future::join_all;
-use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result};
+use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, Result};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::Command;
 
@@ -24,10 +24,7 @@ impl Coordinator {
         retired_results.into_iter().filter(|result| !is_fenced(result)).try_for_each(|result| result.map(drop))?;
         let indexes = indexes?;
         // Readers of the change feed have had the first round to read the deletions that precede it.
-        let create_command = |shard: usize| match self.get_cluster_version() {
-            FormatVersion::V1 => Command::Purge,
-            _ => Command::EraseKeys { last_version: indexes[shard] },
-        };
+        let create_command = |shard: usize| Command::EraseKeys { last_version: indexes[shard] };
         self.run_purge_round(routes, nodes, create_command, true, deadline).await.map(drop)
     }
 

@@ -1,11 +1,11 @@
 //! Commits entries in shards.
 
 use futures::future::join_all;
-use raftsearch_model::{Change, Error, ErrorCode, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{Error, ErrorCode, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
-    AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, create_placeholder, decode_output,
-    encode_keyed_write, encode_lookup,
+    AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, decode_output, encode_keyed_write,
+    encode_lookup,
 };
 
 use crate::protocol::LeaderAction;
@@ -29,15 +29,8 @@ impl Coordinator {
         idempotency_key: Option<RequestKey<'_>>,
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
-        let write = async |routes| match idempotency_key {
-            Some(key) if matches!(operation.change, Change::Patch(_)) || operation.round_wide_integers().is_some() => {
-                Box::pin(self.write_keyed_patch(routes, &operation, key, deadline)).await
-            }
-            _ => {
-                operation.validate_semantics(self.get_cluster_version())?;
-                self.write_document(routes, &operation, idempotency_key, deadline).await
-            }
-        };
+        operation.check_vector_patch()?;
+        let write = |routes| self.write_document(routes, &operation, idempotency_key, deadline);
         // A retry of a write from before a reindex or an alias's move gets the result that the old shard remembers.
         let retired_routes = routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some());
         for retired in retired_routes.filter(|retired| retired.settings.check_operation(&operation).is_ok()) {
@@ -48,36 +41,6 @@ impl Coordinator {
         }
         routes.settings.check_operation(&operation)?;
         write(routes).await
-    }
-
-    /// An earlier release may have applied a `patch` that [`Operation::validate_semantics`] refuses, and its retry must get that
-    /// result. A placeholder shows whether `key` is in use, and otherwise takes it, so that the refusal stays true. A patch
-    /// that is accepted later then uses a second key. `patch` may also be a put with an integer beyond 64 bits.
-    async fn write_keyed_patch(
-        &self,
-        routes: &CollectionRoutes,
-        patch: &Operation,
-        key: RequestKey<'_>,
-        deadline: Instant,
-    ) -> Result<Result<WriteResult>> {
-        let is_conflict =
-            |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::IdempotencyConflict);
-        let check = patch.validate_semantics(self.get_cluster_version());
-        if check.is_ok() {
-            let result = self.write_document(routes, patch, Some(key), deadline).await;
-            if !is_conflict(&result) {
-                return result;
-            }
-        }
-        let probe = self.write_document(routes, &create_placeholder(&patch.key), Some(key), deadline).await;
-        let rounded = patch.round_wide_integers();
-        if (check.is_err() || rounded.is_some()) && is_conflict(&probe) {
-            return self.write_document(routes, rounded.as_ref().unwrap_or(patch), Some(key), deadline).await;
-        }
-        probe.and(check)?;
-        // No header has a NUL.
-        let text = &format!("{}\0", key.text);
-        self.write_document(routes, patch, Some(RequestKey { text, ..key }), deadline).await
     }
 
     async fn write_document(

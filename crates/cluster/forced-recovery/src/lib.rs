@@ -76,7 +76,7 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
             Ok(0)
         }
         Call::ExtendRecord(addition) => {
-            service.record_store.extend_record(&addition, service.member.catalog.get_cluster_version()).await;
+            service.record_store.extend_record(&addition).await;
             Ok(0)
         }
         Call::Recover { group, epoch } => {
@@ -110,9 +110,7 @@ async fn call_node(service: &RecoveryService, node: NodeId, call: Call, deadline
     if node == service.member.config.id {
         return service.member.runtime.timeout_at(deadline, handle_call(service, call)).await.ok();
     }
-    let is_supported = !matches!(call, Call::GetProgress | Call::Discard(..) | Call::ExtendRecord(_))
-        || service.member.supports_version_3(node);
-    if !is_supported || !service.member.multiraft.is_node_alive(node) {
+    if !service.member.multiraft.is_node_alive(node) {
         return None;
     }
     // The cluster version of this node may be outdated, and only the tagged encoding has all of a peer's metadata.
@@ -151,7 +149,7 @@ async fn create_plan(service: &RecoveryService, request: &RecoveryRequest, deadl
         }
         // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
         let is_decided = |node: &NodeId| match inventories.contains_key(node) {
-            true => progresses.contains_key(node) || !service.member.supports_version_3(*node),
+            true => progresses.contains_key(node),
             false => service.member.multiraft.get_identity().is_peer_unreachable(*node),
         };
         if service.member.runtime.now() < deadline

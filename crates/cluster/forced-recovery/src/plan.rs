@@ -39,7 +39,6 @@ struct Planner<'a> {
     state: &'a ClusterState,
     /// The nodes that answered.
     inventories: &'a BTreeMap<NodeId, Inventory>,
-    /// It lacks the nodes that run an earlier release.
     progresses: &'a BTreeMap<NodeId, Progress>,
 }
 
@@ -128,10 +127,7 @@ pub(super) fn plan_recovery(
         {
             plan.discards.push((step.node, Call::Discard(group, replica.replica)));
         }
-        // An earlier release knows no such call, and commits the retirement only after the recovery.
-        if progresses.contains_key(&step.node) {
-            preserve_retirement(&restored_state, call);
-        }
+        preserve_retirement(&restored_state, call);
     }
     Ok(plan)
 }

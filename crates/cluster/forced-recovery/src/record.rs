@@ -1,4 +1,4 @@
-//! Keeps a node's [`RecoveryRecord`], in memory and from version 3 on in a file.
+//! Keeps a node's [`RecoveryRecord`], in memory and in a file.
 //!
 //! The metadata cannot hold it: a recovery replaces that too, and at first by a single replica.
 
@@ -43,11 +43,8 @@ impl RecordStore {
     }
 
     /// Adds `addition` to the record, and waits up to [`WRITE_TIMEOUT`] until it is durable.
-    pub(super) async fn extend_record(self: &Arc<Self>, addition: &RecoveryRecord, cluster_version: FormatVersion) {
+    pub(super) async fn extend_record(self: &Arc<Self>, addition: &RecoveryRecord) {
         self.record.lock().merge(addition);
-        if cluster_version < FormatVersion::V3 {
-            return;
-        }
         let write = async {
             let (guard, store) = (self.write_lock.clone().lock_owned().await, self.clone());
             let job = move || {

@@ -172,11 +172,6 @@ impl Command {
         }
     }
 
-    /// Returns whether a duplicate of the entry can undo no later change.
-    pub fn is_repeatable(&self) -> bool {
-        !matches!(self, Self::Reindex(ReindexCommand::SetRate(..)))
-    }
-
     /// Returns the lowest cluster version that has the command.
     fn get_required_version(&self) -> FormatVersion {
         match self {

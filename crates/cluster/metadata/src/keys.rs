@@ -3,12 +3,9 @@
 use std::sync::Arc;
 
 use raftsearch_model::limits::{MAX_KEYS, check_limit};
-use raftsearch_model::{ApiKey, Error, ErrorCode, FormatVersion, LogIndex, Result};
+use raftsearch_model::{ApiKey, Error, ErrorCode, LogIndex, Result};
 
 use crate::{ClusterState, Outcome};
-
-/// A checkpoint of version 1 holds at most 32 MiB. This leaves room for collections.
-const MAX_VERSION_1_STATE_BYTES: usize = 31 << 20;
 
 impl ClusterState {
     /// Stores `key`. A proposal from before the last revocation is outdated: it might bring a revoked key back.
@@ -47,17 +44,6 @@ impl ClusterState {
                 Arc::make_mut(key).grant.earlier_version = Some(version);
             }
         }
-    }
-
-    /// Fails if the state has no room for another key. Only version 1 has such a limit.
-    pub fn check_key_capacity(&self) -> Result<()> {
-        if self.version > FormatVersion::V1 || self.encode().len() < MAX_VERSION_1_STATE_BYTES {
-            return Ok(());
-        }
-        self.version.check_feature(
-            FormatVersion::V2,
-            format_args!("storing over {MAX_VERSION_1_STATE_BYTES} bytes of API keys"),
-        )
     }
 
     /// Fails unless the key `id` exists.

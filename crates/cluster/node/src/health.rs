@@ -11,7 +11,7 @@ use raftsearch_context::has_disputed_results;
 use raftsearch_metadata::{ClusterState, Liveness, plan_metadata_voters};
 use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
-use raftsearch_protocol::health::{NodeReport, ReplicaHealth, decode_reply, encode_reply, get_request};
+use raftsearch_protocol::health::{NodeReport, REQUEST, ReplicaHealth, decode_reply, encode_reply};
 use raftsearch_protocol::services::HEALTH_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
@@ -37,6 +37,8 @@ pub(crate) struct HealthSnapshot {
     state: Arc<ClusterState>,
     /// Whether `state` is known to be current.
     is_synced: bool,
+    /// See [`Member::serves_clients`].
+    serves_clients: bool,
     reports: BTreeMap<NodeId, NodeReport>,
     /// It has the same nodes as `reports`.
     problems: BTreeMap<NodeId, NodeProblems>,
@@ -47,7 +49,7 @@ pub(crate) fn register_service(member: &Arc<Member>) {
     member.multiraft.get_transport().register_service(HEALTH_SERVICE, move |request| {
         let Some(member) = weak_member.upgrade() else { return };
         let multiraft = &member.multiraft;
-        if let Ok(reply) = encode_reply(&request.payload, &create_report(multiraft), &multiraft.get_problems()) {
+        if let Ok(reply) = encode_reply(&create_report(multiraft), &multiraft.get_problems()) {
             request.responder.respond(&reply);
         }
     });
@@ -89,17 +91,16 @@ impl HealthSnapshot {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
         let start_time = member.runtime.now();
         let deadline = start_time + REPORT_TIMEOUT;
-        let request = get_request(member.catalog.get_cluster_version());
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
                 return Some((node, (create_report(multiraft), multiraft.get_problems())));
             }
-            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, request, deadline).await;
+            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, REQUEST, deadline).await;
             Some((node, decode_reply(&reply.ok()?).ok()?))
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
-        Self { start_time, state, is_synced, reports, problems }
+        Self { start_time, state, is_synced, serves_clients: member.serves_clients(), reports, problems }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -157,8 +158,15 @@ impl HealthSnapshot {
             );
             reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
         }
+        if !self.serves_clients {
+            let message = crate::upgrade::UPGRADE_REQUIRED_CAUSE.into();
+            reasons.push(HealthReason { code: HealthCode::UpgradeRequired, message });
+        }
         let statuses = reasons.iter().map(|reason| match reason.code {
-            HealthCode::Halted | HealthCode::NoLeader | HealthCode::NoWritableMajority => HealthStatus::Red,
+            HealthCode::Halted
+            | HealthCode::NoLeader
+            | HealthCode::NoWritableMajority
+            | HealthCode::UpgradeRequired => HealthStatus::Red,
             HealthCode::ApplyStalled if self.has_stalled_leader() => HealthStatus::Red,
             _ => HealthStatus::Yellow,
         });

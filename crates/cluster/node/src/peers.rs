@@ -11,7 +11,7 @@ use raftsearch_coordinator::{CallError, Cluster};
 use raftsearch_metadata::Phase;
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
 use raftsearch_multiraft::GroupId;
-use raftsearch_protocol::services::{REGISTRATION_SERVICE, get_coordinator_service};
+use raftsearch_protocol::services::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
 use raftsearch_protocol::{
     CallTimes, ForwardCall, LeaderAction, Request, Response, SearchCall, decode_message, encode_message,
 };
@@ -43,28 +43,23 @@ impl Cluster for Peers {
             return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, times.deadline).await) });
         }
         let lane = select_lane(&request);
-        let version = self.get_version();
-        let Some(payload) = encode_message(version, &request) else {
-            tracing::error!("a request cannot be encoded at version {version}");
-            return Box::pin(async { Err(CallError::NotSent) });
-        };
-        let (transport, service_id) = (service.multiraft.get_transport(), get_coordinator_service(version));
+        let (transport, payload) = (service.multiraft.get_transport(), encode_message(&request));
         let earlier_pin = match request {
             Request::Search(SearchCall { pin, .. }) => pin,
             Request::Forward(_) | Request::ForwardAfter(..) => None,
             _ => {
-                let call = transport.call_within(node, lane, service_id, &payload, times);
-                return Box::pin(async move {
-                    decode_response(&service.runtime, version, call.await.map_err(convert_error)?).await
-                });
+                let call = transport.call_within(node, lane, COORDINATOR_SERVICE, &payload, times);
+                return Box::pin(
+                    async move { decode_response(&service.runtime, call.await.map_err(convert_error)?).await },
+                );
             }
         };
-        let call = transport.call_with_lease(node, lane, service_id, &payload, times);
+        let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, times);
         Box::pin(async move {
             let (payload, lease) = call.await.map_err(convert_error)?;
             // The peer may need the views of the earlier call until it has answered.
             drop(earlier_pin);
-            let mut response = decode_response(&service.runtime, version, payload).await?;
+            let mut response = decode_response(&service.runtime, payload).await?;
             if let Response::Search(reply) = &mut response {
                 reply.pin.lease = Some(Arc::new(lease));
             }
@@ -141,9 +136,9 @@ fn convert_error(error: raftsearch_transport::CallError) -> CallError {
     }
 }
 
-async fn decode_response(runtime: &Runtime, version: FormatVersion, payload: Bytes) -> Result<Response, CallError> {
+async fn decode_response(runtime: &Runtime, payload: Bytes) -> Result<Response, CallError> {
     let byte_count = payload.len();
-    let decode = move || decode_message(version, &payload).ok_or(CallError::NoResponse);
+    let decode = move || decode_message(&payload).ok_or(CallError::NoResponse);
     if byte_count <= MAX_INLINE_RESPONSE_BYTES {
         return decode();
     }
@@ -153,16 +148,14 @@ async fn decode_response(runtime: &Runtime, version: FormatVersion, payload: Byt
 
 /// Answers peers. The handlers hold weak references, because the member owns the transport.
 pub(crate) fn register_services(member: &Arc<Member>) {
-    register_coordinator_service(member, FormatVersion::V1);
-    register_coordinator_service(member, FormatVersion::V2);
+    register_coordinator_service(member);
     register_registration_service(member);
 }
 
 /// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old or the response too large.
 async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: Instant) -> Response {
     let entry = member.catalog.snapshot.load().entries.get(&call.collection).cloned();
-    let entry = entry.filter(|entry| !entry.routes.generation.is_closed);
-    let Some(entry) = entry.filter(|_| member.catalog.get_cluster_version() >= FormatVersion::V2) else {
+    let Some(entry) = entry.filter(|entry| !entry.routes.generation.is_closed) else {
         return Response::Overloaded;
     };
     let reply = member.coordinator.serve_forwarded_search(&entry.routes, call, deadline).await;
@@ -170,16 +163,16 @@ async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: I
     if response.estimate_byte_count() > MAX_FORWARDED_RESPONSE_BYTES { Response::TooLarge } else { response }
 }
 
-fn register_coordinator_service(member: &Arc<Member>, version: FormatVersion) {
+fn register_coordinator_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
-    member.multiraft.get_transport().register_service(get_coordinator_service(version), move |call| {
+    member.multiraft.get_transport().register_service(COORDINATOR_SERVICE, move |call| {
         let (Some(member), Some(deadline)) = (weak_member.upgrade(), call.responder.get_deadline()) else { return };
         let service = &member.service;
-        let Some(request) = decode_message(version, &call.payload) else {
-            return tracing::warn!(peer = call.sender, "cannot decode a request of version {version}");
+        let Some(request) = decode_message(&call.payload) else {
+            return tracing::warn!(peer = call.sender, "cannot decode a request");
         };
         let (responder, peer, lane) = (call.responder, call.sender, select_lane(&request));
-        let mut target = ReplyTarget { responder, peer, lane, version, deadline };
+        let mut target = ReplyTarget { responder, peer, lane, deadline };
         // Votes and a few documents cost less than a task would.
         if let Request::Confirm(confirm) = &request
             && confirm.count_documents() <= MAX_INLINE_DOCUMENTS

@@ -21,9 +21,9 @@ use crate::member::Member;
 
 /// A node that does not answer within this time counts as down.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The versions of the first release, which has no service to report them.
-const FIRST_RELEASE: NodeVersions =
-    NodeVersions { supported_version: 1, disk_version: 1, held_version: None, outdated_replicas: 0 };
+/// Why a cluster below [`FormatVersion::OLDEST_SERVED`] refuses a request.
+pub(crate) const UPGRADE_REQUIRED_CAUSE: &str = "the cluster version is below 3, and rises only once every member runs \
+    this release; `raftsearch upgrade` lists the members to start or drain";
 
 /// Who asks for a higher cluster version.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,14 +53,22 @@ impl Member {
         UpgradeStatus { cluster_version, nodes: nodes.collect() }
     }
 
-    /// Raises the cluster to the latest version, or names a node that prevents it.
+    /// Raises the cluster to the latest version, or names a node that prevents it. No node can hold a version below
+    /// [`FormatVersion::OLDEST_SERVED`], so that is a step of its own.
     pub async fn raise_cluster_version(&self, initiator: Initiator, deadline: Instant) -> Result<()> {
-        let version = FormatVersion::LATEST;
+        self.raise_to_version(FormatVersion::OLDEST_SERVED, initiator, deadline).await?;
+        self.raise_to_version(FormatVersion::LATEST, initiator, deadline).await
+    }
+
+    async fn raise_to_version(&self, version: FormatVersion, initiator: Initiator, deadline: Instant) -> Result<()> {
         let check_members = async |disk_version| -> Result<Vec<_>> {
             let replies = self.call_members(UpgradeCall { disk_version }).await;
-            replies.into_iter().map(|(node, reply)| Ok((node, check_reply(node, reply, initiator)?.disk))).collect()
+            replies
+                .into_iter()
+                .map(|(node, reply)| Ok((node, check_reply(node, reply, version.into(), initiator)?.disk)))
+                .collect()
         };
-        if self.catalog.get_state().version == version {
+        if self.catalog.get_state().version >= version {
             return Ok(());
         }
         check_members(None).await?;
@@ -85,9 +93,6 @@ impl Member {
             return None;
         }
         let identity = self.multiraft.get_identity();
-        if identity.get_peer_version(node) == Some(FIRST_RELEASE.supported_version) {
-            return Some(UpgradeReply { disk: identity.get_peer_disk_id(node)?, versions: FIRST_RELEASE });
-        }
         let payload = postcard::to_stdvec(&call).ok()?;
         let reply = identity.get_transport().call(node, Lane::Request, UPGRADE_SERVICE, &payload, deadline).await;
         postcard::from_bytes(&reply.ok()?).ok()
@@ -114,17 +119,16 @@ impl Member {
     }
 }
 
-/// Fails unless `reply` shows that `node` allows the latest version.
-fn check_reply(node: NodeId, reply: Option<UpgradeReply>, initiator: Initiator) -> Result<UpgradeReply> {
-    let latest = u8::from(FormatVersion::LATEST);
+/// Fails unless `reply` shows that `node` allows `version`.
+fn check_reply(node: NodeId, reply: Option<UpgradeReply>, version: u8, initiator: Initiator) -> Result<UpgradeReply> {
     let create_error = |code, cause: &str| {
-        Error::new(code, format!("the cluster version cannot rise to {latest}: node {node} {cause}"))
+        Error::new(code, format!("the cluster version cannot rise to {version}: node {node} {cause}"))
     };
     let reply = reply.ok_or_else(|| create_error(ErrorCode::NoQuorum, "does not answer; start it or drain it"))?;
-    if reply.versions.supported_version < latest {
+    if reply.versions.supported_version < version {
         return Err(create_error(ErrorCode::InvalidRequest, "runs an earlier release"));
     }
-    if initiator == Initiator::Controller && reply.versions.held_version.is_some_and(|held| held < latest) {
+    if initiator == Initiator::Controller && reply.versions.held_version.is_some_and(|held| held < version) {
         return Err(create_error(ErrorCode::InvalidRequest, "has --hold-cluster-version"));
     }
     Ok(reply)

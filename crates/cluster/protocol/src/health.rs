@@ -3,20 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::NodeId;
 use raftsearch_multiraft::{Configuration, GroupId, NodeProblems, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-/// Asks for [`NodeProblems`] after the [`NodeReport`]. A node of version 1 ignores the request's content.
-pub const PROBLEMS_REQUEST: &[u8] = &[1];
-/// Also asks for [`NodeReport::live_peers`] and [`NodeReport::relayed_peers`] after the [`NodeProblems`].
-/// It needs version 3.
-const PEERS_REQUEST: &[u8] = &[2];
-
-/// Returns the request for all that every member of a cluster at `version` reports.
-pub fn get_request(version: FormatVersion) -> &'static [u8] {
-    if version >= FormatVersion::V3 { PEERS_REQUEST } else { PROBLEMS_REQUEST }
-}
+/// The only request. Release 0.3.0 answers any other with a shorter reply.
+pub const REQUEST: &[u8] = &[2];
 
 /// The health of one replica.
 #[derive(Serialize, Deserialize)]
@@ -38,7 +30,7 @@ pub struct NodeReport {
     pub is_disk_full: bool,
     /// The node's replicas.
     pub replicas: BTreeMap<GroupId, ReplicaHealth>,
-    /// The peers with which the node exchanges frames, or `None` below version 3.
+    /// The peers with which the node exchanges frames. It is never `None`, which only the encoding has.
     #[serde(skip)]
     pub live_peers: Option<BTreeSet<NodeId>>,
     /// The peers that the node has dialed through a relay.
@@ -46,26 +38,13 @@ pub struct NodeReport {
     pub relayed_peers: BTreeSet<NodeId>,
 }
 
-/// Returns the response to `request`.
-pub fn encode_reply(request: &[u8], report: &NodeReport, problems: &NodeProblems) -> postcard::Result<Vec<u8>> {
-    let reply = postcard::to_stdvec(report)?;
-    match request {
-        PROBLEMS_REQUEST => postcard::to_extend(problems, reply),
-        PEERS_REQUEST => postcard::to_extend(&(problems, &report.live_peers, &report.relayed_peers), reply),
-        _ => Ok(reply),
-    }
+/// Returns the response to [`REQUEST`].
+pub fn encode_reply(report: &NodeReport, problems: &NodeProblems) -> postcard::Result<Vec<u8>> {
+    postcard::to_stdvec(&(report, problems, &report.live_peers, &report.relayed_peers))
 }
 
-/// Decodes the result of [`encode_reply`]. A node of version 1 reports no problems.
+/// Decodes the result of [`encode_reply`].
 pub fn decode_reply(reply: &[u8]) -> postcard::Result<(NodeReport, NodeProblems)> {
-    match postcard::take_from_bytes(reply)? {
-        (report, []) => Ok((report, NodeProblems::default())),
-        (report, remainder) => match postcard::take_from_bytes(remainder)? {
-            (problems, []) => Ok((report, problems)),
-            (problems, peers) => {
-                let (live_peers, relayed_peers) = postcard::from_bytes(peers)?;
-                Ok((NodeReport { live_peers, relayed_peers, ..report }, problems))
-            }
-        },
-    }
+    let (report, problems, live_peers, relayed_peers) = postcard::from_bytes(reply)?;
+    Ok((NodeReport { live_peers, relayed_peers, ..report }, problems))
 }

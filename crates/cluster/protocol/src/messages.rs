@@ -49,13 +49,13 @@ pub enum Request {
         /// If false, the node only waits for its rewrites.
         is_final: bool,
     },
-    /// Has the owner of a time slot coordinate a search. Version 1 lacks it.
+    /// Has the owner of a time slot coordinate a search.
     Forward(Box<ForwardCall>),
-    /// Reads a page of one replica's changes. Version 1 lacks it.
+    /// Reads a page of one replica's changes.
     Changes(ChangesCall),
-    /// Asks how the node last grouped the shards of the search with this hash. Version 1 lacks it.
+    /// Asks how the node last grouped the shards of the search with this hash.
     FindGrouping(u64),
-    /// Reads a page of the external versions of one replica's deletions. It needs version 3.
+    /// Reads a page of the external versions of one replica's deletions.
     DeletedVersions {
         /// The collection's first group.
         collection: u64,
@@ -66,9 +66,9 @@ pub enum Request {
         /// The log index after which the page begins.
         after: LogIndex,
     },
-    /// Like [`Request::Forward`], if the owner has applied the metadata through this log index. It needs version 3.
+    /// Like [`Request::Forward`], if the owner has applied the metadata through this log index.
     ForwardAfter(Box<ForwardCall>, LogIndex),
-    /// Passes a [`Request::Leader`] on to a node that the caller cannot reach, and has its response. It needs version 3.
+    /// Passes a [`Request::Leader`] on to a node that the caller cannot reach, and has its response.
     Relay {
         /// The recipient.
         leader: NodeId,
@@ -77,7 +77,7 @@ pub enum Request {
         /// What the leader does.
         action: LeaderAction,
     },
-    /// Like [`Request::Changes`], and also asks for the history's hash at this log index. It needs version 3.
+    /// Like [`Request::Changes`], and also asks for the history's hash at this log index.
     ChangesWithHistory(ChangesCall, LogIndex),
 }
 
@@ -102,14 +102,14 @@ pub enum Response {
     Overloaded,
     /// The requested documents exceed the size of a response, or the search exceeds its memory limit.
     TooLarge,
-    /// The response to [`Request::Forward`]. Version 1 lacks it.
+    /// The response to [`Request::Forward`].
     Forward(Box<ForwardReply>),
-    /// The response to [`Request::Changes`], or `None` if the node has no view to read. Version 1 lacks it.
+    /// The response to [`Request::Changes`], or `None` if the node has no view to read.
     Changes(Option<Result<ShardChanges, FeedExpiry>>),
-    /// The response to [`Request::FindGrouping`]. Version 1 lacks it.
+    /// The response to [`Request::FindGrouping`].
     FindGrouping(Option<PageGrouping>),
     /// The response to [`Request::DeletedVersions`] with the last log index that it covers, or `None` if the node has no
-    /// view to read. It needs version 3.
+    /// view to read.
     DeletedVersions(Option<(Vec<ExportedVersion>, LogIndex)>),
     /// The response to [`Request::ChangesWithHistory`]: the changes, the requested hash, and the history of the next position.
     ChangesWithHistory(Option<Result<(ShardChanges, HistoryHash, FeedHistory), FeedExpiry>>),
@@ -261,7 +261,7 @@ pub struct ConfirmCall {
     pub tenant: CompactString,
     /// The validations.
     pub checks: Vec<Check>,
-    /// The search's second tenant. With it, all ids of the call are qualified ids. Version 1 lacks it.
+    /// The search's second tenant. With it, all ids of the call are qualified ids.
     pub shared_tenant: Option<String>,
 }
 
@@ -375,7 +375,7 @@ pub enum LeaderAction {
     /// Reads a document linearizably.
     Get(DocumentKey),
     /// Returns what a retired shard remembers of the write in this entry, and never applies it. Any replica answers.
-    /// Version 1 lacks it.
+    ///
     FindOutput(Bytes),
 }
 

@@ -1,5 +1,4 @@
-//! The messages of [`crate::services::RECOVERY_SERVICE`]. Only peers that support version 3 get [`Call::GetProgress`],
-//! [`Call::Discard`] and [`Call::ExtendRecord`].
+//! The messages of [`crate::services::RECOVERY_SERVICE`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

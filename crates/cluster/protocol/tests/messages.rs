@@ -1,4 +1,4 @@
-//! Pins the bytes of every request and response of format version 1.
+//! Pins the bytes of every request and response.
 
 mod version_2;
 mod version_3;
@@ -7,20 +7,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_columns::FacetCounts;
-use raftsearch_fixture::assert_encodings;
 use raftsearch_index::{
     Candidate, Candidates, Extension, KeywordCandidate, KeywordQuery, Neighbor, Query, RowAddress, SortQuery,
     Statistics, Summary, TenantQuery, VectorQuery,
 };
 use raftsearch_model::{
-    Content, Cursor, Direction, Document, DocumentKey, ExportedDocuments, Filter,
-    FormatVersion::{V1, V2},
-    Metadata, Predicate, Scalar, SortField, Text,
+    Content, Cursor, Direction, Document, DocumentKey, ExportedDocuments, Filter, Metadata, Predicate, Scalar,
+    SortField, Text,
 };
 use raftsearch_protocol::*;
 use raftsearch_textquery::{Clause, Role, TermPattern, TextQuery};
 
-const FIXTURES: &str = include_str!("../fixtures/messages-1.hex");
 const PIN: Pin = Pin { expiry: 1 << 40, id: 301, lease: None };
 const ROW: RowAddress = RowAddress { source: 3, row: 70_000 };
 const VOTES: [Vote; 4] = [
@@ -230,32 +227,20 @@ fn create_responses() -> Vec<Response> {
 }
 
 #[test]
-fn requests_keep_their_bytes() {
-    let encode = |request: &Request| encode_message(V1, request).unwrap();
-    assert_encodings(FIXTURES, "request", create_requests(), encode, |bytes| decode_message(V1, bytes).unwrap());
-}
-
-#[test]
-fn responses_keep_their_bytes() {
-    let encode = |response: &Response| encode_message(V1, response).unwrap();
-    assert_encodings(FIXTURES, "response", create_responses(), encode, |bytes| decode_message(V1, bytes).unwrap());
-}
-
-#[test]
-fn version_2_carries_everything_that_version_1_does() {
+fn decoded_messages_have_the_same_encoding() {
     for request in create_requests() {
-        let decoded: Request = decode_message(V2, &encode_message(V2, &request).unwrap()).unwrap();
-        assert_eq!(encode_message(V1, &decoded), encode_message(V1, &request));
+        let decoded: Request = decode_message(&encode_message(&request)).unwrap();
+        assert_eq!(encode_message(&decoded), encode_message(&request));
     }
     for response in create_responses() {
-        let decoded: Response = decode_message(V2, &encode_message(V2, &response).unwrap()).unwrap();
-        assert_eq!(encode_message(V1, &decoded), encode_message(V1, &response));
+        let decoded: Response = decode_message(&encode_message(&response)).unwrap();
+        assert_eq!(encode_message(&decoded), encode_message(&response));
     }
 }
 
 #[test]
 fn truncated_requests_are_refused() {
-    for bytes in create_requests().iter().map(|request| encode_message(V1, request).unwrap()) {
-        assert!((0..bytes.len()).all(|length| decode_message::<Request>(V1, &bytes[..length]).is_none()));
+    for bytes in create_requests().iter().map(encode_message) {
+        assert!((0..bytes.len()).all(|length| decode_message::<Request>(&bytes[..length]).is_none()));
     }
 }

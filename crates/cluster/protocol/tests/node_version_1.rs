@@ -104,14 +104,8 @@ fn create_state() -> ClusterState {
 
 #[test]
 fn services_keep_their_ids() {
-    let ids = [
-        get_coordinator_service(FormatVersion::V1),
-        REGISTRATION_SERVICE,
-        RECOVERY_SERVICE,
-        HEALTH_SERVICE,
-        REVOCATION_SERVICE,
-    ];
-    assert_eq!(ids, [16, 17, 24, 25, 26]);
+    let ids = [COORDINATOR_SERVICE, REGISTRATION_SERVICE, RECOVERY_SERVICE, HEALTH_SERVICE, REVOCATION_SERVICE];
+    assert_eq!(ids, [18, 17, 24, 25, 26]);
 }
 
 #[test]

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use raftsearch_context::{LocalReplica, LocalReplicas};
 use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
 use raftsearch_index::{Candidates, HitLocation, RowAddress, View, prefetch_hits};
-use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Document, DocumentKey, FormatVersion, LogIndex, ShardId, get_epoch};
+use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_shard::may_write_key;
@@ -29,13 +28,8 @@ struct RequestedDocument<'a> {
     max_version: LogIndex,
 }
 
-/// Returns the documents that `call` asks for, or `None` if they exceed `max_bytes`.
-fn fetch_documents(
-    replicas: &LocalReplicas,
-    pins: &PinTable,
-    call: &ConfirmCall,
-    max_bytes: usize,
-) -> Option<Vec<Option<Document>>> {
+/// Returns the documents that `call` asks for, or `None` if they exceed [`MAX_REPLY_BYTES`].
+fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Option<Vec<Option<Document>>> {
     let pinned_views: Vec<_> = call.fetches.iter().map(|fetch| pins.get_views(&fetch.pin)).collect();
     let checks = call.checks.iter().filter(|check| check.returns_documents);
     let checked_views: Vec<_> = checks.clone().map(|check| find_checked_view(replicas, check)).collect();
@@ -66,7 +60,7 @@ fn fetch_documents(
         let document = result.ok().flatten().filter(|document| document.version <= max_version);
         let document_bytes = document.as_ref().map_or(0, Document::estimate_byte_count);
         byte_count += document_bytes;
-        if byte_count > max_bytes || should_stop(500 + document_bytes) {
+        if byte_count > MAX_REPLY_BYTES || should_stop(500 + document_bytes) {
             return None;
         }
         documents.push(document);
@@ -82,14 +76,9 @@ fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View
 }
 
 impl Service {
-    /// The coordinator of an earlier release fails a search whose documents exceed one reply.
-    fn get_reply_limit(&self) -> usize {
-        if self.catalog.get_cluster_version() >= FormatVersion::V3 { MAX_REPLY_BYTES } else { MAX_RESPONSE_BYTES }
-    }
-
     /// Answers `call` on the calling thread, unless that takes more than a time slice.
     pub fn try_confirm_hits(&self, call: &ConfirmCall, deadline: Instant) -> Option<Response> {
-        let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call, self.get_reply_limit());
+        let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call);
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
         Some(runner.try_inline(confirm)?.unwrap_or(Response::Dropped))
     }
@@ -99,29 +88,21 @@ impl Service {
             return Ok(response);
         }
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
-        let (replicas, pins, max_bytes) =
-            (self.get_replicas(call.collection)?, self.pins.clone(), self.get_reply_limit());
+        let (replicas, pins) = (self.get_replicas(call.collection)?, self.pins.clone());
         // A batch is reserved by its recipient, whose earlier batches may fill the share.
-        let input_bytes = (max_bytes > MAX_REPLY_BYTES).then_some(0);
-        let result =
-            Box::pin(runner.offload(input_bytes, move || build_reply(&replicas, &pins, &call, max_bytes))).await;
+        let result = Box::pin(runner.offload(None, move || build_reply(&replicas, &pins, &call))).await;
         result.unwrap_or_else(|error| Ok(describe_execution_error(error)))
     }
 }
 
-fn build_reply(
-    replicas: &LocalReplicas,
-    pins: &PinTable,
-    call: &ConfirmCall,
-    max_bytes: usize,
-) -> Result<Response, DroppedError> {
+fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Response, DroppedError> {
     let checks = call.checks.iter().take_while(|check| !should_stop(100 * check.ids.len()));
     let votes = checks.map(|check| match replicas.find_replica(check.shard) {
         Some(replica) => cast_vote(replica, call, check),
         None => Ok(Vote::Abstain),
     });
     let votes = votes.collect::<Result<_, _>>()?;
-    let documents = fetch_documents(replicas, pins, call, max_bytes);
+    let documents = fetch_documents(replicas, pins, call);
     Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::NodeId;
 use raftsearch_protocol::{Response, encode_message};
 use raftsearch_runtime::{HashMap, Instant, MemoryUse, Pool};
 use raftsearch_transport::{Lane, MAX_MESSAGE_BYTES, Responder};
@@ -35,8 +35,6 @@ pub struct ReplyTarget {
     pub peer: NodeId,
     /// The lane of the call.
     pub lane: Lane,
-    /// The version of the request's encoding.
-    pub version: FormatVersion,
     /// When the caller stops waiting.
     pub deadline: Instant,
 }
@@ -87,10 +85,9 @@ impl ReplyTarget {
     }
 
     fn send_response(self, response: &Response) {
-        match encode_message(self.version, response) {
-            Some(payload) if payload.len() > MAX_MESSAGE_BYTES => self.send_response(&Response::TooLarge),
-            Some(payload) => self.responder.respond(&payload),
-            None => tracing::error!("a response cannot be encoded at version {}", self.version),
+        match encode_message(response) {
+            payload if payload.len() > MAX_MESSAGE_BYTES => self.send_response(&Response::TooLarge),
+            payload => self.responder.respond(&payload),
         }
     }
 }

@@ -18,14 +18,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.connection.create_client(INTERACTIVE_RETRY_TIMEOUT)?;
     let result = if arguments.finish { client.finish_upgrade().await } else { client.get_upgrade_status().await };
-    let status = match result {
-        Err(error) if error.get_code() == Some(raftsearch_model::ErrorCode::NotFound) => {
-            anyhow::bail!(
-                "the node runs the first release, so the cluster is at version 1; pass the --url of an upgraded node"
-            )
-        }
-        result => result?,
-    };
+    let status = result?;
     let header = ["NODE", "SUPPORTED VERSION", "DISK VERSION", "HELD VERSION", "OUTDATED REPLICAS"];
     print_line(format_table(header, status.nodes.iter().map(format_row)))?;
     Ok(print_line(format_args!("\nThe cluster is at version {}.", status.cluster_version))?)

@@ -10,9 +10,8 @@ use hyper::Method;
 use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_SCAN_TIMEOUT, TenantListJson};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
-    ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, ErrorCode, ExportedVersion, Filter,
-    MAX_IMPORTED_VERSIONS, SearchRequest, SynonymPage, SynonymSet, TenantSynonyms, VersionExportRequest, VersionImport,
-    VersionPage,
+    ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, ExportedVersion, MAX_IMPORTED_VERSIONS,
+    SearchRequest, SynonymPage, SynonymSet, TenantSynonyms, VersionExportRequest, VersionImport, VersionPage,
 };
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -82,23 +81,8 @@ impl Collection {
             false => (Method::POST, format!("delete_tenant?tenant={}", escape(tenant))),
         };
         let request = Request::new(method, format!("{}/{route}", self.path), Vec::new(), DEFAULT_DELETION_TIMEOUT);
-        match self.send_request(request, true, json::decode_deletion).await {
-            Err(error) if !is_in_path && error.get_code() == Some(ErrorCode::NotFound) => {
-                self.delete_tenant_by_query(tenant).await
-            }
-            result => result.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied())),
-        }
-    }
-
-    /// Nodes of format version 2 lack the route `delete_tenant`.
-    async fn delete_tenant_by_query(&self, tenant: &str) -> Result<Deletion> {
-        let filter = Some(Filter::And(Vec::new()));
-        let deletion =
-            self.delete_by_query(SearchRequest { tenant: tenant.into(), filter, ..Default::default() }).await?;
-        if !self.get_synonyms(tenant).await?.rules.is_empty() {
-            self.set_synonyms(tenant, &SynonymSet::default()).await?;
-        }
-        Ok(deletion)
+        let result = self.send_request(request, true, json::decode_deletion).await;
+        result.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
     }
 
     /// Returns each tenant that has documents, with their count, in ascending order of name.

@@ -139,7 +139,7 @@ impl Caller {
             // The scores would describe a document that the filter may hide.
             check_permission(request.similar_to.is_none(), format_args!("`similar_to`, because it has a filter"))?;
             request.filter =
-                Some(Filter::And([node.create_restriction(filter)].into_iter().chain(request.filter).collect()));
+                Some(Filter::And([Filter::Restriction(Box::new(filter))].into_iter().chain(request.filter).collect()));
         }
         Ok(request)
     }

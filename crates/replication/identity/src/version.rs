@@ -47,6 +47,13 @@ impl State {
 
     /// Fails unless the sender of `greeting` and this node have a version in common.
     pub fn check_versions(&self, message: &HandshakeMessage) -> Result<(), String> {
+        if message.get_versions().newest < FormatVersion::OLDEST_SERVED.into() {
+            return Err(format!(
+                "node {} runs a release before 0.3.0, which cannot form a cluster with this one; stop all nodes, and start \
+                 them with the same release",
+                message.sender
+            ));
+        }
         let sides = [(self.config.node_id, self.get_versions()), (message.sender, message.get_versions())];
         let cluster_version = sides[0].1.oldest.max(sides[1].1.oldest);
         match sides.iter().find(|(_, range)| range.newest < cluster_version) {
@@ -95,9 +102,13 @@ mod tests {
             let message = HandshakeMessage { sender: 7, versions, ..state.create_message(None, false) };
             state.check_versions(&HandshakeMessage::decode(&message.encode()).unwrap())
         };
-        assert_eq!(check(&state, None), Ok(()));
-        state.raise_cluster_version(FormatVersion::V2);
-        assert!(check(&state, None).unwrap_err().contains("node 7 supports versions up to 1"));
+        let create_range = |newest| Some(VersionRange { oldest: 1, newest, founding: 1 });
+        for versions in [None, create_range(2)] {
+            assert!(check(&state, versions).unwrap_err().contains("node 7 runs a release before 0.3.0"));
+        }
+        assert_eq!(check(&state, create_range(3)), Ok(()));
+        state.raise_cluster_version(FormatVersion::V4);
+        assert!(check(&state, create_range(3)).unwrap_err().contains("node 7 supports versions up to 3"));
         assert_eq!(check(&state, Some(VersionRange { oldest: 2, newest: 200, founding: 1 })), Ok(()));
         let error = check(&state, Some(VersionRange { oldest: 200, newest: 200, founding: 1 })).unwrap_err();
         assert!(error.contains("the cluster is at version 200, but the release of node 0"), "{error}");

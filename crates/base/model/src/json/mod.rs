@@ -28,7 +28,6 @@ mod text;
 mod tokens;
 mod value;
 mod vector;
-mod version_1_lines;
 mod write;
 
 pub use access::*;
@@ -50,5 +49,4 @@ pub use strings::replace_lone_surrogates;
 pub use text::TextSchema;
 pub use tokens::*;
 pub use value::check_value_count;
-pub use version_1_lines::*;
 pub use write::*;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_metadata::{ClusterState, Collection, Command, Phase, Reindex, ReindexCommand, plan_reindex};
-use raftsearch_model::{CollectionId, FormatVersion, get_epoch};
+use raftsearch_model::{CollectionId, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
@@ -45,7 +45,7 @@ pub(super) async fn control_reindexes(member: &MemberContext) -> Infallible {
                 if may_have_lost_switch(&state, reindex) && !unswitched.contains(&key) {
                     match find_lost_switch(member, reindex).await {
                         Some(None) => drop(unswitched.insert(key)),
-                        result => commands.extend(result.flatten().filter(|_| state.version >= FormatVersion::V3)),
+                        result => commands.extend(result.flatten()),
                     }
                 } else {
                     commands.extend(plan_step(member, &state, reindex, phase_age, commit_duration));

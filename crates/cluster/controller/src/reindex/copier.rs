@@ -257,10 +257,10 @@ impl<'a> Copier<'a> {
                 "the reindex of collection \"{}\" is cancelled, because its copy has filled a disk",
                 target.routes.name
             );
-            let command = raftsearch_metadata::Command::Reindex(match self.member.catalog.get_cluster_version() {
-                FormatVersion::V1 | FormatVersion::V2 => ReindexCommand::Cancel(self.target),
-                _ => ReindexCommand::Fail(self.target, "a disk has no space for the copy".into()),
-            });
+            let command = raftsearch_metadata::Command::Reindex(ReindexCommand::Fail(
+                self.target,
+                "a disk has no space for the copy".into(),
+            ));
             self.member.propose_command(command, now + PROPOSAL_TIMEOUT).await.ok();
             self.disk_full_start = None;
         }

@@ -40,7 +40,7 @@ impl Selection<'_> {
     /// Fails if a document matches only if a bound such as "2024" is a year, or only if it is a string.
     pub async fn check_year_bounds(self) -> Result<()> {
         let Some(filter) = &self.request.filter else { return Ok(()) };
-        let as_strings = self.resolve_by_latest_rules(filter)?;
+        let as_strings = self.resolver.resolve_filter(filter)?;
         let (mut as_years, mut keys) = (as_strings.clone(), BTreeSet::new());
         as_years.read_bounds_as_years(&mut keys);
         let Some(first_key) = keys.first() else { return Ok(()) };
@@ -62,7 +62,7 @@ impl Selection<'_> {
     /// Fails if it depends on the digits that release 0.1.0 has rounded off an integer whether a document matches.
     pub async fn check_wide_integers(self) -> Result<()> {
         let Some(filter) = &self.request.filter else { return Ok(()) };
-        let exact = self.resolve_by_latest_rules(filter)?;
+        let exact = self.resolver.resolve_filter(filter)?;
         let round_filter = |is_inclusive| {
             let (mut rounded, mut floats) = (exact.clone(), BTreeMap::new());
             rounded.round_wide_integers(is_inclusive, &mut floats);

@@ -68,7 +68,7 @@ impl Coordinator {
         records: &impl DeletionRecords,
         deadline: Instant,
     ) -> Result<Deletion> {
-        let resolver = TimeResolver::new(self, self.get_cluster_version());
+        let resolver = TimeResolver::new(self);
         let selection = Selection { coordinator: self, routes, request, resolver, deadline };
         let mut scan = selection.scan_matches().await?;
         selection.check_year_bounds().await?;

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use raftsearch_columns::DocumentFilter;
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Consistency, Document, ErrorCode, Filter, FormatVersion, Result, SearchRequest, Token};
+use raftsearch_model::{Consistency, Document, ErrorCode, Filter, Result, SearchRequest, Token};
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_textquery::{TextQuery, TextSelection};
 
@@ -51,26 +50,13 @@ impl<'a> Selection<'a> {
     pub async fn scan_matches(self) -> Result<Scan<'a>> {
         let Self { request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
-        // The rules of an earlier version select more for some filters, so a document must also match by the latest.
-        let may_differ = |filter: &&Filter| resolver.version < FormatVersion::V3 && **filter != Filter::And(Vec::new());
-        let latest_filter = filter.as_ref().filter(may_differ).map(|filter| self.resolve_by_latest_rules(filter));
-        let latest_filter =
-            latest_filter.transpose()?.map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST));
         let mut text = self.parse_text().await?;
-        let mut include_fields = if text.is_some() { vec!["text", "metadata.language"] } else { Vec::new() };
-        include_fields.extend(latest_filter.is_some().then_some("metadata"));
+        let include_fields = if text.is_some() { vec!["text", "metadata.language"] } else { Vec::new() };
         Ok(Scan {
             text: text.as_mut().and_then(|text| text.candidate_query.take()),
-            verifier: Arc::new(move |Document { key, content, .. }| {
-                latest_filter.as_ref().is_none_or(|filter| filter.matches(&key.id, &content.metadata))
-                    && text.as_ref().is_none_or(|text| text.matches(content))
-            }),
+            verifier: Arc::new(move |document| text.as_ref().is_none_or(|text| text.matches(&document.content))),
             ..self.scan_filter(filter, &include_fields)
         })
-    }
-
-    pub fn resolve_by_latest_rules(self, filter: &Filter) -> Result<Filter> {
-        TimeResolver { version: FormatVersion::LATEST, ..self.resolver }.resolve_filter(filter)
     }
 
     async fn parse_text(self) -> Result<Option<TextSelection>> {

@@ -159,13 +159,13 @@ impl Coordinator {
         let mut search =
             self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
         search.batch = batch;
-        let search_hash = hash_paged_search(routes, request, self.get_cluster_version());
+        let search_hash = hash_paged_search(routes, request);
         if let Some(hash) = search_hash.filter(|_| request.offset > 0) {
             search.page_grouping = Box::pin(self.fetch_page_grouping(routes, hash, deadline)).await;
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
         let mut response = search.build_response().await?;
-        add_sort_tags(request, self.get_cluster_version(), &mut response.hits);
+        add_sort_tags(request, &mut response.hits);
         self.health.record_search();
         if let Some(hash) = search_hash {
             let assignments = search.parts.iter().map(|part| (part.node, &part.shards));

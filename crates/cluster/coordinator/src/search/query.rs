@@ -115,7 +115,7 @@ impl QueryBuilder {
             None if request.has_vector_ranking() && request.has_aggregations() => request.rank_window.max(page_end),
             None => page_end,
         };
-        let resolver = TimeResolver::new(coordinator, version);
+        let resolver = TimeResolver::new(coordinator);
         let facet_buckets = resolver.resolve_buckets(&request.facets)?;
         let extension =
             (needs_summary(request) || text.as_ref().is_some_and(|text| !text.is_plain())).then(|| Extension {

@@ -1,8 +1,7 @@
 //! Reads the vector of the document that a search names in `similar_to`.
 
 use raftsearch_model::{
-    Consistency, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, Predicate, Result, Scalar,
-    SearchRequest,
+    Consistency, Document, DocumentKey, Error, ErrorCode, Filter, Predicate, Result, Scalar, SearchRequest,
 };
 use raftsearch_runtime::Instant;
 
@@ -19,10 +18,9 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Vec<f32>> {
         let (key, now) = (DocumentKey::new(request.tenant.as_str(), id), self.runtime.now());
-        let has_id_filter = self.get_cluster_version() >= FormatVersion::V2;
-        let leader_deadline = if has_id_filter { now + (deadline - now) / 4 } else { deadline };
+        let leader_deadline = now + (deadline - now) / 4;
         let document = match self.get_document(routes, &key, leader_deadline).await {
-            Err(error) if has_id_filter && error.code == ErrorCode::ShardsUnreachable => {
+            Err(error) if error.code == ErrorCode::ShardsUnreachable => {
                 self.search_document(routes, request, &key, deadline).await?
             }
             result => result?,

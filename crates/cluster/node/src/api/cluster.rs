@@ -73,6 +73,10 @@ impl Node {
     /// Starts moving a node's replicas to other nodes. The node leaves the cluster once it has none.
     pub async fn drain_node(&self, id: NodeId) -> Result<()> {
         let context = self.begin_cluster_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        if !context.member.serves_clients() {
+            // A lost member keeps the version from rising. Such metadata records no requests, and a drain is idempotent.
+            return context.member.propose_command(Command::DrainNode(id), context.deadline).await.map(drop);
+        }
         context.commit_request(|_| Ok(Some(Command::DrainNode(id)))).await
     }
 }

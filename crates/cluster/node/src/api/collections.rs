@@ -7,8 +7,8 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{ClusterState, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState, Result,
-    ShardStatus, check_collection_name,
+    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
+    check_collection_name,
 };
 
 use super::requests::create_committed_error;
@@ -141,7 +141,7 @@ impl Context<'_> {
                     let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
                     super::capacity::check_replica_memory(&member.runtime.memory, state, &collection)?;
                     settings = Some(collection.settings.clone());
-                    Ok(Some(match request.restore.clone().filter(|_| state.version >= FormatVersion::V3) {
+                    Ok(Some(match request.restore.clone() {
                         Some(restore) => Command::BeginRestore { collection, base_index: state.index, restore },
                         None => Command::CreateCollection { collection, base_index: state.index },
                     }))

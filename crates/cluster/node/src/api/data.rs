@@ -92,7 +92,7 @@ impl Node {
             request.tenant.as_deref().map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
             let page = member.coordinator.read_changes(&entry.routes, request, deadline).await?;
             let (state, id) = (member.catalog.get_state(), entry.routes.id);
-            if state.version >= FormatVersion::V3 && !state.read_feeds.contains(&id) {
+            if !state.read_feeds.contains(&id) {
                 // The next page repeats a failed attempt.
                 let deadline = deadline.min(member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
                 member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();

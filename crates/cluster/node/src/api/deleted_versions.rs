@@ -5,8 +5,7 @@ use std::sync::Arc;
 use raftsearch_context::CollectionEntry;
 use raftsearch_model::limits::check_limit;
 use raftsearch_model::{
-    ChangesRequest, ExportedVersion, FeedStart, FormatVersion, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest,
-    VersionPage,
+    ChangesRequest, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest, VersionPage,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -48,7 +47,6 @@ impl Node {
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let _permit = member.admission.admit_bulk_request()?;
         let begin_copy = |entry: Arc<CollectionEntry>| async move {
-            member.catalog.get_cluster_version().check_feature(FormatVersion::V3, "copying a collection")?;
             // A metadata index also exceeds the generations of the other collections that the name has stood for.
             let generation = context.advance_metadata_index().await?;
             member.coordinator.begin_copy(&entry.routes, tenant, generation, deadline).await.map(|()| generation)

@@ -7,8 +7,8 @@ use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, DeletionProgress, DeletionRecords, is_fenced};
 use raftsearch_metadata::{ClusterState, RequestId};
 use raftsearch_model::{
-    CollectionId, Consistency, Deletion, DeletionRequest, Document, Error, ErrorCode, Filter, FormatVersion, Result,
-    SearchRequest, Token,
+    CollectionId, Consistency, Deletion, DeletionRequest, Document, Error, ErrorCode, Filter, Result, SearchRequest,
+    Token,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -88,7 +88,7 @@ impl Context<'_> {
 
     /// Returns the id of the record of the collection in which a keyed request through the alias `name` has first written.
     fn compute_pin_id(&self, name: &str, routes: &CollectionRoutes) -> Option<RequestId> {
-        let needs_record = name != routes.name && self.member.catalog.get_cluster_version() >= FormatVersion::V3;
+        let needs_record = name != routes.name;
         self.scope.request_id.filter(|_| needs_record).map(|request_id| xxh3_128(&request_id).to_le_bytes())
     }
 
@@ -168,10 +168,6 @@ impl MetadataRecords<'_> {
         }
     }
 
-    fn has_records(&self) -> bool {
-        self.context.member.catalog.get_cluster_version() >= FormatVersion::V3
-    }
-
     fn compute_record_id(&self, witness: &Document) -> RequestId {
         let first_generation = self.routes.generation.lineage.ancestors.first().map_or(self.routes.id, |it| it.id);
         let fields = (first_generation, &self.selection.text, &self.selection.filter, &witness.key, witness.version);
@@ -186,17 +182,11 @@ impl DeletionRecords for MetadataRecords<'_> {
     }
 
     async fn record_witness(&self, witness: &Document) -> Result<()> {
-        if !self.has_records() {
-            return Ok(());
-        }
         let scope = &RequestScope { request_id: Some(self.compute_record_id(witness)), api_key_id: None };
         Context { scope, ..self.context }.commit_request(|_| Ok(None)).await
     }
 
     async fn has_recorded_witness(&self, documents: &[Document]) -> Result<bool> {
-        if !self.has_records() {
-            return Ok(false);
-        }
         self.context.sync_catalog().await?;
         let state = self.context.member.catalog.get_state();
         Ok(documents.iter().any(|document| state.find_request_result(&self.compute_record_id(document)).is_some()))

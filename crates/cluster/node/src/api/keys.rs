@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_columns::DocumentFilter;
 use raftsearch_metadata::{ClusterState, Command};
-use raftsearch_model::{Action, ApiKey, Error, ErrorCode, Filter, FormatVersion, Result};
+use raftsearch_model::{ApiKey, Error, ErrorCode, Filter, FormatVersion, Result};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, RequestProgress};
 use crate::Node;
@@ -17,18 +17,8 @@ impl Node {
     pub async fn create_key(&self, key: &ApiKey) -> Result<()> {
         key.grant.check()?;
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        context.member.catalog.get_state().check_key_capacity()?;
-        let coordinator = &context.member.coordinator;
         if let Some(filter) = &key.grant.filter {
-            coordinator.resolve_filter(filter, coordinator.get_cluster_version())?;
-        }
-        if key.grant.actions.contains(&Action::Backup) {
-            context.sync_catalog().await?;
-            coordinator.get_cluster_version().check_feature(FormatVersion::V2, "the action `backup`")?;
-        }
-        if let Some(field) = key.grant.extension.find_used_field() {
-            context.sync_catalog().await?;
-            coordinator.get_cluster_version().check_feature(FormatVersion::V2, field)?;
+            context.member.coordinator.resolve_filter(filter)?;
         }
         super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
         let plan = |state: &ClusterState| {
@@ -71,20 +61,11 @@ impl Node {
         })
     }
 
-    /// Marks the `filter` of a key as a [`Filter::Restriction`], if the cluster version has that.
-    pub fn create_restriction(&self, filter: Filter) -> Filter {
-        match self.0.member.get().is_some_and(|member| member.catalog.get_cluster_version() >= FormatVersion::V3) {
-            true => Filter::Restriction(Box::new(filter)),
-            false => filter,
-        }
-    }
-
     /// Compiles the filter of a key as a search would now evaluate it.
     pub fn compile_filter(&self, filter: &Filter) -> Result<DocumentFilter> {
         let create_error = || super::create_unavailable_error(Access::Read, "the node has not joined its cluster yet");
         let coordinator = &self.0.member.get().ok_or_else(create_error)?.coordinator;
-        let version = coordinator.get_cluster_version();
-        Ok(DocumentFilter::new(&coordinator.resolve_filter(filter, version)?, version))
+        Ok(DocumentFilter::new(&coordinator.resolve_filter(filter)?, coordinator.get_cluster_version()))
     }
 
     /// Returns all keys, in ascending order of id.

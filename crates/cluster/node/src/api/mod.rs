@@ -14,7 +14,6 @@ mod reindex;
 mod requests;
 mod synonyms;
 mod upgrade;
-mod version_1_retries;
 
 use std::future::Future;
 use std::sync::Arc;
@@ -61,7 +60,11 @@ struct Context<'a> {
 impl Node {
     /// Like [`Node::begin_cluster_request`], for a request whose answer depends on the metadata.
     async fn begin_request(&self, access: Access, timeout: Duration) -> Result<Context<'_>> {
-        self.begin_cluster_request(access, timeout).await?.check_metadata_undisputed()
+        let context = self.begin_cluster_request(access, timeout).await?;
+        if !context.member.serves_clients() {
+            Box::pin(context.check_cluster_version()).await?;
+        }
+        context.check_metadata_undisputed()
     }
 
     /// Sets the `timeout` of the current request, and waits until the node has joined its cluster.
@@ -88,6 +91,13 @@ impl Node {
 }
 
 impl<'a> Context<'a> {
+    /// Fails if the cluster version is still below [`FormatVersion::OLDEST_SERVED`] after an attempt to update the catalog.
+    async fn check_cluster_version(&self) -> Result<()> {
+        self.try_sync_catalog().await;
+        let create_error = || create_unavailable_error(self.access, crate::upgrade::UPGRADE_REQUIRED_CAUSE);
+        self.member.serves_clients().then_some(()).ok_or_else(create_error)
+    }
+
     fn check_metadata_undisputed(self) -> Result<Self> {
         if self.member.is_metadata_disputed.load(std::sync::atomic::Ordering::Relaxed) {
             let cause = "the node's metadata differs from another node's, and no majority shows which is right";

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{
-    ClusterState, Collection, Command, Outcome, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
+    ClusterState, Collection, Command, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
 use raftsearch_model::{
-    CollectionId, CollectionSettings, Error, ErrorCode, FormatVersion, HashedToken, ReindexRequest, ReindexStatus,
-    Result, SettingsUpdate, Token, get_epoch,
+    CollectionSettings, Error, ErrorCode, HashedToken, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
+    get_epoch,
 };
 
 use super::capacity::{check_copy_space, check_replica_memory};
@@ -66,25 +66,19 @@ impl Node {
             };
             Ok(Some(Command::Reindex(command)))
         };
-        context.change_collection(name, "a reindex", plan).await
+        context.change_collection(name, plan).await
     }
 
     /// Discards the copy of the reindex in progress. It fails with `not_found` if there is none, or it has switched.
     pub async fn cancel_reindex(&self, name: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        let mut source = None;
         let plan = |state: &ClusterState| {
-            let current = find_changeable_collection(state, name, "a reindex")?;
+            let current = find_collection(state, name)?;
             let reindex = state.reindexes.get(&current.name).filter(|it| it.phase != Phase::Retiring);
             let target = reindex.ok_or_else(|| create_no_reindex_error(name))?.target;
-            source = (state.version < FormatVersion::V3).then_some(current.id);
             Ok(Some(Command::Reindex(ReindexCommand::Cancel(target))))
         };
-        context.commit_request(plan).await?;
-        match source {
-            Some(source) => context.confirm_version_2_cancellation(name, source).await,
-            None => Ok(()),
-        }
+        context.commit_request(plan).await
     }
 
     /// Changes the replica count or the default field weights. Replicas are added and removed in the background.
@@ -105,7 +99,7 @@ impl Node {
                 Command::UpdateSettings { collection: current.id, update: update.clone(), base_index: state.index };
             Ok((settings != current.settings).then_some(command))
         };
-        let description = context.change_collection(name, "a change of the settings", plan).await?;
+        let description = context.change_collection(name, plan).await?;
         if update.field_weights.is_some() {
             context.persist_catalog(context.member.catalog.get_state().index).await?;
         }
@@ -170,11 +164,10 @@ impl Node {
     }
 }
 
-/// Returns the collection that has the name or alias `name`, if the cluster version has `feature`.
-fn find_changeable_collection<'a>(state: &'a ClusterState, name: &str, feature: &str) -> Result<&'a Collection> {
+/// Returns the collection that has the name or alias `name`.
+fn find_collection<'a>(state: &'a ClusterState, name: &str) -> Result<&'a Collection> {
     let current = state.find_live_collection(state.aliases.get(name).map_or(name, String::as_str));
-    let current = current.ok_or_else(|| create_not_found_error(name))?;
-    state.version.check_feature(FormatVersion::V2, feature).map(|()| current)
+    current.ok_or_else(|| create_not_found_error(name))
 }
 
 fn create_no_reindex_error(name: &str) -> Error {
@@ -186,12 +179,11 @@ impl Context<'_> {
     async fn change_collection(
         &self,
         name: &str,
-        feature: &str,
         plan: impl Fn(&ClusterState, &Collection) -> Result<Option<Command>>,
     ) -> Result<(CollectionSettings, Option<ReindexStatus>)> {
         let mut resolved_name = None;
         let plan_command = |state: &ClusterState| {
-            let current = find_changeable_collection(state, name, feature)?;
+            let current = find_collection(state, name)?;
             resolved_name = Some(current.name.clone());
             plan(state, current)
         };
@@ -200,31 +192,5 @@ impl Context<'_> {
         let name = resolved_name.as_ref().or(state.aliases.get(name)).map_or(name, String::as_str);
         let description = recorded.or_else(|| state.describe_collection(name));
         description.ok_or_else(|| create_committed_error(create_not_found_error(name)))
-    }
-
-    /// At version 2, a cancellation reports success even after a switch or a restart, and a restart that was planned
-    /// before it still applies. An empty change of the settings makes that restart outdated.
-    async fn confirm_version_2_cancellation(&self, name: &str, source: CollectionId) -> Result<()> {
-        loop {
-            let state = self.member.catalog.get_state();
-            let Some(current) = state.find_successor(source) else { return Ok(()) };
-            if current.id != source {
-                return Err(create_no_reindex_error(name));
-            }
-            if state.reindexes.contains_key(&current.name) {
-                let message =
-                    format!("a reindex of collection \"{name}\" has restarted or begun during the cancellation");
-                return Err(Error::new(ErrorCode::OutcomeUnknown, message));
-            }
-            let command = Command::UpdateSettings {
-                collection: source,
-                update: SettingsUpdate::default(),
-                base_index: state.index,
-            };
-            let outcome = self.member.propose_command(command, self.deadline).await;
-            if outcome.map_err(create_committed_error)? == Outcome::Done {
-                return Ok(());
-            }
-        }
     }
 }

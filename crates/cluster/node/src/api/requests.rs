@@ -1,7 +1,7 @@
 //! Commits a client's change of the metadata at most once.
 
 use raftsearch_metadata::{ClusterState, CollectionDescription, Command, Outcome, RequestId};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, Result};
+use raftsearch_model::{Error, ErrorCode, LogIndex, Result};
 
 use super::Context;
 use crate::Node;
@@ -60,7 +60,6 @@ impl Context<'_> {
         self.sync_catalog().await?;
         // Whether a proposal may have been applied without a reply, or may still be.
         let mut is_unresolved = false;
-        let has_records = member.catalog.get_state().version >= FormatVersion::V3;
         loop {
             let state = member.catalog.get_state();
             if let Some(result) = state.find_request_result(&id) {
@@ -70,20 +69,16 @@ impl Context<'_> {
             let refusal = planned.as_ref().err().cloned();
             // An attempt that changes nothing is recorded too, because another one may arrive when it would.
             let needs_record = is_unresolved || scope.request_id.is_some() && refusal.as_ref().is_none_or(is_final);
-            let command = match planned {
-                _ if has_records && (needs_record || matches!(planned, Ok(Some(_)))) => {
-                    state.create_request_command(id, planned.map_err(|error| error.code), deleted_count, described_name)
-                }
-                Ok(None) => return Ok(deleted_count),
-                _ if is_unresolved => return Err(create_unresolved_error("cluster version 3 would record its result")),
-                Ok(Some(command)) => command,
-                Err(error) => return Err(error),
-            };
+            if !needs_record && !matches!(planned, Ok(Some(_))) {
+                return planned.map(|_| deleted_count);
+            }
+            let planned = planned.map_err(|error| error.code);
+            let command = state.create_request_command(id, planned, deleted_count, described_name);
             match member.propose_tracked_command(command, &mut is_unresolved, deadline).await {
                 Ok(Ok(Outcome::Done)) => {
                     return member.catalog.get_state().find_request_result(&id).unwrap_or(Ok(deleted_count));
                 }
-                Ok(Err(error)) if has_records || !is_unresolved => {
+                Ok(Err(error)) => {
                     return Err(refusal.filter(|refusal| refusal.code == error.code).unwrap_or(error));
                 }
                 Ok(_) => {}
@@ -95,7 +90,7 @@ impl Context<'_> {
         }
     }
 
-    /// Commits a request without effect, and returns a metadata index above every earlier result. It needs version 3.
+    /// Commits a request without effect, and returns a metadata index above every earlier result.
     pub(super) async fn advance_metadata_index(&self) -> Result<LogIndex> {
         let scope = &RequestScope { request_id: Some(self.generate_request_id()), ..self.scope.clone() };
         Context { scope, ..*self }.commit_request(|_| Ok(None)).await?;

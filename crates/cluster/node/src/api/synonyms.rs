@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{ClusterState, Command, SynonymChange};
-use raftsearch_model::{CollectionId, FormatVersion, Result, SynonymPage, SynonymSet};
+use raftsearch_model::{CollectionId, Result, SynonymPage, SynonymSet};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -49,7 +49,6 @@ impl Node {
         context.sync_catalog().await?;
         let check_request = async {
             let entry = context.find_tenant_collection(collection, tenant)?;
-            member.catalog.get_cluster_version().check_feature(FormatVersion::V2, "storing synonyms")?;
             member.coordinator.check_synonyms(&entry.routes, set.clone()).await.map(|()| entry.routes.id)
         };
         let id = check_request.await;

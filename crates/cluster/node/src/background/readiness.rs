@@ -29,7 +29,11 @@ pub(super) async fn wait_until_rejoined(member: &Member) {
             now < start_time + INITIAL_MEMBER_TIMEOUT && !state.nodes.values().all(|record| record.is_registered);
         let awaits_warmup = now < start_time + WARMUP_TIMEOUT
             && member.catalog.list_local_replicas().iter().any(|replica| replica.handle.is_cold());
-        if awaits_initial_members || awaits_warmup || !has_rejoined_metadata_group(member, &state) {
+        if awaits_initial_members
+            || awaits_warmup
+            || !member.serves_clients()
+            || !has_rejoined_metadata_group(member, &state)
+        {
             leader_deadline = now + LEADER_TIMEOUT;
         } else {
             let shards = list_recovering_shards(member, &state);

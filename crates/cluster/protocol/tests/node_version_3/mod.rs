@@ -32,8 +32,8 @@ fn health_messages_keep_their_bytes() {
         is_wal_growing: true,
     };
     let mut fixtures = load_fixtures();
-    let request = fixtures.check_bytes("health_request", health::get_request(FormatVersion::V3));
-    fixtures.check_bytes("health_reply", &health::encode_reply(&request, &report, &problems).unwrap());
+    fixtures.check_bytes("health_request", health::REQUEST);
+    fixtures.check_bytes("health_reply", &health::encode_reply(&report, &problems).unwrap());
 }
 
 #[test]

@@ -1,9 +1,7 @@
-//! The same messages at format version 2, and those that it adds. Version 3 encodes them alike.
+//! The messages of format version 2. Later versions encode them alike.
 
 use raftsearch_fixture::Fixtures;
-use raftsearch_model::{
-    ChangeQuery, DocumentChange, Error, ErrorCode, FeedExpiry, FeedPosition, FormatVersion, ShardChanges, json,
-};
+use raftsearch_model::{ChangeQuery, DocumentChange, Error, ErrorCode, FeedExpiry, FeedPosition, ShardChanges, json};
 
 use super::*;
 
@@ -55,12 +53,10 @@ fn messages_keep_their_bytes() {
         Response::FindGrouping(Some(PageGrouping { age_ns: 354, assignments: vec![(15, [16, 17].into())] })),
     ]);
     let mut fixtures = Fixtures::parse(include_str!("../../fixtures/messages-2.hex"));
-    for version in [V2, FormatVersion::LATEST] {
-        for (index, request) in requests.iter().enumerate() {
-            fixtures.check_bytes(&format!("request.{index}"), &encode_message(version, request).unwrap());
-        }
-        for (index, response) in responses.iter().enumerate() {
-            fixtures.check_bytes(&format!("response.{index}"), &encode_message(version, response).unwrap());
-        }
+    for (index, request) in requests.iter().enumerate() {
+        fixtures.check_bytes(&format!("request.{index}"), &encode_message(request));
+    }
+    for (index, response) in responses.iter().enumerate() {
+        fixtures.check_bytes(&format!("response.{index}"), &encode_message(response));
     }
 }

@@ -1,7 +1,7 @@
 //! The messages that format version 3 adds.
 
 use raftsearch_fixture::Fixtures;
-use raftsearch_model::FormatVersion::V3;
+use raftsearch_model::FormatVersion::{V2, V3};
 use raftsearch_model::{ExportedVersion, FeedHistory, HistoryHash, Hit, SearchResponse, ShardChanges};
 
 use super::version_2::{POSITION, create_changes_call, create_forward_call};
@@ -54,9 +54,9 @@ fn messages_keep_their_bytes() {
     ];
     let mut fixtures = Fixtures::parse(include_str!("../../fixtures/messages-3.hex"));
     for (index, request) in requests.iter().enumerate() {
-        fixtures.check_bytes(&format!("request.{index}"), &encode_message(V3, request).unwrap());
+        fixtures.check_bytes(&format!("request.{index}"), &encode_message(request));
     }
     for (index, response) in responses.iter().enumerate() {
-        fixtures.check_bytes(&format!("response.{index}"), &encode_message(V3, response).unwrap());
+        fixtures.check_bytes(&format!("response.{index}"), &encode_message(response));
     }
 }

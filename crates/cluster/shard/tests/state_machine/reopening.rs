@@ -111,9 +111,3 @@ fn assert_repeated_import_indexes_once(format_version: FormatVersion) {
 fn a_repeated_import_indexes_its_document_once_from_version_3_on() {
     assert_repeated_import_indexes_once(FormatVersion::V3);
 }
-
-#[test]
-#[should_panic(expected = "the document was indexed again")]
-fn known_issue_a_repeated_import_indexes_its_document_once_at_version_2() {
-    assert_repeated_import_indexes_once(FormatVersion::V2);
-}

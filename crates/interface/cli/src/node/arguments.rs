@@ -184,7 +184,9 @@ fn parse_dial_address(text: &str) -> Result<String> {
 }
 
 fn parse_version(text: &str) -> Result<FormatVersion> {
-    Ok(text.parse::<u8>()?.try_into()?)
+    let (version, minimum) = (text.parse::<u8>()?.try_into()?, FormatVersion::OLDEST_SERVED);
+    ensure!(version >= minimum, "this release serves no client below cluster version {minimum}");
+    Ok(version)
 }
 
 fn parse_memory_limit(text: &str) -> Result<u64> {

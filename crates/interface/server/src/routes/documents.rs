@@ -162,13 +162,8 @@ impl WriteTarget {
         let change = change.with_external_version(self.external_version)?;
         let operation = Operation { key: self.key, change, if_version: self.if_version };
         state.suspension.check_write()?;
-        let Self { collection, options, .. } = self;
-        let result = match check_dot_segments(&operation) {
-            Ok(()) => state.node.write(&collection, operation, options).await?,
-            Err(refusal) => {
-                Box::pin(state.node.repeat_version_1_write(&collection, operation, options, refusal)).await?
-            }
-        };
+        check_dot_segments(&operation)?;
+        let result = state.node.write(&self.collection, operation, self.options).await?;
         Ok(JsonBody::encode(WriteResultJson::from(result)))
     }
 }
@@ -248,9 +243,7 @@ pub(super) async fn write_bulk(
     let mut body = RequestBody::receive(headers, body, &state).await?;
     caller.authorize_collection(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(options?, &state.node);
-    let may_repeat = state.node.may_repeat_version_1_write(&collection, &options);
-    let (lines, json::Version1Lines { known_flags, errors: mut version_1_errors }) =
-        body.parse_lines(&state.bodies, may_repeat).await?;
+    let lines = body.parse_lines(&state.bodies).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
     let empty_positions = empty_at.map(|cursor| cursor.positions).filter(|positions| !positions.is_empty());
     let accept_operation = |operation: &mut Operation| {
@@ -265,12 +258,6 @@ pub(super) async fn write_bulk(
         }
         caller.authorize_tenant(&operation.key.tenant)
     };
-    // For each operation, the index of its line and whether release 0.1.0 accepts it.
-    let mut version_1_lines = Vec::new();
-    for (index, (line, is_known)) in lines.iter().zip(known_flags).enumerate() {
-        let is_accepted = |operation: &Operation| is_known && caller.authorize_tenant(&operation.key.tenant).is_ok();
-        version_1_lines.extend(line.iter().map(|operation| (index, is_accepted(operation))));
-    }
     let mut line_errors: Vec<Option<Box<Error>>> = Vec::with_capacity(lines.len());
     let (mut accepted_numbers, mut operation_count) = (Vec::new(), 0);
     let take_operation = |mut line: Result<Operation>| {
@@ -283,23 +270,13 @@ pub(super) async fn write_bulk(
     // The operations reuse the memory of the lines.
     let operations: Vec<_> = lines.into_iter().filter_map(take_operation).collect();
     state.suspension.check_write()?;
-    let outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options.clone()).await?;
-    let version_1_numbers = Vec::from_iter((0..version_1_lines.len()).filter(|&number| version_1_lines[number].1));
-    let accepted = (&accepted_numbers[..], &outcomes[..]);
-    let changes = state.node.repeat_version_1_lines(&collection, &operations, accepted, &version_1_numbers, options);
-    let changes = Box::pin(changes).await;
-    if let Some(error) = find_total_conflict(&outcomes).filter(|_| changes.is_empty()) {
+    let outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
+    if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
     }
     let mut outcomes = outcomes.into_iter();
     let items = line_errors.into_iter().filter_map(|error| error.map(|error| Err(*error)).or_else(|| outcomes.next()));
-    let mut items = Vec::from_iter(items);
-    for (number, result) in changes {
-        let (index, _) = version_1_lines[number];
-        items[index] =
-            result.map_err(|error| version_1_errors.remove(&index).filter(|it| it.code == error.code).unwrap_or(error));
-    }
-    Ok(json::split_bulk_response(items).into())
+    Ok(json::split_bulk_response(items.collect()).into())
 }
 
 /// Refuses to store a document whose later deletion a client or a proxy could send to another route.

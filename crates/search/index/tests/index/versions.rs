@@ -71,9 +71,3 @@ fn assert_adjacent_hashes_form_no_cluster(initial_version: FormatVersion) {
 fn keys_with_adjacent_hashes_form_no_cluster_from_version_3_on() {
     assert_adjacent_hashes_form_no_cluster(FormatVersion::V3);
 }
-
-#[test]
-#[should_panic(expected = "the longest cluster has 1000 keys")]
-fn known_issue_keys_with_adjacent_hashes_form_no_cluster_at_version_2() {
-    assert_adjacent_hashes_form_no_cluster(FormatVersion::V2);
-}
