@@ -99,16 +99,22 @@ def test_repeated_deletions_do_not_read_a_file_of_versions_for_each_line():
         assert count_read_bytes() - initial_bytes < 50 << 20
 
 
-def test_time_with_a_small_negative_offset_equals_itself_in_a_segment_of_version_2():
+def test_time_with_a_small_negative_offset_in_a_segment_of_version_2_matches_from_the_first_answer_on():
     with Cluster(1, binary=get_release_binary(2)) as cluster:
         collection = cluster.create_collection()
         metadata = {"date": "Mon, 01 Jan 2024 10:00:00 -0030"}
         cluster.write_bulk(collection, [{"id": str(index), "metadata": metadata} for index in range(20_000)])
         cluster.write_bulk(collection, [{"op": "delete", "id": "0"}])
         cluster.send_checked(1, "POST", f"{collection}/purge")
-        cluster.upgrade_all_nodes()
-        request = {"filter": metadata, "timeout_ms": 20_000}
-        assert cluster.send_checked(1, "POST", f"{collection}/count", request)["count"] == 19_999
+        cluster.stop_node(1)
+        cluster.binaries[1] = BINARY
+        cluster.start_node(1)
+
+        def count_documents(condition):
+            request = (1, "POST", f"{collection}/count", {"filter": condition, "timeout_ms": 20_000})
+            return wait_until(lambda: (response := cluster.send(*request)).status == 200 and response.body)["count"]
+
+        assert count_documents({"date": {"$gt": "2024-01-01T10:00:00Z"}}) == count_documents(metadata) == 19_999
 
 
 def test_cancelled_reindex_to_the_new_analyzer_version_is_reported():

@@ -110,7 +110,7 @@ pub enum HealthCode {
     ReplicasDiffer,
     /// A node's write-ahead log is not being truncated.
     WalGrowing,
-    /// The cluster version is below 3, so no client is served.
+    /// Requests fail until the upgrade from a cluster version below 3 has finished.
     UpgradeRequired,
 }
 

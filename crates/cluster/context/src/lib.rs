@@ -51,4 +51,10 @@ impl MemberContext {
     pub fn serves_clients(&self) -> bool {
         self.catalog.get_cluster_version() >= FormatVersion::OLDEST_SERVED
     }
+
+    /// Returns whether a local replica answers no search until the upgrade has rewritten its segments.
+    pub fn has_unsearchable_segments(&self) -> bool {
+        let mut replicas = self.catalog.list_local_replicas().into_iter();
+        replicas.any(|it| it.is_ready() && !it.reader.is_dropped() && it.reader.get_view().has_unsearchable_segments())
+    }
 }

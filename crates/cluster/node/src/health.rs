@@ -17,6 +17,7 @@ use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 
 use crate::member::Member;
+use crate::upgrade::find_upgrade_cause;
 
 /// A node that does not answer within this time counts as down.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,8 +38,8 @@ pub(crate) struct HealthSnapshot {
     state: Arc<ClusterState>,
     /// Whether `state` is known to be current.
     is_synced: bool,
-    /// See [`Member::serves_clients`].
-    serves_clients: bool,
+    /// See [`find_upgrade_cause`].
+    upgrade_cause: Option<&'static str>,
     reports: BTreeMap<NodeId, NodeReport>,
     /// It has the same nodes as `reports`.
     problems: BTreeMap<NodeId, NodeProblems>,
@@ -100,7 +101,7 @@ impl HealthSnapshot {
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
-        Self { start_time, state, is_synced, serves_clients: member.serves_clients(), reports, problems }
+        Self { start_time, state, is_synced, upgrade_cause: find_upgrade_cause(member), reports, problems }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -158,9 +159,8 @@ impl HealthSnapshot {
             );
             reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
         }
-        if !self.serves_clients {
-            let message = crate::upgrade::UPGRADE_REQUIRED_CAUSE.into();
-            reasons.push(HealthReason { code: HealthCode::UpgradeRequired, message });
+        if let Some(cause) = self.upgrade_cause {
+            reasons.push(HealthReason { code: HealthCode::UpgradeRequired, message: cause.into() });
         }
         let statuses = reasons.iter().map(|reason| match reason.code {
             HealthCode::Halted

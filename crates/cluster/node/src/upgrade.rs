@@ -33,6 +33,16 @@ pub(crate) enum Initiator {
     Operator,
 }
 
+/// Returns why an unfinished upgrade from below [`FormatVersion::OLDEST_SERVED`] keeps this node from serving, if it does.
+pub(crate) fn find_upgrade_cause(member: &Member) -> Option<&'static str> {
+    let rewrite_cause = "a replica of this node answers searches only once the upgrade has rewritten its segments of \
+                         version 1 or 2, which needs free disk space";
+    match member.serves_clients() {
+        true => member.has_unsearchable_segments().then_some(rewrite_cause),
+        false => Some(UPGRADE_REQUIRED_CAUSE),
+    }
+}
+
 pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
     member.multiraft.get_transport().register_service(UPGRADE_SERVICE, move |request| {

@@ -33,6 +33,10 @@ pub(super) fn take_views(
             if replica.reader.is_dropped() {
                 return Err(DroppedError);
             }
+            if view.has_unsearchable_segments() {
+                omissions.push((shard, Omission::Unavailable));
+                continue;
+            }
             position = Some(view.get_log_index());
             Arc::make_mut(&mut views).set_view(shard, view);
             has_changed = true;

@@ -70,7 +70,10 @@ pub(super) async fn upgrade_shards(member: &Member) -> Infallible {
             drop(replicas);
             let start = member.runtime.now();
             member.runtime.timeout_at(start + BUILD_TIMEOUT, rewrite_segment(member, &replica)).await.ok();
-            pause = (member.runtime.now() - start).max(BUILD_POLL_INTERVAL) * REWRITE_PAUSE_FACTOR;
+            pause = match member.has_unsearchable_segments() {
+                true => BUILD_POLL_INTERVAL,
+                false => (member.runtime.now() - start).max(BUILD_POLL_INTERVAL) * REWRITE_PAUSE_FACTOR,
+            };
         }
     }
 }

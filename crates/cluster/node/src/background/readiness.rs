@@ -19,6 +19,8 @@ const WARMUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node that follows the metadata waits for a shard that has no leader, or whose snapshot does not fit. That may
 /// last for good, and must not keep a restarted node from serving the other collections.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long after its start a node waits for the rewrite of unsearchable segments. That may need deletions to free space.
+const REWRITE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(super) async fn wait_until_rejoined(member: &Member) {
     let start_time = member.runtime.now();
@@ -29,11 +31,9 @@ pub(super) async fn wait_until_rejoined(member: &Member) {
             now < start_time + INITIAL_MEMBER_TIMEOUT && !state.nodes.values().all(|record| record.is_registered);
         let awaits_warmup = now < start_time + WARMUP_TIMEOUT
             && member.catalog.list_local_replicas().iter().any(|replica| replica.handle.is_cold());
-        if awaits_initial_members
-            || awaits_warmup
-            || !member.serves_clients()
-            || !has_rejoined_metadata_group(member, &state)
-        {
+        let awaits_upgrade =
+            !member.serves_clients() || (now < start_time + REWRITE_TIMEOUT && member.has_unsearchable_segments());
+        if awaits_initial_members || awaits_warmup || awaits_upgrade || !has_rejoined_metadata_group(member, &state) {
             leader_deadline = now + LEADER_TIMEOUT;
         } else {
             let shards = list_recovering_shards(member, &state);
