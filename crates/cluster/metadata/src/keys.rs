@@ -57,6 +57,7 @@ impl ClusterState {
 mod tests {
     use super::*;
     use crate::Command;
+    use raftsearch_model::FormatVersion;
 
     #[test]
     fn a_grant_extension_survives_the_log_and_a_checkpoint() {

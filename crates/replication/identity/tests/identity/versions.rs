@@ -1,7 +1,7 @@
 //! The versions of a cluster and of its disks.
 
 use raftsearch_identity::IdentityConfig;
-use raftsearch_model::FormatVersion::{V1, V2, V3};
+use raftsearch_model::FormatVersion::{self, V1, V2};
 
 use crate::cluster::Cluster;
 
@@ -23,7 +23,7 @@ fn cluster_is_founded_at_the_lowest_version_of_any_initial_member() {
                     identity.get_cluster_version(),
                     identity.get_disk_version(),
                 ];
-                assert_eq!(versions, [if held_initial_member.is_some() { V1 } else { V3 }; 3]);
+                assert_eq!(versions, [if held_initial_member.is_some() { V1 } else { FormatVersion::LATEST }; 3]);
             }
         });
     }
