@@ -325,7 +325,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A moved node waited for a removed seed](bugs/moved-copy-waits-for-removed-seed.md)
 - [Nodes that moved together did not reach the other members (partly open)](bugs/moved-founders-split-cluster.md)
 - [A multilingual hit had no highlight](bugs/multilingual-hit-without-highlight.md)
-- [One connection reset let a rolled-back voter outvote the running node that had the write (partly open)](bugs/new-leader-ends-unanimity-wait.md)
+- [One connection reset let a rolled-back voter outvote the running node that had the write](bugs/new-leader-ends-unanimity-wait.md)
 - [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
 - [A search read `now` three times](bugs/now-read-several-times.md)
 - [An `offset` page used the replicas of another search](bugs/offset-page-of-another-search.md)
@@ -451,6 +451,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [No timer overrides a running voter's log](bugs/rule-vote.md)
 - [A single Thai character, or a word with a format character, was missed (partly open)](bugs/run-without-spaces-lacks-terms.md)
 - [The Rust client encoded other requests than it was given](bugs/rust-client-encodes-another-request.md)
 - [The Rust client did not retry after a slow refusal](bugs/rust-client-no-retry-after-slow-refusal.md)

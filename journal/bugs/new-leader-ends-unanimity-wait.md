@@ -1,4 +1,4 @@
-# One connection reset let a rolled-back voter outvote the running node that had the write (partly open)
+# One connection reset let a rolled-back voter outvote the running node that had the write
 
 **Found by** a model that tested [the fix that caused it](large-packet-loss-delays-failover.md), and wrote none of the code.
 
@@ -24,3 +24,5 @@ as it does if a majority has no space for its entries. The finder's other case, 
 
 **Independent test.** A model that wrote none of the fix kept the documents with a reset, with a reset and a pause, and with 2 s of lost large packets. With 3.5
 or 6 s it lost them in all three runs. Histories of 99,000 requests with rollbacks had no violation.
+
+[A later rule](rule-vote.md) removed the timeout.

@@ -13,7 +13,6 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
-| A rollback beside a node that cannot replicate | `a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s` |
 | A phone number beside other words of a deletion | `known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word` |
 | The deletion of a phone number with a line break or beside a slash | `known_issue_a_phone_number_may_have_a_line_break`, `known_issue_a_slash_separates_ambiguous_phone_numbers` |
 | The deletion of a phone number in other digits | `known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation` |

@@ -13,6 +13,7 @@ use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, No
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
 use raftsearch_protocol::health::{NodeReport, REQUEST, ReplicaHealth, decode_reply, encode_reply};
 use raftsearch_protocol::services::HEALTH_SERVICE;
+use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 
@@ -50,8 +51,8 @@ pub(crate) fn register_service(member: &Arc<Member>) {
     member.multiraft.get_transport().register_service(HEALTH_SERVICE, move |request| {
         let Some(member) = weak_member.upgrade() else { return };
         let multiraft = &member.multiraft;
-        if let Ok(reply) = encode_reply(&create_report(multiraft), &multiraft.get_problems()) {
-            request.responder.respond(&reply);
+        if let Some((version, REQUEST)) = decode_control(&request.payload) {
+            request.responder.respond(&encode_reply(version, &create_report(multiraft), &multiraft.get_problems()));
         }
     });
 }
@@ -92,12 +93,13 @@ impl HealthSnapshot {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
         let start_time = member.runtime.now();
         let deadline = start_time + REPORT_TIMEOUT;
+        let request = &encode_control(member.catalog.get_cluster_version(), &REQUEST);
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
                 return Some((node, (create_report(multiraft), multiraft.get_problems())));
             }
-            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, REQUEST, deadline).await;
-            Some((node, decode_reply(&reply.ok()?).ok()?))
+            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, request, deadline).await;
+            Some((node, decode_reply(&reply.ok()?)?))
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
@@ -130,6 +132,7 @@ impl HealthSnapshot {
                 && configuration.iter_voters().all(|voter| is_ready(voter.node, voter.replica));
             (!is_complete).then_some(HealthCode::ReducedRedundancy)
         });
+        reasons.extend(self.list_awaited_node_reasons());
         reasons.extend(self.list_problem_reasons(HealthCode::ApplyStalled, |problems| &problems.stalled_groups));
         reasons.extend(
             self.list_problem_reasons(HealthCode::CheckpointFailing, |problems| &problems.failing_checkpoint_groups),
@@ -234,6 +237,26 @@ impl HealthSnapshot {
             let mut replicas = self.problems[node].stalled_groups.iter().filter_map(|group| report.replicas.get(group));
             replicas.any(|replica| replica.led_configuration.is_some())
         })
+    }
+
+    /// Returns one reason for each collection and each node whose log a group without a leader waits for.
+    fn list_awaited_node_reasons(&self) -> Vec<HealthReason> {
+        let mut groups_by_node = BTreeMap::<NodeId, BTreeSet<GroupId>>::new();
+        for (&node, groups) in self.problems.values().flat_map(|problems| &problems.awaited_nodes) {
+            let leaderless_groups = groups.iter().filter(|&&group| self.find_configuration(group).is_none());
+            groups_by_node.entry(node).or_default().extend(leaderless_groups);
+        }
+        let reasons = groups_by_node.into_iter().flat_map(|(node, groups)| {
+            let reasons = self.list_group_reasons(|group| groups.contains(&group.id).then_some(HealthCode::NoLeader));
+            reasons.into_iter().map(move |HealthReason { code, message }| HealthReason {
+                code,
+                message: format!(
+                    "{message}, because a majority with a restarted node waits for node {node}, which runs and may have \
+                     a newer log; repair its links, or the disks of the replicas"
+                ),
+            })
+        });
+        reasons.collect()
     }
 
     /// Returns one reason with `code` for each node and collection that has one of the groups of `get_groups`.

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_multiraft::{Configuration, GroupId, NodeProblems, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-/// The only request. Release 0.3.0 answers any other with a shorter reply.
-pub const REQUEST: &[u8] = &[2];
+use crate::{decode_control, encode_control};
+
+/// The only request, before [`encode_control`]. Release 0.3.0 answers any other with a shorter reply.
+pub const REQUEST: u8 = 2;
 
 /// The health of one replica.
 #[derive(Serialize, Deserialize)]
@@ -39,12 +41,12 @@ pub struct NodeReport {
 }
 
 /// Returns the response to [`REQUEST`].
-pub fn encode_reply(report: &NodeReport, problems: &NodeProblems) -> postcard::Result<Vec<u8>> {
-    postcard::to_stdvec(&(report, problems, &report.live_peers, &report.relayed_peers))
+pub fn encode_reply(version: FormatVersion, report: &NodeReport, problems: &NodeProblems) -> Vec<u8> {
+    encode_control(version, &(report, problems, &report.live_peers, &report.relayed_peers))
 }
 
 /// Decodes the result of [`encode_reply`].
-pub fn decode_reply(reply: &[u8]) -> postcard::Result<(NodeReport, NodeProblems)> {
-    let (report, problems, live_peers, relayed_peers) = postcard::from_bytes(reply)?;
-    Ok((NodeReport { live_peers, relayed_peers, ..report }, problems))
+pub fn decode_reply(reply: &[u8]) -> Option<(NodeReport, NodeProblems)> {
+    let (_, (report, problems, live_peers, relayed_peers)) = decode_control(reply)?;
+    Some((NodeReport { live_peers, relayed_peers, ..report }, problems))
 }

@@ -103,11 +103,12 @@ impl Boot {
                 wake.notified().await;
                 continue;
             }
+            self.state.lock().peers.entry(node).and_modify(PeerState::begin_handshake);
             if let Err(error) = self.exchange_messages(&address, Some(node), attempts.timeout).await {
                 attempts.record_failure(&address, &error);
                 let mut state = self.state.lock();
                 if state.get_dial_address(node) == Some(&address) {
-                    state.peers.entry(node).and_modify(|peer| peer.last_error = Some(error.kind()));
+                    self.record_handshake_failure(&mut state, node, error.kind());
                 }
                 if state.are_members_complete && !state.members.contains(&node) {
                     state.mark_departed(node);

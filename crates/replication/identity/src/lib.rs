@@ -40,6 +40,7 @@ mod identity;
 mod identity_file;
 mod log;
 mod node_identity;
+mod ping;
 mod probes;
 mod space;
 mod startup;

@@ -53,9 +53,15 @@ impl NodeIdentity {
         self.boot.state.lock().other_disks.len() as u64
     }
 
-    /// Returns whether the last handshake with `peer` succeeded, and showed `disk_id`. The peer may still be starting.
-    pub fn is_peer_running(&self, peer: NodeId, disk_id: DiskId) -> bool {
-        self.boot.state.lock().peers.get(&peer).is_some_and(|peer| peer.get_running_disk() == Some(disk_id))
+    /// Returns true unless `peer` is known to be silent, or to have another disk than `disk_id`. It may still be starting.
+    /// This starts a ping, so repeated calls notice when the peer stops answering.
+    pub fn may_peer_be_running(&self, peer: NodeId, disk_id: DiskId) -> bool {
+        let mut state = self.boot.state.lock();
+        let may_be_running = state.peers.get(&peer).is_some_and(|peer| peer.may_be_running(disk_id));
+        if may_be_running {
+            self.boot.start_ping(&mut state, peer);
+        }
+        may_be_running
     }
 
     /// Returns whether the process that created `watermark` is the one that last greeted as `peer`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use raftsearch_runtime::FileIdentity;
+use raftsearch_runtime::{FileIdentity, Instant};
 use raftsearch_transport::NodeId;
 use tokio::sync::Notify;
 
@@ -34,6 +34,10 @@ pub(crate) struct PeerState {
     pub has_chosen_copy: bool,
     /// Why the peer could not be greeted since its last handshake message.
     pub last_error: Option<io::ErrorKind>,
+    /// Nothing at its address has answered the last ping or connection attempt.
+    pub is_silent: bool,
+    /// When the ping that is in flight was started.
+    pub ping_start_time: Option<Instant>,
     /// The newest format version of the release that last greeted.
     pub newest_version: Option<u8>,
     pub needs_description: bool,
@@ -155,9 +159,10 @@ impl State {
         self.identity.get_watermarks(peer).last().filter(|newest| newest.boot_id == boot_id && self.is_active())
     }
 
-    /// Returns whether this boot and the newest process of `peer` have verified each other.
+    /// Returns whether this boot and the newest process of `peer` have verified each other, and it has not been silent since.
     pub fn is_handshake_complete(&self, peer: NodeId) -> bool {
         self.get_verified_boot(peer).is_some_and(|boot| self.peers[&peer].verified_by == Some(boot.boot_id))
+            && !self.peers[&peer].is_silent
     }
 
     /// Returns the address at which this node reaches `peer`.
@@ -280,7 +285,7 @@ impl State {
         self.raise_cluster_version(message.get_versions().oldest.try_into().unwrap_or_default());
         let peer = self.track_peer(sender, &message.address);
         (peer.checking_disk, peer.last_error, peer.has_chosen_copy) = (Some(sender_boot.disk_id), None, false);
-        peer.checking_boot = Some(sender_boot.boot_id);
+        (peer.checking_boot, peer.is_silent, peer.ping_start_time) = (Some(sender_boot.boot_id), false, None);
         peer.newest_version = Some(message.get_versions().newest);
         if message.verified_boot == Some(own_boot.boot_id) {
             peer.verified_by = Some(sender_boot.boot_id);

@@ -78,7 +78,7 @@ impl LogWriter {
                 self.entry_count += 1;
                 RecordOwner::Entry { group: header.group, index: header.index, term: header.term }
             }
-            WalRecord::HardState(group, _) => RecordOwner::HardState(*group),
+            WalRecord::HardState(group, _) | WalRecord::RefusedTerm(group, _) => RecordOwner::HardState(*group),
             WalRecord::Replica(record) => RecordOwner::Replica(record.group),
             WalRecord::Tombstones(_) => RecordOwner::Tombstones,
         });

@@ -97,10 +97,9 @@ impl Peers {
         &self.identity
     }
 
-    /// Returns whether a process on the disk of `member` has answered a handshake and has not timed out since.
-    pub fn is_running(&self, member: &GroupMember) -> bool {
-        self.peers.get(&member.node).is_none_or(|peer| peer.is_live)
-            && self.identity.is_peer_running(member.node, member.disk)
+    /// Returns whether a process on the disk of `member` sends frames, or may at least answer a small message.
+    pub fn may_be_running(&self, member: &GroupMember) -> bool {
+        self.get_live_member(member).is_some() || self.identity.may_peer_be_running(member.node, member.disk)
     }
 
     /// Returns whether the process that last greeted as `node` sent a frame before `tick`. It may have disconnected since.

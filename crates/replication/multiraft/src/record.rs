@@ -16,6 +16,7 @@ const ENTRY_KIND: u8 = 1;
 const HARD_STATE_KIND: u8 = 2;
 const REPLICA_KIND: u8 = 3;
 const TOMBSTONES_KIND: u8 = 4;
+const REFUSED_TERM_KIND: u8 = 5;
 
 /// The longest encoding of an [`EntryHeader`].
 const MAX_ENTRY_HEADER_BYTES: usize = 41;
@@ -83,6 +84,9 @@ pub(crate) enum WalRecord {
     Replica(ReplicaRecord),
     /// For each group, the highest replica id that must never again exist on this disk.
     Tombstones(Vec<(GroupId, ReplicaId)>),
+    /// The term in which this replica leads and commits no further entry, until a record with `None` is durable. It
+    /// follows a hard state with the exact commit index, and needs version 4.
+    RefusedTerm(GroupId, Option<u64>),
 }
 
 /// Encodes a value of this crate with `postcard`.
@@ -104,6 +108,7 @@ impl WalRecord {
                 consume(ENTRY_KIND, &[header, data])
             }
             Self::HardState(group, state) => consume(HARD_STATE_KIND, &[&encode_value(&(group, state))]),
+            Self::RefusedTerm(group, term) => consume(REFUSED_TERM_KIND, &[&encode_value(&(group, term))]),
             Self::Replica(record) => consume(REPLICA_KIND, &[&encode_value(record)]),
             Self::Tombstones(tombstones) => consume(TOMBSTONES_KIND, &[&encode_value(tombstones)]),
         }
@@ -121,6 +126,10 @@ impl WalRecord {
             }
             REPLICA_KIND => Self::Replica(postcard::from_bytes(payload)?),
             TOMBSTONES_KIND => Self::Tombstones(postcard::from_bytes(payload)?),
+            REFUSED_TERM_KIND => {
+                let (group, term) = postcard::from_bytes(payload)?;
+                Self::RefusedTerm(group, term)
+            }
             _ => bail!("the record kind {kind} is unknown"),
         })
     }

@@ -17,6 +17,8 @@ pub(crate) struct RestoredReplica {
     /// Where `record` is stored.
     pub location: RecordLocation,
     pub log: ReplicaLog,
+    /// See [`WalRecord::RefusedTerm`].
+    pub refused_term: Option<u64>,
 }
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ pub(crate) struct RestoredNode {
 struct ReplayedGroup {
     record: Option<(ReplicaRecord, RecordLocation)>,
     hard_state: HardState,
+    refused_term: Option<u64>,
     /// It has no data, because a checkpoint may cover gigabytes of entries. Its start term is unknown.
     log: ReplicaLog,
 }
@@ -74,7 +77,7 @@ impl ReplayedGroup {
         let commit_index = self.hard_state.commit_index.max(checkpoint.index);
         ensure!(commit_index <= log.get_last_index(), "the committed entry {commit_index} is missing");
         record.hard_state = HardState { commit_index, ..self.hard_state };
-        Ok(RestoredReplica { record, location, log })
+        Ok(RestoredReplica { record, location, log, refused_term: self.refused_term })
     }
 }
 
@@ -96,6 +99,7 @@ impl Replay {
                 group.add_entry(header.index, &header.create_entry(data), location);
             }
             WalRecord::HardState(group, state) => groups.entry(group).or_default().set_hard_state(state),
+            WalRecord::RefusedTerm(group, term) => groups.entry(group).or_default().refused_term = term,
             WalRecord::Replica(record) => {
                 let group = groups.entry(record.group).or_default();
                 if record.resets_log {

@@ -154,6 +154,8 @@ pub(crate) enum Body {
     Removed,
     /// The group's replicas have committed different entries at one index.
     Halt,
+    /// Answers a pre-vote request for a replica that the node does not have. It needs version 4.
+    ReplicaAbsent,
 }
 
 /// One message between two replicas.
@@ -196,7 +198,7 @@ impl Envelope {
             | Body::CommitNotice { commit }
             | Body::HeartbeatResponse { commit, .. } => commit.is_valid(),
             Body::TimeoutNow | Body::ReadProbe { .. } | Body::ReadProbeResponse { .. } => true,
-            Body::RemovalInquiry | Body::Removed | Body::Halt => return self.from != 0,
+            Body::RemovalInquiry | Body::Removed | Body::Halt | Body::ReplicaAbsent => return self.from != 0,
         };
         is_body_valid && self.from != 0 && self.from != self.to && (1..MAX_COUNTER).contains(&self.term)
     }
@@ -285,7 +287,8 @@ impl Envelope {
             | Body::HeartbeatResponse { .. }
             | Body::RemovalInquiry
             | Body::Removed
-            | Body::Halt => return None,
+            | Body::Halt
+            | Body::ReplicaAbsent => return None,
         };
         Some(message)
     }

@@ -25,6 +25,7 @@ fn health_messages_keep_their_bytes() {
         relayed_peers: [12].into(),
     };
     let problems = NodeProblems {
+        awaited_nodes: [(1, vec![GroupId(2)])].into(),
         stalled_groups: vec![GroupId(430)],
         failing_checkpoint_groups: vec![GroupId(431)],
         damaged_groups: vec![GroupId(432)],
@@ -32,8 +33,12 @@ fn health_messages_keep_their_bytes() {
         is_wal_growing: true,
     };
     let mut fixtures = load_fixtures();
-    fixtures.check_bytes("health_request", health::REQUEST);
-    fixtures.check_bytes("health_reply", &health::encode_reply(&report, &problems).unwrap());
+    fixtures.check_bytes(
+        "health_request",
+        &raftsearch_protocol::encode_control(raftsearch_model::FormatVersion::V3, &health::REQUEST),
+    );
+    fixtures
+        .check_bytes("health_reply", &health::encode_reply(raftsearch_model::FormatVersion::V3, &report, &problems));
 }
 
 #[test]

@@ -60,6 +60,7 @@ impl Driver {
         for replica in node.replicas {
             let mut group = Group::new(&mut self.context, &replica.record, replica.log)
                 .with_context(|| format!("the stored state of group {} is invalid", replica.record.group))?;
+            group.restore_refused_term(replica.refused_term);
             group.start_restored(&mut self.context, replica.location);
             self.insert_group(group);
         }

@@ -1,7 +1,9 @@
 //! Finds what keeps a node's replicas from applying their logs or from truncating them.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
+use raftsearch_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Driver;
@@ -25,6 +27,9 @@ pub struct NodeProblems {
     pub disputed_groups: Vec<GroupId>,
     /// Whether the WAL has long been much larger than it should be.
     pub is_wal_growing: bool,
+    /// For each running node, the groups that wait for its log, because their other voters may have been rolled back.
+    #[serde(default, with = "raftsearch_model::tagged")]
+    pub awaited_nodes: BTreeMap<NodeId, Vec<GroupId>>,
 }
 
 impl Driver {
@@ -45,6 +50,9 @@ impl Driver {
             problems.failing_checkpoint_groups.extend(group.is_checkpoint_failing(context).then_some(id));
             problems.disputed_groups.extend(group.handle.is_disputed.load(Relaxed).then_some(id));
             problems.damaged_groups.extend(group.handle.is_damaged().then_some(id));
+            for node in group.list_awaited_nodes(context) {
+                problems.awaited_nodes.entry(node).or_default().push(id);
+            }
         }
         metrics::gauge!("raftsearch_raft_stalled_replicas").set(problems.stalled_groups.len() as f64);
         metrics::gauge!("raftsearch_raft_failing_checkpoints").set(problems.failing_checkpoint_groups.len() as f64);

@@ -2,13 +2,7 @@
 //!
 //! The followers of a suspected leader take turns in a fixed order, so an election needs no random timeout. Only a
 //! campaign that got past its pre-vote backs off randomly, because a second one would split the vote.
-//!
-//! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
-//! vote could then elect a leader that lacks committed entries. After a restart, a pre-vote therefore needs the grant of
-//! every running voter, so that the newest log among them wins. That lasts until the replica has an entry that a leader
-//! committed in its own term. A closed connection is no restart: the process keeps its log and its watermarks.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
@@ -25,8 +19,6 @@ use crate::{GroupMember, ReplicaId};
 const ATTEMPTS_PER_BACKOFF_STEP: u32 = 4;
 /// The wait after a term change doubles up to this many times, so that an election also completes on slow disks.
 const MAX_TERM_BACKOFF_SHIFT: u32 = 6;
-/// A running voter that has not granted a pre-vote after this many quorum timeouts counts as unreachable.
-pub(super) const UNANIMITY_QUORUM_TIMEOUTS: u64 = 3;
 
 pub(super) struct Election {
     /// The tick of the last message from a leader.
@@ -41,12 +33,6 @@ pub(super) struct Election {
     observed_vote: (u64, ReplicaId),
     /// The leader that was last suspected. It gets no turn.
     suspect: ReplicaId,
-    /// The last tick at which a leader was known and an entry of its term was committed in this log, or 0.
-    leader_tick: u64,
-    /// The voters that have granted a pre-vote for the next term.
-    granting_voters: BTreeSet<ReplicaId>,
-    /// The tick since which pre-votes have lacked the grant of a running voter.
-    unanimity_start_tick: Option<u64>,
     /// While a pre-vote follows a campaign that timed out, the votes which that campaign had received.
     suspended_votes: Vec<(ReplicaId, bool)>,
 }
@@ -61,9 +47,6 @@ impl Election {
             vote_change_count: 0,
             observed_vote: (state.term, state.vote),
             suspect: INVALID_ID,
-            leader_tick: 0,
-            granting_voters: BTreeSet::new(),
-            unanimity_start_tick: None,
             suspended_votes: Vec::new(),
         }
     }
@@ -134,12 +117,11 @@ impl Group {
         let election = &mut self.election;
         let vote = (self.raft.term, self.raft.vote);
         let has_vote_changed = std::mem::replace(&mut election.observed_vote, vote) != vote;
-        if self.raft.leader_id != INVALID_ID && self.raft.commit_to_current_term() {
-            election.leader_tick = context.tick;
+        if self.raft.state == StateRole::Leader && self.raft.commit_to_current_term() {
+            self.rollback_guard.record_complete_log(context.tick);
         }
         if self.raft.leader_id != INVALID_ID || has_vote_changed {
-            election.granting_voters.clear();
-            election.unanimity_start_tick = None;
+            self.rollback_guard.clear_responses();
         }
         if self.raft.leader_id != INVALID_ID || !self.raft.promotable() || self.handle.is_halted() {
             (election.campaign_time, election.attempt_count, election.vote_change_count) = (None, 0, 0);
@@ -196,32 +178,6 @@ impl Group {
         {
             self.schedule_campaign(context, Duration::ZERO);
         }
-    }
-
-    /// Returns whether a running voter has restarted since `leader_tick`, so that a majority may lack committed entries.
-    pub(super) fn has_restarted_voter(&self, context: &Context) -> bool {
-        self.configuration.iter_voters().any(|voter| {
-            context.peers.is_running(voter)
-                && !context.peers.is_same_process_since(voter.node, self.election.leader_tick)
-        })
-    }
-
-    /// Records that `sender` has granted a pre-vote, and returns whether grants may be counted.
-    pub(super) fn record_pre_vote_grant(&mut self, context: &Context, sender: ReplicaId) -> bool {
-        let has_restarted_voter = self.has_restarted_voter(context);
-        let election = &mut self.election;
-        election.granting_voters.insert(sender);
-        let mut running_voters = self.configuration.iter_voters().filter(|voter| context.peers.is_running(voter));
-        // The other replicas of a new group may not exist yet.
-        let must_wait = self.raft.term > 0
-            && has_restarted_voter
-            && running_voters.any(|voter| !election.granting_voters.contains(&voter.replica));
-        let has_granted =
-            |voter: &GroupMember| voter.replica == self.raft.id || election.granting_voters.contains(&voter.replica);
-        let is_timer_running = must_wait && self.configuration.has_quorum(has_granted);
-        election.unanimity_start_tick = is_timer_running.then(|| election.unanimity_start_tick.unwrap_or(context.tick));
-        let timeout_ticks = UNANIMITY_QUORUM_TIMEOUTS * context.quorum_ticks;
-        election.unanimity_start_tick.is_none_or(|start_tick| context.tick > start_tick + timeout_ticks)
     }
 
     /// Returns to the campaign of `term` if only pre-votes have followed it, so that a slow voter's grant still counts. A

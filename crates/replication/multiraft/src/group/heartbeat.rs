@@ -78,6 +78,7 @@ impl Group {
         let is_current = commit.term == term && commit_index >= commit.index;
         if is_current {
             self.confirm_log_is_current(context);
+            self.rollback_guard.record_complete_log(context.tick);
         }
         let is_caught_up = is_current && self.space_refusal_tick.is_none();
         if is_caught_up && self.handle.ready_index.load(Relaxed) == ABSENT && !self.is_removed() {

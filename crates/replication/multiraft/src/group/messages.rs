@@ -73,6 +73,8 @@ impl Group {
                 return self.handle_heartbeat_response(context, sender, envelope.term, commit, is_ready);
             }
             Body::Append { .. } => self.handle_append(context, envelope),
+            Body::AppendAccepted { index, .. }
+                if index > self.raft.raft_log.committed && !self.revoke_refusal(context) => {}
             Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(envelope),
             Body::VoteRequest { is_pre_vote: true, .. } if self.is_storing_vote(context) => {}
             Body::VoteRequest { last, .. } => {
@@ -88,6 +90,7 @@ impl Group {
                     self.step(envelope);
                 }
             }
+            Body::ReplicaAbsent => self.rollback_guard.record_absent_voter(sender.replica),
             Body::VoteResponse { is_granted: true, .. } => {
                 self.resume_campaign(envelope.term);
                 self.step(envelope);

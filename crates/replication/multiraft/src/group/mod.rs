@@ -14,6 +14,7 @@ mod persistence;
 mod reconfiguration;
 mod replication;
 mod requests;
+mod rollback_guard;
 mod space;
 mod stalls;
 mod survivor;
@@ -34,6 +35,7 @@ pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
 use self::messages::HeldMessage;
 use self::persistence::Durability;
+use self::rollback_guard::RollbackGuard;
 use self::stalls::Stalls;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
@@ -148,6 +150,7 @@ pub(crate) struct Group {
     held_messages: Vec<HeldMessage>,
     checkpoints: Checkpoints,
     election: Election,
+    rollback_guard: RollbackGuard,
     leadership: Option<Leadership>,
     stalls: Stalls,
     proposals: Vec<Proposal>,
@@ -204,6 +207,7 @@ impl Group {
             held_messages: Vec::new(),
             checkpoints: Checkpoints::new(checkpoint.clone()),
             election: Election::new(record.hard_state, context.tick),
+            rollback_guard: RollbackGuard::default(),
             leadership: None,
             stalls: Stalls::default(),
             proposals: Vec::new(),

@@ -212,8 +212,7 @@ impl Group {
     /// The election takes some of their vote reserve. Refused deletions alone do not justify it, because their retries
     /// would cause one after the other.
     pub(super) fn resign_if_entries_are_refused(&mut self, context: &mut Context) -> bool {
-        let Some(leadership) = self.leadership.as_ref().filter(|_| self.is_leader() && self.handle.is_commit_stalled())
-        else {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.is_leader()) else {
             return false;
         };
         let is_refusing = |voter: &GroupMember| {
@@ -222,15 +221,20 @@ impl Group {
                 .is_some_and(|follower| follower.rejection_count >= MIN_REJECTION_COUNT)
                 && self.find_member_health(context, voter).is_some_and(|health| health.is_disk_full)
         };
+        if !self.configuration.has_quorum(is_refusing) {
+            return false;
+        }
+        let successors = Vec::from_iter(self.configuration.voters.iter().copied().filter(is_refusing));
+        self.record_refusal(context);
         let is_drop = |data: &[u8]| context.shared.factory.is_drop_entry(data);
         let mut entries = self.raft.store().iter_cached(self.raft.raft_log.committed + 1);
-        let must_resign = self.configuration.has_quorum(is_refusing)
+        let must_resign = self.handle.is_commit_stalled()
+            && self.may_abandon_entries(context)
             && (entries.any(|(_, entry)| !entry.is_command() || context.is_write(entry) || is_drop(&entry.data))
                 || self.proposals.iter().any(|proposal| is_drop(&proposal.data)));
         drop(entries);
         if must_resign {
             tracing::warn!(group = %self.id, "resigning, because a majority has no space for the uncommitted entries");
-            let successors = Vec::from_iter(self.configuration.voters.iter().copied().filter(is_refusing));
             self.resign_to(context, &successors);
         }
         must_resign

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use raftsearch_model::LogIndex;
 use raftsearch_transport::Lane;
 
-use super::election::UNANIMITY_QUORUM_TIMEOUTS;
 use super::{Context, Group};
 use crate::GroupMember;
 
@@ -103,15 +102,8 @@ impl Group {
             self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         };
-        // The successor skips the pre-vote, and with it the wait that protects this log from a rolled-back voter.
-        let unanimity_end_ticks = get_commit_timeout_ticks(context) + UNANIMITY_QUORUM_TIMEOUTS * context.quorum_ticks;
-        let must_wait = || {
-            !self.raft.commit_to_current_term()
-                && self.has_restarted_voter(context)
-                && self.stalls.commit.count_ticks(context) < unanimity_end_ticks
-        };
         let must_resign = self.handle.is_commit_stalled()
-            && !must_wait()
+            && self.may_abandon_entries(context)
             && !self.configuration.iter_voters().any(is_transferring)
             && self.configuration.has_quorum(is_healthy_follower);
         if must_resign {

@@ -71,6 +71,22 @@ fn an_entry_that_full_followers_refuse_blocks_no_read_after_a_restart() {
 }
 
 #[test]
+fn full_followers_do_not_discard_an_entry_that_a_rolled_back_one_has_acknowledged() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(3).kill();
+        cluster.sleep(2000).await;
+        let image = cluster.get_host(2).get_disk().create_image();
+        cluster.write_through(&[1], GROUP, 4 << 20).await;
+        cluster.list_nodes().for_each(|node| cluster.get_host(node).kill());
+        cluster.get_host(2).get_disk().restore_image(&image);
+        cluster.list_nodes().for_each(|node| cluster.start(node));
+        fill_disks(cluster, &[2, 3], 10_000).await;
+        [2, 3].into_iter().for_each(|node| cluster.get_host(node).get_disk().set_available_bytes(None));
+        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+    });
+}
+
+#[test]
 fn a_deletion_that_full_followers_refuse_causes_no_election_and_blocks_no_drop() {
     run_group(Tuning::default(), async |cluster| {
         exhaust_followers(cluster).await;

@@ -2,7 +2,7 @@
 
 use raftsearch_multiraft::{IdentityConfig, ProposeError, Tuning};
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::{DiskImage, LinkConditions};
+use raftsearch_simulation::{DiskImage, Host, LinkConditions};
 
 use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 
@@ -126,34 +126,74 @@ fn a_rolled_back_voter_does_not_outvote_a_disconnected_leader_that_has_replicate
 }
 
 #[test]
-fn a_stalled_leader_does_not_resign_to_a_rolled_back_voter_before_the_unanimity_timeout() {
-    run_group(Tuning::default(), async |cluster| {
-        elect_leader_that_cannot_replicate(cluster).await;
-        cluster.sleep(3_500).await;
-        set_max_frame_bytes(cluster, None);
-        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
-    });
+fn a_stalled_leader_does_not_resign_to_a_rolled_back_voter() {
+    for duration_ms in [3_500, 60_000] {
+        run_group(Tuning::default(), async |cluster| {
+            elect_leader_that_cannot_replicate(cluster).await;
+            cluster.sleep(duration_ms).await;
+            set_max_frame_bytes(cluster, None);
+            cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+        });
+    }
 }
 
 #[test]
-#[should_panic(expected = "the acknowledged entry")]
-fn a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_connect_after_5_s() {
-    run_group(Tuning::default(), async |cluster| {
-        restart_with_rolled_back_voter(cluster, 1_400).await;
-        cluster.sleep(5_000).await;
-        set_max_frame_bytes(cluster, None);
-        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
-    });
+fn a_rolled_back_voter_does_not_outvote_a_running_voter_whose_lanes_do_not_connect() {
+    // The lowest limit also drops handshake messages, but no ping.
+    for (max_frame_bytes, duration_ms) in [(1_400, 5_000), (1_400, 60_000), (20, 60_000)] {
+        run_group(Tuning::default(), async |cluster| {
+            restart_with_rolled_back_voter(cluster, max_frame_bytes).await;
+            cluster.sleep(duration_ms).await;
+            let is_reported = is_node_1_awaited(cluster);
+            set_max_frame_bytes(cluster, None);
+            cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+            assert!(is_reported);
+        });
+    }
+}
+
+fn is_node_1_awaited(cluster: &Cluster) -> bool {
+    let mut nodes = cluster.list_nodes().filter_map(|node| cluster.find_node(node));
+    nodes.any(|node| node.get_problems().awaited_nodes == [(1, vec![GROUP])].into())
 }
 
 #[test]
-fn a_leader_that_cannot_replicate_after_a_restart_is_replaced() {
+fn a_leader_that_cannot_replicate_after_a_restart_is_replaced_once_it_stops_answering() {
+    for stop_host in [Host::kill, Host::pause, Host::cut_power] {
+        run_group(Tuning::default(), async |cluster| {
+            elect_leader_that_cannot_replicate(cluster).await;
+            cluster.sleep(20_000).await;
+            cluster.wait_until("a node reports the wait", || is_node_1_awaited(cluster)).await;
+            stop_host(cluster.get_host(1));
+            let start = cluster.simulation.get_elapsed();
+            cluster.write_through(&[2, 3], GROUP, 8).await;
+            let duration = cluster.simulation.get_elapsed() - start;
+            assert!(duration < milliseconds(3_000), "{duration:?}");
+        });
+    }
+}
+
+#[test]
+fn a_majority_without_the_restarted_voter_waits_for_nobody() {
     run_group(Tuning::default(), async |cluster| {
-        elect_leader_that_cannot_replicate(cluster).await;
+        cluster.sleep(1_000).await;
+        set_max_frame_bytes(cluster, Some(1_400));
+        cluster.start(1);
+        cluster.sleep(1_000).await;
+        cluster.get_host(2).reset_connections();
         let start = cluster.simulation.get_elapsed();
         cluster.write_through(&[2, 3], GROUP, 8).await;
         let duration = cluster.simulation.get_elapsed() - start;
-        assert!(duration < milliseconds(7_000), "{duration:?}");
+        assert!(duration < milliseconds(1_000), "{duration:?}");
+    });
+}
+
+#[test]
+fn restarted_voters_do_not_wait_for_a_running_node_without_a_replica() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.find_node(3).unwrap().destroy_group(GROUP);
+        [1, 2].into_iter().for_each(|node| cluster.start(node));
+        cluster.write_through(&[1, 2], GROUP, 8).await;
     });
 }
 

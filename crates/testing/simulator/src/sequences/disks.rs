@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::{DiskOperation, Exit, Host};
+use raftsearch_simulation::{DiskOperation, Exit, Host, LinkConditions};
 use rand::seq::SliceRandom;
 
 use crate::cluster::POLL_INTERVAL;
 use crate::convergence::{PROGRESS_TIMEOUT, REQUEST_TIMEOUT};
 use crate::faults::FaultInjector;
+use crate::scenario::choose;
 use crate::workload::Workload;
 use crate::{SimulatedNode, convert_millis};
 
@@ -121,7 +122,7 @@ impl Workload<'_> {
     }
 
     /// Commits a write while one replica is down, kills all nodes, and rolls another replica back to before the write.
-    /// The others answer handshakes at once, but open their replicas last.
+    /// The others answer handshakes at once, but open their replicas last. Their larger frames may be lost for a while.
     pub(super) async fn roll_back_after_crash(&self, injector: &FaultInjector<'_>) -> Result<(), String> {
         let cluster = self.client.cluster;
         let get_shards = async || self.client.get_shards(&cluster.choose_member()).await;
@@ -137,13 +138,28 @@ impl Workload<'_> {
         let image = cluster.keep_stopped(&lagging, write).await?;
         cluster.list_hosts().iter().for_each(Host::kill);
         rolled_back.restore_disk(&image, cluster.sample_event(0.5));
+        // Only pings pass the lower limit.
+        let max_frame_bytes = choose(&mut cluster.get_generator(), &[None, None, Some(20), Some(1400)]);
+        let network = cluster.simulation.get_network();
         for member in cluster.list_members().iter().filter(|member| ![lagging.id, rolled_back.id].contains(&member.id))
         {
             member.host.set_pool_latency(Pool::Disk, convert_millis(0..=300));
+            for host in cluster.list_hosts() {
+                network.set_link_conditions(
+                    &member.host,
+                    &host,
+                    LinkConditions { max_frame_bytes, ..Default::default() },
+                );
+            }
         }
         let restart = async {
             cluster.simulation.sleep(Duration::from_secs(1)).await;
             cluster.list_members().iter().for_each(|member| injector.reset_pool_latencies(member));
+            if max_frame_bytes.is_some() {
+                cluster.sleep_millis(5000..=15_000).await;
+                self.client.get_document(&lagging, self.find_key(0), REQUEST_TIMEOUT).await;
+            }
+            network.heal();
             self.read_document(&self.find_key(0)).await?;
             cluster.wait_until_healthy().await
         };

@@ -1,0 +1,132 @@
+//! Keeps a majority that depends on a restarted voter from discarding the log of a voter that still runs.
+//!
+//! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
+//! vote could then elect a leader that lacks committed entries. Such a majority therefore waits, without a timeout, for
+//! every other voter whose process answers a small message, so that the newest log among them wins.
+//!
+//! A voter counts as restarted unless its process already ran when this replica last had every committed entry. A closed
+//! connection is no restart: the process keeps its log and its watermarks.
+
+use std::collections::BTreeSet;
+
+use raftsearch_model::{FormatVersion, NodeId};
+
+use super::{Context, Group};
+use crate::log_writer::BatchNumber;
+use crate::record::WalRecord;
+use crate::{GroupMember, ReplicaId};
+
+#[derive(Default)]
+pub(super) struct RollbackGuard {
+    /// The last tick at which this replica had every committed entry.
+    complete_log_tick: Option<u64>,
+    /// The voters that have granted a pre-vote for the next term.
+    granting_voters: BTreeSet<ReplicaId>,
+    /// The voters whose nodes have answered that they have no replica, and so no log to wait for.
+    absent_voters: BTreeSet<ReplicaId>,
+    /// See [`WalRecord::RefusedTerm`].
+    refused_term: Option<u64>,
+    /// The last batch that cleared `refused_term`.
+    revocation_batch: BatchNumber,
+}
+
+impl RollbackGuard {
+    pub fn record_complete_log(&mut self, tick: u64) {
+        self.complete_log_tick = Some(tick);
+    }
+
+    pub fn record_absent_voter(&mut self, voter: ReplicaId) {
+        self.absent_voters.insert(voter);
+    }
+
+    pub fn clear_responses(&mut self) {
+        self.granting_voters.clear();
+        self.absent_voters.clear();
+    }
+}
+
+impl Group {
+    /// Returns whether the voters that satisfy `predicate` are a quorum without those that have restarted.
+    fn has_quorum_without_restarts(&self, context: &Context, predicate: impl Fn(&GroupMember) -> bool) -> bool {
+        self.rollback_guard.complete_log_tick.is_some_and(|tick| {
+            self.configuration.has_quorum(|voter| {
+                predicate(voter)
+                    && (voter.replica == self.raft.id || context.peers.is_same_process_since(voter.node, tick))
+            })
+        })
+    }
+
+    /// Returns the nodes that this replica's pre-vote waits for, although a majority has granted it.
+    fn list_awaited_voters(&self, context: &Context) -> Vec<NodeId> {
+        let RollbackGuard { granting_voters, absent_voters, .. } = &self.rollback_guard;
+        let has_granted =
+            |voter: &GroupMember| voter.replica == self.raft.id || granting_voters.contains(&voter.replica);
+        // Term 0 precedes a group's first election.
+        if self.raft.term == 0
+            || !self.configuration.has_quorum(has_granted)
+            || self.has_quorum_without_restarts(context, has_granted)
+        {
+            return Vec::new();
+        }
+        let awaited_voters = self.configuration.iter_voters().filter(|voter| {
+            !has_granted(voter) && !absent_voters.contains(&voter.replica) && context.peers.may_be_running(voter)
+        });
+        awaited_voters.map(|voter| voter.node).collect()
+    }
+
+    /// Records that `sender` has granted a pre-vote, and returns whether grants may be counted.
+    pub(super) fn record_pre_vote_grant(&mut self, context: &Context, sender: ReplicaId) -> bool {
+        self.rollback_guard.granting_voters.insert(sender);
+        self.list_awaited_voters(context).is_empty()
+    }
+
+    /// Returns whether this leader may resign to a follower that lacks some of its entries. That follower skips the
+    /// pre-vote. Once an entry of this term is committed, a majority has every earlier write.
+    pub(super) fn may_abandon_entries(&self, context: &Context) -> bool {
+        self.raft.commit_to_current_term()
+            || self.has_only_refused_entries()
+            || self.has_quorum_without_restarts(context, |voter| context.peers.get_live_member(voter).is_some())
+    }
+
+    /// Returns whether no uncommitted entry can be an acknowledged write, even if a follower was rolled back.
+    fn has_only_refused_entries(&self) -> bool {
+        self.rollback_guard.refused_term.is_some_and(|term| {
+            let mut entries = self.raft.store().iter_cached(self.raft.raft_log.committed + 1);
+            entries.all(|(_, entry)| entry.term == term || entry.data.is_empty())
+        })
+    }
+
+    /// Stores that a majority refuses this leader's entries, so that it may abandon them after a restart too.
+    pub(super) fn record_refusal(&mut self, context: &mut Context) {
+        let term = Some(self.raft.term);
+        if self.rollback_guard.refused_term != term
+            && self.raft.commit_to_current_term()
+            && context.peers.get_identity().get_cluster_version() >= FormatVersion::V4
+        {
+            self.rollback_guard.refused_term = term;
+            self.write_changes(context);
+            self.write_hard_state(context);
+            context.writer.write(&WalRecord::RefusedTerm(self.id, term));
+        }
+    }
+
+    /// Starts to revoke [`Self::record_refusal`], and returns whether that is durable, so that entries may be committed.
+    pub(super) fn revoke_refusal(&mut self, context: &mut Context) -> bool {
+        if self.rollback_guard.refused_term.take().is_some() {
+            self.rollback_guard.revocation_batch = context.writer.write(&WalRecord::RefusedTerm(self.id, None));
+        }
+        context.writer.is_durable(self.rollback_guard.revocation_batch)
+    }
+
+    pub fn restore_refused_term(&mut self, term: Option<u64>) {
+        self.rollback_guard.refused_term = term;
+    }
+
+    /// Returns the nodes whose logs the group waits for, instead of continuing with a majority of the others.
+    pub fn list_awaited_nodes(&self, context: &Context) -> Vec<NodeId> {
+        if self.is_leader() && self.handle.is_commit_stalled() && !self.may_abandon_entries(context) {
+            return vec![context.shared.node];
+        }
+        self.list_awaited_voters(context)
+    }
+}

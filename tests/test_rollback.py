@@ -1,0 +1,43 @@
+"""A disk that returns to an old state in place, which no stored watermark exposes."""
+
+import shutil
+import time
+
+import pytest
+
+from support.network import PartitionableCluster, list_cut_links
+from support.system import poll_until
+
+LARGE_PACKET_LOSS_SECONDS = 6
+
+
+def roll_back_in_place(copy, directory):
+    """Keep the inodes of the identity files, as a block-level snapshot does."""
+    shutil.rmtree(directory / "data")
+    shutil.copytree(copy, directory, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("use_tls", [False, True])
+def test_election_waits_for_the_voter_whose_large_packets_are_lost(tmp_path, use_tls):
+    with PartitionableCluster(use_tls=use_tls) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "first"}])
+        cluster.wait_until_green()
+        cluster.stop_node(3)
+        time.sleep(1)
+        shutil.copytree(cluster.get_data_directory(2), tmp_path / "copy")
+        cluster.write_bulk(collection, [{"id": str(index)} for index in range(20)])
+        cluster.stop_all_nodes()
+        roll_back_in_place(tmp_path / "copy", cluster.get_data_directory(2))
+        cluster.set_link_faults(list_cut_links([1], [2, 3], "mtu"))
+        for node in cluster.nodes:
+            cluster.start_node(node)
+        time.sleep(LARGE_PACKET_LOSS_SECONDS)
+        health = cluster.get_health(3)
+        cluster.set_link_faults([])
+
+        assert poll_until(lambda: cluster.get_health(3).get("status") == "green", 30)
+        assert len(cluster.scroll_documents(collection, 3)) == 21
+        # If node 1 stored its last watermark before the kill, that exposes node 2, which then cannot vote.
+        is_exposed = any(cluster.get_data_directory(2).glob("quarantine-*"))
+        assert is_exposed or "waits for node 1" in str(health), health
