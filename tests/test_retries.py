@@ -250,7 +250,7 @@ def test_rejection_through_an_alias_does_not_deny_an_earlier_attempt(is_bulk):
 def test_applied_write_is_not_reported_as_invalid_after_its_alias_moves():
     def drop_response_and_move_alias(request, forward):
         response = forward(request)
-        if response.status != 200:
+        if cluster.read_json("/v1/aliases")["aliases"]["current"] == "new":
             return response
         cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
         return None

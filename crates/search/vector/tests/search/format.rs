@@ -70,8 +70,10 @@ fn a_section_of_another_version_or_space_is_refused() {
         |space, bytes: &[u8]| SegmentVectors::open(space, Section::from_bytes(bytes)).err().unwrap().to_string();
     assert!(get_error(VectorSpace::new(65, Metric::L2), &bytes).contains("dimensions is 64, expected 65"));
     assert!(get_error(VectorSpace::new(64, Metric::Dot), &bytes).contains("metric tag is 2, expected 1"));
-    *bytes.iter_mut().nth_back(3).unwrap() = 4;
-    assert!(get_error(space, &bytes).contains("format version is 4, expected 1 to 3"));
+    *bytes.iter_mut().nth_back(3).unwrap() = 200;
+    assert!(
+        get_error(space, &bytes).contains(&format!("format version is 200, expected 1 to {}", FormatVersion::LATEST))
+    );
 }
 
 /// Opens `bytes`, reads every row and searches it in both modes.
