@@ -58,8 +58,6 @@ def is_continued(inside, outside):
     """Return whether the text `outside` continues the word `inside`. Both start at their common boundary."""
     if re.match(rf"{UNSPACED}|[][【】]", inside):
         return False
-    if inside.isalpha() and not re.search(UNSPACED, inside):
-        return bool(re.match(ALPHANUMERIC, outside))
     if inside[0].isdigit() and (neighbor := re.match(r"/([\d-]+)", outside)):
         formats = {re.sub(r"\d", "9", number) for number in (re.match(r"[\d-]+", inside)[0], neighbor[1])}
         return len(formats) > 1 or len(neighbor[1]) < 5
@@ -83,15 +81,22 @@ def has_word(text, word):
     return False
 
 
-def has_item(fields, item):
+def has_letters_and_digits(text, word):
+    text, word = ("".join(filter(str.isalnum, value.lower())) for value in (text, word))
+    return word in text
+
+
+def has_item(fields, item, compare):
     name, _, word = item.rpartition(":")
-    return any(has_word(text, word) for field, text in fields.items() if name in ("", field))
+    return any(compare(text, word) for field, text in fields.items() if name in ("", field))
 
 
 def generate_request(generator):
     words = [generate_word(generator, TEMPLATES) for _ in range(generator.choice([1, 1, 1, 2]))]
+    if all(re.fullmatch(PHONE_NUMBER, word) for word in words):
+        words = words[:1]  # Adjacent digit groups are one number.
     syntax = generator.choice(["plain", "simple"])
-    # An identifier with `or` is a 400.
+    # With `or`, two adjacent numbers are a 400.
     if not re.search(r"[-_@$%]|\d{5}", "".join(words)) and generator.random() < 0.3 and "the" not in words:
         return {"text": " ".join(words), "syntax": syntax, "operator": "or"}
     if syntax == "simple" and generator.random() < 0.3 and "*" not in words[0]:
@@ -116,10 +121,16 @@ def test_deletion_selects_the_documents_that_have_its_words_whole_and_as_written
         differences, nonempty_count = [], 0
         for request in (generate_request(generator) for _ in range(300)):
             combine, items = any if "operator" in request else all, request["text"].split()
-            expected = sorted(
-                id for id, fields in documents.items() if combine(has_item(fields, item) for item in items)
+            expected, possible = (
+                sorted(
+                    id for id, fields in documents.items() if combine(has_item(fields, item, compare) for item in items)
+                )
+                for compare in (has_word, has_letters_and_digits)
             )
             response = cluster.send_checked(1, "POST", f"{collection}/delete_by_query", {**request, "dry_run": True})
+            # The letters and digits of markup make further documents undecided.
+            unlisted_ids = set(possible).difference(expected, response["undecided_ids"])
+            differences += [f"{request} does not list {documents[id]}" for id in unlisted_ids]
             nonempty_count += bool(expected)
             if (response["matched"], response["sample_ids"]) != (len(expected), expected[:10]):
                 id = min(set(response["sample_ids"]) ^ set(expected[:10]), default=None)

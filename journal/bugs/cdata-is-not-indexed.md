@@ -18,3 +18,5 @@ reading all, which was not implemented. `known_issue_cdata_is_text_under_analyze
 **Independent test.** A model that wrote none of the fix wrote 193,000 random, malformed texts and 13 of 900 kB, and sent 23,000 searches with highlights
 and dry runs of deletions. No node crashed. The text after `<b` in `<![CDATA[if a<b mail jo@example.com]]>` was still omitted, as a tag. That model
 made `]]>` close no tag under version 3, added the case to the test, and repeated the run with 136,000 texts on a debug build.
+
+Deletions [no longer use the index](rule-text.md), so only searches still miss that text.

@@ -1,4 +1,4 @@
-# A deletion dropped most symbols of its text (partly open)
+# A deletion dropped most symbols of its text
 
 **Found by** a model that tested the clients and searches, and wrote none of the code.
 
@@ -19,4 +19,6 @@ Also, the bracket of an HTML tag counted as a sign, so `>90 days` still deleted 
 only the visible text counts, a bracket continues only the same bracket, and nothing continues a word that has closed its brackets.
 So `{{ name }` selects `{{ name }}`. The test is `adjacent_markup_neither_continues_nor_supplies_a_sign`. Of 26,100 further deletions, none was newly refused.
 
-**Still open.** A comma or point ends such a word, also inside a number. No fix was tried, and `known_issue_a_separator_continues_a_number_with_a_sign` is an expected failure.
+**What remained.** A comma or point ends such a word, also inside a number. No fix was tried, and `known_issue_a_separator_continues_a_number_with_a_sign` was an expected failure.
+
+[One rule for the text of a deletion](rule-text.md) later ended the remaining cases.

@@ -1,4 +1,4 @@
-# A deletion leaves a phone number with a line break or beside a slash (open)
+# A deletion leaves a phone number with a line break or beside a slash
 
 **Found by** a model that tested the deletions' texts, and wrote none of that code.
 
@@ -10,4 +10,6 @@
 **Failed attempt.** Accepting the groups as written with any whitespace found the wrapped number. But `555 0143` then selected a wrapped `(202) 555 0143`, and `98765 43210` two table cells.
 The fix that caused the regression stays, because it ended deletions of wrong documents.
 
-**Test.** `known_issue_a_phone_number_may_have_a_line_break` and `known_issue_a_slash_separates_ambiguous_phone_numbers` are expected failures.
+**Test.** `known_issue_a_phone_number_may_have_a_line_break` and `known_issue_a_slash_separates_ambiguous_phone_numbers` were expected failures.
+
+[One rule for the text of a deletion](rule-text.md) later ended the remaining cases.

@@ -13,10 +13,6 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
-| A phone number beside other words of a deletion | `known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word` |
-| The deletion of a phone number with a line break or beside a slash | `known_issue_a_phone_number_may_have_a_line_break`, `known_issue_a_slash_separates_ambiguous_phone_numbers` |
-| The deletion of a phone number in other digits | `known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation` |
-| The deletion of `>90` | `known_issue_a_separator_continues_a_number_with_a_sign` |
 | A resumption after a return to a copy | Two tests in `tests/test_feed_history.py` |
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |

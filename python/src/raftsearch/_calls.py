@@ -21,6 +21,7 @@ from ._types import (
     ChangesPage,
     CollectionInfo,
     CountOptions,
+    DeletionResult,
     Document,
     DocumentChange,
     Hit,
@@ -382,16 +383,18 @@ class CollectionCalls:
 
     def _delete_by_query(
         self, text: str | None = None, *, dry_run: bool = False, **selection: Unpack[Selection]
-    ) -> Call[int]:
-        """Delete the documents that match every word of `text` and the filter.
+    ) -> Call[DeletionResult]:
+        """Delete the documents that match the filter and have `text` in one piece.
 
-        Returns how many the last attempt deleted. With `dry_run`, deletes nothing and returns how many match.
+        `operator` or `syntax` divides `text` into words. Returns how many documents the last attempt deleted, with
+        those that it left undecided. With `dry_run`, deletes nothing and returns how many match.
         """
-        body = {"text": text, **selection}
-        if dry_run:
-            response = yield from self._query("delete_by_query", body | {"dry_run": True}, _DELETION_TIMEOUT_MS)
-            return int(response["matched"])
-        return (yield from self._record_deletion(self._query("delete_by_query", body, _DELETION_TIMEOUT_MS, True)))
+        request = {"text": text, **selection, **({"dry_run": True} if dry_run else {})}
+        body = yield from self._query("delete_by_query", request, _DELETION_TIMEOUT_MS, not dry_run)
+        if self._session and not dry_run:
+            self._session.add_tokens(body["tokens"])
+        count = body["matched" if dry_run else "deleted"]
+        return DeletionResult(count, body.get("undecided", 0), body.get("undecided_ids", ()))
 
     def _delete_tenant(self, tenant: Identifier) -> Call[int]:
         """Delete the documents and synonyms of `tenant`, and return how many documents the last attempt deleted."""

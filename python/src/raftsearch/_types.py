@@ -243,6 +243,23 @@ class DocumentChange(Document):
     op: Literal["put", "delete"]
 
 
+class DeletionResult(int):
+    """The count of deleted documents, or of the matches of a dry run.
+
+    Attributes:
+        undecided: The documents that are not deleted, but have the letters and digits of the text in the same sequence.
+        undecided_ids: The first 1,000 of their ids. Read these documents, and delete by id those that are meant.
+    """
+
+    undecided: int
+    undecided_ids: list[str]
+
+    def __new__(cls, count: int, undecided: int = 0, undecided_ids: Sequence[str] = ()) -> "DeletionResult":
+        result = super().__new__(cls, count)
+        result.undecided, result.undecided_ids = undecided, list(undecided_ids)
+        return result
+
+
 @dataclass(frozen=True)
 class ChangesPage:
     """A page of the change feed. Without `has_more`, the reader has every write acknowledged before the call."""

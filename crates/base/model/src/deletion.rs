@@ -1,6 +1,8 @@
 //! Deletions by query, and the mistakes in them that would delete more than was meant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use crate::period::has_usual_year;
 use crate::relative_time::is_relative_time;
@@ -22,6 +24,8 @@ pub struct Deletion {
     pub deleted_count: u64,
     /// What a dry run would have deleted.
     pub preview: Option<DeletionPreview>,
+    /// Only for a deletion with a text.
+    pub undecided: Option<UndecidedDocuments>,
     /// A token of each shard, which also covers the deletions of earlier attempts.
     pub tokens: Vec<Token>,
 }
@@ -33,6 +37,36 @@ pub struct DeletionPreview {
     pub matched_count: u64,
     /// Their first ids.
     pub sample_ids: Vec<String>,
+    /// In a client, the [`Deletion::undecided`] of the dry run.
+    pub undecided: Option<UndecidedDocuments>,
+}
+
+/// The documents that a deletion leaves although they have the letters and digits of its text, in the same sequence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndecidedDocuments {
+    /// Their number.
+    pub count: u64,
+    /// Their first [`Self::MAX_ID_COUNT`] ids.
+    pub ids: BTreeSet<String>,
+}
+
+impl UndecidedDocuments {
+    /// The most ids that a response lists.
+    pub const MAX_ID_COUNT: usize = 1000;
+
+    /// Adds one document.
+    pub fn insert_id(&mut self, id: String) {
+        self.merge(Self { count: 1, ids: [id].into() });
+    }
+
+    /// Adds the documents of `other`, none of which `self` has.
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.ids.extend(other.ids);
+        while self.ids.len() > Self::MAX_ID_COUNT {
+            self.ids.pop_last();
+        }
+    }
 }
 
 /// A value that some document must have for a negated condition to spare any document.

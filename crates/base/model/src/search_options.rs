@@ -33,7 +33,7 @@ pub enum Operator {
     Or,
     /// A document needs all of the words.
     And,
-    /// A document needs all of the words, stop words too, and each identifier whole. Deletions use it.
+    /// A document needs the whole text in one piece. It is the default of deletions, and no search has it.
     #[serde(skip)]
     Whole,
 }

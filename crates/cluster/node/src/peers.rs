@@ -122,6 +122,7 @@ fn select_lane(request: &Request) -> Lane {
             Lane::Bulk
         }
         Request::Export(_)
+        | Request::TextScan(_)
         | Request::Changes(_)
         | Request::ChangesWithHistory(..)
         | Request::DeletedVersions { .. } => Lane::Bulk,

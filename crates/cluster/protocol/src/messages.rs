@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use raftsearch_index::{Candidates, Query, RowAddress};
+use raftsearch_index::{Candidates, Query, RowAddress, TextScanPage, TextScanQuery};
 use raftsearch_model::{
     ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
     HistoryHash, Hit, LogIndex, NodeId, SearchRequest, SearchResponse, ShardChanges, ShardId,
@@ -79,6 +79,25 @@ pub enum Request {
     },
     /// Like [`Request::Changes`], and also asks for the history's hash at this log index.
     ChangesWithHistory(ChangesCall, LogIndex),
+    /// Compares a page of one replica's documents with the text of a deletion. It needs version 4.
+    TextScan(TextScanCall),
+}
+
+/// The arguments of [`Request::TextScan`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TextScanCall {
+    /// The collection's first group.
+    pub collection: u64,
+    /// The shard.
+    pub shard: ShardId,
+    /// The log index that the replica must have applied.
+    pub minimum_index: LogIndex,
+    /// The documents to look for.
+    pub query: Arc<TextScanQuery>,
+    /// The id after which the page begins.
+    pub after: String,
+    /// The most documents to select.
+    pub limit: usize,
 }
 
 /// A node's response. Its variant matches the request's, or is `Dropped`, `Overloaded` or `TooLarge`.
@@ -113,6 +132,8 @@ pub enum Response {
     DeletedVersions(Option<(Vec<ExportedVersion>, LogIndex)>),
     /// The response to [`Request::ChangesWithHistory`]: the changes, the requested hash, and the history of the next position.
     ChangesWithHistory(Option<Result<(ShardChanges, HistoryHash, FeedHistory), FeedExpiry>>),
+    /// The response to [`Request::TextScan`], or `None` if the node has no view to read.
+    TextScan(Option<TextScanPage>),
 }
 
 impl Response {

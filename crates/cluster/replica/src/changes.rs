@@ -65,6 +65,19 @@ impl Service {
         deadline: Instant,
         read: impl FnOnce(&ShardReader) -> raftsearch_index::Result<Option<T>> + Send + 'static,
     ) -> Result<Option<T>, DroppedError> {
+        self.read_replica_in_pool(Pool::Compute, collection, shard, minimum_index, deadline, read).await
+    }
+
+    /// Like [`Self::read_replica`], on a thread of `pool`.
+    pub(super) async fn read_replica_in_pool<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        collection: u64,
+        shard: ShardId,
+        minimum_index: LogIndex,
+        deadline: Instant,
+        read: impl FnOnce(&ShardReader) -> raftsearch_index::Result<Option<T>> + Send + 'static,
+    ) -> Result<Option<T>, DroppedError> {
         let replicas = self.get_replicas(collection)?;
         let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.is_ready()) else {
             return Ok(None);
@@ -76,7 +89,7 @@ impl Service {
         }
         let (reader, runtime) = (replica.reader.clone(), self.runtime.clone());
         let read = move || if runtime.now() < deadline { read(&reader) } else { Ok(None) };
-        let job = self.runtime.run_blocking(Pool::Compute, read);
+        let job = self.runtime.run_blocking(pool, read);
         let result = self.runtime.timeout_at(deadline, job).await.unwrap_or(Ok(None));
         if replica.reader.is_dropped() {
             return Err(DroppedError);

@@ -11,6 +11,7 @@ mod purge;
 mod replies;
 mod retention;
 mod search;
+mod text_scan;
 mod views;
 
 use std::sync::atomic::AtomicU64;
@@ -116,6 +117,7 @@ impl Service {
             Request::DeletedVersions { collection, shard, minimum_index, after } => {
                 self.list_deleted_versions(collection, shard, minimum_index, after, deadline).await
             }
+            Request::TextScan(call) => self.scan_text(call, deadline).await,
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
             // The coordinator answers this request.
             Request::Forward(_) | Request::ForwardAfter(..) | Request::FindGrouping(_) | Request::Relay { .. } => {

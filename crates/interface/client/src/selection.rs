@@ -65,7 +65,8 @@ impl Collection {
         self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &fields, decode_preview).await
     }
 
-    /// Deletes the documents of `selection` that have every word of its text, whatever its operator.
+    /// Deletes the documents of `selection` that have its text in one piece, or with `Operator::And` or
+    /// `Syntax::Simple`, each of its words. [`Deletion::undecided`] lists those that may have it in another form.
     /// After a retry, the count is that of the last attempt.
     pub async fn delete_by_query(&self, selection: SearchRequest) -> Result<Deletion> {
         let deletion =

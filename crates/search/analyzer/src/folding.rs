@@ -90,7 +90,7 @@ pub(crate) fn is_optional_vowel_mark(character: char) -> bool {
 }
 
 /// Appends one part of a decomposed Latin letter. Strokes and ligatures have no decomposition, so they are listed.
-fn push_base_letter(part: char, output: &mut String) {
+pub(crate) fn push_base_letter(part: char, output: &mut String) {
     match part {
         'æ' => output.push_str("ae"),
         'œ' => output.push_str("oe"),

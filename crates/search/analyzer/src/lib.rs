@@ -36,7 +36,7 @@ pub use normalization::may_normalize_to_cjk;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, SYMBOL_TERM_PREFIX, Token, TokenKind};
 pub use unicode::is_mark;
-pub use version2::{CharacterClass, Spelling, list_markup};
+pub use version2::{CharacterClass, Spelling, collect_alphanumerics, has_markup, list_readings};
 
 const STANDARD: &str = "standard";
 

@@ -126,7 +126,10 @@ impl RowCollector<'_> {
     }
 }
 
-fn find_row_range(segment: &Segment, tenant: Option<HashedTenant<'_>>) -> Result<Option<Range<u32>>, Corruption> {
+pub(crate) fn find_row_range(
+    segment: &Segment,
+    tenant: Option<HashedTenant<'_>>,
+) -> Result<Option<Range<u32>>, Corruption> {
     let Some(tenant) = tenant else { return Ok(Some(0..segment.get_row_count())) };
     let _scope = ReadScope::enter();
     Ok(segment.find_tenant(tenant)?.map(|partition| partition.first_row..partition.first_row + partition.row_count))
@@ -142,7 +145,7 @@ fn find_first_row(segment: &Segment, order: &[u32], version: LogIndex) -> Result
     result.map(|()| index)
 }
 
-fn read_version_and_partition(segment: &Segment, row: u32) -> Result<(LogIndex, u32), Corruption> {
+pub(crate) fn read_version_and_partition(segment: &Segment, row: u32) -> Result<(LogIndex, u32), Corruption> {
     let _scope = ReadScope::enter();
     segment.read_row_header(row).map(|header| (header.version, header.get_partition()))
 }

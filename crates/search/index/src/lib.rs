@@ -38,6 +38,7 @@ mod search;
 mod segment;
 mod source;
 mod text;
+mod text_scan;
 mod vector_copy;
 mod view;
 mod writer;
@@ -52,5 +53,6 @@ pub use search::{
     RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,
 };
 pub use segment::replica_checksum::ReplicaChecksum;
+pub use text_scan::{TextScanPage, TextScanQuery};
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
 pub use writer::{Backlog, BuildLimiter, Checkpoint, CheckpointJob, Index, IndexOptions};

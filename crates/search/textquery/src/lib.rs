@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use highlight::Highlighter;
 pub use pattern::{TermMatcher, TermPattern, TermSignature};
-pub use selection::TextSelection;
+pub use selection::{TextSelection, Verdict};
 pub use synonyms::{SynonymGroup, SynonymMap};
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.

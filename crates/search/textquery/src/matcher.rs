@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch, Token, TokenKind};
+use raftsearch_analyzer::{Analyzer, Scratch, Token, TokenKind};
 use raftsearch_model::{PLAIN_TEXT_FIELD, Text};
 use raftsearch_runtime::should_stop;
 
@@ -54,40 +54,13 @@ impl<'a> FieldMatcher<'a> {
     }
 
     pub fn match_field(&mut self, field: &str, text: &str) -> FieldMatches {
-        self.match_tokens(field, text, |_| true)
-    }
-
-    /// Like [`FieldMatcher::match_field`], but a part of a compound or of a code does not match.
-    pub fn match_whole_words(&mut self, field: &str, text: &str) -> FieldMatches {
-        let mut is_part = false;
-        self.match_tokens(field, text, |token| {
-            // A written form follows its stem.
-            if token.kind != TokenKind::Written {
-                is_part = token.kind == TokenKind::Part
-                    && text[token.range.clone()]
-                        .chars()
-                        .all(|next| CharacterClass::new(next) == CharacterClass::Alphanumeric);
-            }
-            !is_part
-        })
-    }
-
-    fn match_tokens(
-        &mut self,
-        field: &str,
-        text: &str,
-        mut is_selected: impl FnMut(&Token<'_>) -> bool,
-    ) -> FieldMatches {
         let patterns = &self.query.patterns;
         let is_searched: Vec<_> =
             patterns.iter().map(|pattern| self.query.get_occurrence_weight(pattern, field) > 0).collect();
         let mut groups = BTreeMap::<Vec<usize>, Vec<MatchedToken>>::new();
         let mut indexes = Vec::new();
         self.analyzer.tokenize(text, &mut self.scratch, |token| {
-            if should_stop(20 * (self.expanded_patterns.len() + indexes.len()))
-                || token.kind == TokenKind::QueryOnly
-                || !is_selected(&token)
-            {
+            if should_stop(20 * (self.expanded_patterns.len() + indexes.len())) || token.kind == TokenKind::QueryOnly {
                 return;
             }
             let Token { term, position, range, .. } = token;

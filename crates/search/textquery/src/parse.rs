@@ -20,23 +20,19 @@ impl TextQuery {
         options: &TextOptions,
         default_weights: &FieldWeights,
     ) -> Result<Self> {
-        Self::from_items(analyzer, iterate_items(analyzer, text, options.syntax), options, default_weights, false)
+        Self::from_items(analyzer, iterate_items(analyzer, text, options.syntax), options, default_weights)
     }
 
-    /// With `is_deletion`, the terms of one written word match only together.
     pub(crate) fn from_items<'a>(
         analyzer: Analyzer,
         items: impl Iterator<Item = Item<'a>> + Clone,
         options: &TextOptions,
         default_weights: &FieldWeights,
-        is_deletion: bool,
     ) -> Result<Self> {
-        let create_parser =
-            |keeps_stop_words| Parser { is_deletion, ..Parser::new(analyzer, options, keeps_stop_words) };
-        let mut parser = create_parser(options.operator == Operator::Whole).parse_items(items.clone())?;
+        let mut parser = Parser::new(analyzer, options, false).parse_items(items.clone())?;
         let positive_count = parser.clauses.iter().filter(|clause| clause.role != Role::Excluded).count();
         if analyzer.has_written_forms() && positive_count == parser.stop_word_prefixes.len() {
-            parser = create_parser(true).parse_items(items)?;
+            parser = Parser::new(analyzer, options, true).parse_items(items)?;
         }
         let mut query = Self { clauses: parser.clauses.into_iter().collect(), ..parser.query };
         query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
@@ -62,7 +58,6 @@ struct Parser<'a> {
     options: &'a TextOptions,
     /// Whether stop words count outside phrases too.
     keeps_stop_words: bool,
-    is_deletion: bool,
     scratch: Scratch,
     query: TextQuery,
     pattern_indexes: BTreeMap<TermPattern, usize>,
@@ -92,7 +87,6 @@ impl<'a> Parser<'a> {
             analyzer,
             options,
             keeps_stop_words,
-            is_deletion: false,
             scratch: Scratch::default(),
             query: TextQuery::default(),
             pattern_indexes: BTreeMap::new(),
@@ -117,15 +111,8 @@ impl<'a> Parser<'a> {
                 .and_then(|text| self.add_literal(text, &item).or_else(|| self.add_literal_group(text, source)));
             return self.add_phrase(&item, tokens, literal);
         }
-        for tokens in split_connected(tokens, self.is_deletion).take_while(|_| !should_stop(1000)) {
+        for tokens in split_connected(tokens).take_while(|_| !should_stop(1000)) {
             match self.options.operator {
-                Operator::Or
-                    if self.is_deletion
-                        && (split_positions(tokens).nth(1).is_some()
-                            || tokens.iter().any(|token| self.is_searched(token))) =>
-                {
-                    self.add_phrase(&item, tokens, None)
-                }
                 Operator::Or => self.add_optional_terms(&item, tokens),
                 Operator::And if !iterate_covering(tokens).any(|token| token.is_identifier) => {
                     self.add_required_words(&item, tokens)
@@ -191,11 +178,9 @@ impl<'a> Parser<'a> {
 
     /// Adds a clause for the words of `tokens` in order, for a term that covers all of them, or for `literal`.
     fn add_phrase(&mut self, item: &AnalyzedItem<'_>, tokens: &[QueryToken], literal: Option<usize>) -> Result<()> {
-        let needs_whole = (self.is_deletion || self.options.operator == Operator::Whole) && item.role != Role::Excluded;
         let mut alternatives = Vec::from_iter(literal);
         // The words of one e-mail address also occur in order in longer ones.
         if let Some(identifier) = iterate_covering(tokens).find(|token| token.is_identifier)
-            && !needs_whole
             && item.list.get_term(identifier).contains('@')
         {
             let index = self.add_token(item, identifier, true);
@@ -215,9 +200,7 @@ impl<'a> Parser<'a> {
             }
             self.check_size(words.len())?;
         }
-        if !needs_whole {
-            alternatives.extend(self.add_searched_tokens(item, iterate_covering(tokens)));
-        }
+        alternatives.extend(self.add_searched_tokens(item, iterate_covering(tokens)));
         if words.is_empty() { Ok(()) } else { self.add_clause(item.role, words, alternatives) }
     }
 

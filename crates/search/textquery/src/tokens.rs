@@ -13,8 +13,6 @@ pub(crate) struct QueryToken {
     pub position: u32,
     pub kind: TokenKind,
     pub is_identifier: bool,
-    /// Whether its word overlaps or adjoins the previous one, as in `王小明` and `3号楼`, or follows it after a hyphen.
-    continues_word: bool,
 }
 
 impl QueryToken {
@@ -38,16 +36,11 @@ pub(crate) struct TokenList {
 
 impl TokenList {
     pub fn new(analyzer: Analyzer, text: &str, scratch: &mut Scratch) -> Self {
-        let (mut list, mut word_end) = (Self::default(), None);
+        let mut list = Self::default();
         analyzer.tokenize(text, scratch, |token| {
             // No query looks for the characters of its bigrams, and the last one has a position without a word.
             if token.kind == TokenKind::Part && token.term.starts_with(is_unspaced) {
                 return;
-            }
-            let start = token.range.start;
-            let continues_word = word_end.is_some_and(|end| start <= end || text.get(end..start) == Some("-"));
-            if matches!(token.kind, TokenKind::Word | TokenKind::StopWord) {
-                word_end = Some(token.range.end);
             }
             list.tokens.push(QueryToken {
                 term_offset: list.terms.len() as u32,
@@ -56,7 +49,6 @@ impl TokenList {
                 position: token.position,
                 kind: token.kind,
                 is_identifier: token.is_identifier,
-                continues_word,
             });
             list.terms.push_str(token.term);
         });
@@ -78,13 +70,12 @@ pub(crate) fn is_unspaced(character: char) -> bool {
     CharacterClass::new(character) == CharacterClass::Unspaced
 }
 
-/// Splits `tokens` between each two words that no span connects. With `keeps_written_words`, a word as it is written, such
-/// as `王小明` or `out-of-office`, stays in one piece too.
-pub(crate) fn split_connected(tokens: &[QueryToken], keeps_written_words: bool) -> impl Iterator<Item = &[QueryToken]> {
+/// Splits `tokens` between each two words that no span connects.
+pub(crate) fn split_connected(tokens: &[QueryToken]) -> impl Iterator<Item = &[QueryToken]> {
     let mut end = 0;
     tokens.chunk_by(move |earlier, later| {
         end = earlier.get_positions().end.max(end);
-        later.position < end || (keeps_written_words && later.continues_word)
+        later.position < end
     })
 }
 

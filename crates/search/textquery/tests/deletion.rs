@@ -2,31 +2,28 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_model::{Content, FieldWeights, Operator, Result, Syntax, Text, TextOptions};
-use raftsearch_textquery::{TermMatcher, TextSelection};
+use raftsearch_analyzer::Analyzer;
+use raftsearch_model::{Content, FieldWeights, HiddenFields, Operator, Result, Syntax, Text, TextOptions};
+use raftsearch_textquery::{TextSelection, Verdict};
 
 /// The parts of generated texts, separated by `|`.
 const FRAGMENTS: &str = "*|(|)|[|]|'|’|´|-|+|/|:|.|,|,|@|#|$|%|_| | | | |'s|://|John|the|running|Müller|PROJ-12|jo@example.com|\
     202-555-0143|(202) 555 0143|48213|1234567|89|1,000|１２３|王小明|订|ジョン|ｶﾞ|・|ก|น้ำ|\u{e48}|ကျွန်|한글|\u{200d}|\u{ad}|\u{fe0f}|\u{301}|\
     \u{200b}|İ|ﬁ|½|™|😀|&amp;|&#39;";
 
+/// The `plain` syntax stands for a request without options, whose text is not divided.
 fn parse_selection(analyzer: Analyzer, text: &str, syntax: Syntax) -> Result<TextSelection> {
-    let options = TextOptions { syntax, operator: Operator::And, ..TextOptions::default() };
-    TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &[], false)
+    let operator = if syntax == Syntax::Plain { Operator::Whole } else { Operator::And };
+    let options = TextOptions { syntax, operator, ..TextOptions::default() };
+    TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &HiddenFields::default(), false)
 }
 
-/// Returns whether an index of `analyzer` supplies the document with `text`, and `selection` matches it.
+fn classify_text(analyzer: Analyzer, selection: &TextSelection, text: &str) -> Verdict {
+    selection.classify_document(analyzer, &Content { text: Some(Text::Plain(text.into())), ..Content::default() })
+}
+
 fn is_selected(analyzer: Analyzer, selection: &TextSelection, text: &str) -> bool {
-    let (candidates, mut terms) = (selection.candidate_query.clone().unwrap_or_default(), Vec::new());
-    analyzer.analyze(text, &mut Scratch::default(), |term, position, _| terms.push((term.to_owned(), position)));
-    let list_positions = |pattern| {
-        let mut matcher = TermMatcher::new(pattern);
-        terms.iter().filter(|(term, _)| matcher.matches(term)).map(|&(_, position)| position.into()).collect()
-    };
-    let positions: Vec<Vec<u64>> = candidates.patterns.iter().map(list_positions).collect();
-    candidates.clauses.iter().all(|clause| !clause.list_match_starts(&positions).is_empty())
-        && selection.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() })
+    classify_text(analyzer, selection, text) == Verdict::Selected
 }
 
 fn generate_analyzer() -> impl Strategy<Value = Analyzer> {
@@ -51,6 +48,19 @@ proptest! {
     }
 
     #[test]
+    fn a_document_with_the_letters_and_digits_of_the_text_is_never_spared(
+        parts in prop::collection::vec(("[a-z0-9é王]{1,3}", "[-. @/]?", "([-. \n_\u{301}]|<b>|</b>|<br>|&nbsp;){0,2}"), 1..5),
+        (prefix, suffix) in select(vec![("", ""), ("x", "7"), ("<p><!--", "--></p>")]),
+        analyzer in generate_analyzer(),
+    ) {
+        let text = String::from_iter(parts.iter().map(|(part, gap, _)| format!("{part}{gap}")));
+        let variant = String::from_iter(parts.iter().map(|(part, _, gap)| format!("{part}{gap}")));
+        let variant = if prefix.contains('<') { variant.replace(['<', '>'], "\0").split('\0').step_by(2).collect() } else { variant };
+        let selection = parse_selection(analyzer, &text, Syntax::Plain).unwrap();
+        prop_assert_ne!(classify_text(analyzer, &selection, &format!("<p>{prefix}{variant}{suffix}")), Verdict::Spared);
+    }
+
+    #[test]
     fn format_characters_hide_no_word_of_a_script_without_spaces(
         characters in prop::collection::vec((select(Vec::from_iter("王小ジกที่မြန်".chars())), "[\u{200c}\u{2060}]?"), 1..8),
         (prefix, suffix) in ("[ก王 ]?", "[ก王 ]?"),
@@ -66,10 +76,10 @@ proptest! {
 }
 
 #[test]
-fn a_text_whose_words_would_not_match_it_is_refused() {
-    let analyzer = Analyzer::new("standard", 3).unwrap();
-    let error = parse_selection(analyzer, "offer <img src='a.png'>", Syntax::Simple).err().unwrap();
-    assert!(error.to_string().contains("would not match an identical document"), "{error}");
+fn a_tag_that_the_syntax_divides_is_undecided() {
+    let (analyzer, text) = (Analyzer::new("standard", 3).unwrap(), "offer <img src='a.png'>");
+    let selection = parse_selection(analyzer, text, Syntax::Simple).unwrap();
+    assert_eq!(classify_text(analyzer, &selection, text), Verdict::Undecided);
 }
 
 #[test]
@@ -79,12 +89,12 @@ fn a_document_must_have_the_signs_of_the_text() {
         ("★SPAM★", "Re:★SPAM★ offer", "my spam folder"),
         ("<SPAM>", "<p>&lt;SPAM&gt; offer</p>", "my spam folder"),
         ("★ review", "★ review", "★★★★★ review"),
-        ("✓ exported", "exported: ✓.", "✗ exported"),
+        ("✓ exported", "(✓ exported)", "✗ exported"),
         (">90 days", "idle (>90 days)", "idle <90 days"),
         ("<10000", "<10000", ">10000"),
         ("A→B", "a→b", "B→A"),
-        ("Jo <jo@example.com>", "jo@example.com (Jo)", "Jo <al@example.com>"),
-        ("open|late", "late, open", "open"),
+        ("Jo <jo@example.com>", "From: jo <Jo@example.com>", "Jo <al@example.com>"),
+        ("open|late", "Open|Late", "open"),
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
     check_cases(&[Syntax::Simple], &[("★SPA*", "★SPAM★", "spam")]);
@@ -97,7 +107,7 @@ fn adjacent_markup_neither_continues_nor_supplies_a_sign() {
         ("<password>", "<password>secret</password>", "password"),
         ("{{name}}", "<subject>{{title}}{{name}}</subject>", "<subject>name</subject>"),
         ("★SPAM★", "<subject>★SPAM★</subject>", "★★SPAM★★"),
-        ("{id=48213}", "{order={id=48213}}", "id=48213"),
+        ("{id=48213}", "{order={id=48213},n=1}", "id=48213"),
         ("{name}", "{name}", "{{name}}"),
         ("{{name}", "{{name}", "{{name}}"),
         (">90 days", "<td class='age'>&gt;90 days</td>", "<td class='age'>90 days</td>"),
@@ -126,42 +136,53 @@ fn phone_numbers_codes_and_short_host_names_stay_whole() {
         ("98765 43210", "call 9876543210", "43210 98765"),
         ("8 (912) 345-67-89", "call 89123456789", "8 calls from (912) 345-67-89"),
         ("8123 4567", "call 8123 4567", "card 8123, PIN 4567"),
-        ("020 7946 0958, Jo", "Jo: 02079460958", "Jo: 020 7946 1111, PIN 0958"),
         ("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠ ١٢٣ ٤٥٦٧", "٠٥٠ ٩٩٩ ٤٥٦٧ about ١٢٣"),
         ("ORD-٤٨٢١٣", "ord-٤٨٢١٣", "ORD-٤٨٢١٣-٢"),
         ("hp.de", "see hp.de.", "impresora hp de la oficina"),
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
+    check_cases(&[Syntax::Simple], &[("020 7946 0958, Jo", "Jo: 02079460958", "Jo: 020 7946 1111, PIN 0958")]);
 }
 
 #[test]
-#[should_panic(expected = "selects Jo")]
-fn known_issue_an_ambiguous_phone_number_stays_whole_beside_a_word() {
-    check_cases(&[Syntax::Plain], &[("Jo 98765 43210", "Jo 98765 43210", "Jo: order 98765 to OH 43210")]);
+fn a_phone_number_is_whole_beside_words_line_breaks_and_slashes_and_in_any_digits() {
+    let cases = [
+        ("Jo 98765 43210", "Jo 98765 43210", "Jo: order 98765 to OH 43210"),
+        ("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧٨"),
+        ("98765 43210", "call 98765\n43210", "<td>98765</td> <td>43210</td>"),
+        ("555 0143", "call 555\n0143", "call (202) 555\n0143"),
+        ("98765 43210", "call 98765 43210/98765 43211", "call 98765 43210/2"),
+        ("98765 43211", "call 98765 43210/98765 43211", "call 2/98765 43211"),
+    ];
+    check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
 }
 
 #[test]
-#[should_panic(expected = "spares call")]
-fn known_issue_a_phone_number_in_arabic_indic_digits_may_differ_in_punctuation() {
-    check_cases(&[Syntax::Plain], &[("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧", "other")]);
+fn the_first_and_the_last_word_of_a_text_are_whole() {
+    let cases = [
+        (">90", ">90 days", ">90,000 in 90 days"),
+        (">90 days", ">90 days", ">90,000 in 90 days"),
+        ("paid 100", "paid 100, thanks", "paid 100,000"),
+        ("100 dollars", "total,100 dollars", "21,100 dollars"),
+        ("we can", "'we can'", "we can't"),
+        ("Brien called", "Brien called", "O'Brien called"),
+    ];
+    check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
 }
 
 #[test]
-#[should_panic(expected = "spares call")]
-fn known_issue_a_phone_number_may_have_a_line_break() {
-    check_cases(&[Syntax::Plain], &[("98765 43210", "call 98765\n43210", "other")]);
-}
-
-#[test]
-#[should_panic(expected = "spares call")]
-fn known_issue_a_slash_separates_ambiguous_phone_numbers() {
-    check_cases(&[Syntax::Plain], &[("98765 43210", "call 98765 43210/98765 43211", "other")]);
-}
-
-#[test]
-#[should_panic(expected = "selects >90,000")]
-fn known_issue_a_separator_continues_a_number_with_a_sign() {
-    check_cases(&[Syntax::Plain], &[(">90 days", ">90 days", ">90,000 in 90 days")]);
+fn a_hidden_field_changes_no_verdict() {
+    let (analyzer, hidden_fields) = (Analyzer::new("standard", 3).unwrap(), HiddenFields(vec!["text.note".into()]));
+    let options = TextOptions { syntax: Syntax::Simple, operator: Operator::And, ..TextOptions::default() };
+    let fields = vec![("body".into(), "spam".into()), ("note".into(), "no-reply".into())];
+    let content = Content { text: Some(Text::Fields(fields)), ..Content::default() };
+    for (text, expected) in
+        [("note:no-reply", Verdict::Spared), ("noreply", Verdict::Spared), ("spam -reply", Verdict::Selected)]
+    {
+        let selection =
+            TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &hidden_fields, false).unwrap();
+        assert_eq!(selection.classify_document(analyzer, &content), expected, "{text}");
+    }
 }
 
 fn check_cdata_selection(version: u32) {
@@ -177,18 +198,19 @@ fn check_cdata_selection(version: u32) {
         "if c>a and a<b mail jo@example.com]]>",
     ] {
         let text = format!("<p>Log:</p><![CDATA[{content}");
-        assert!(is_selected(analyzer, &address, &text), "the section is not indexed: {text}");
+        assert!(is_selected(analyzer, &address, &text), "{text}");
         assert!(!is_selected(analyzer, &markup, &text), "{text}");
     }
 }
 
 #[test]
 fn cdata_is_text() {
-    check_cdata_selection(3);
+    (1..=3).for_each(check_cdata_selection);
 }
 
 #[test]
 #[should_panic(expected = "the section is not indexed")]
 fn known_issue_cdata_is_text_under_analyzer_version_2() {
-    check_cdata_selection(2);
+    let terms = Analyzer::new("standard", 2).unwrap().analyze_query("<p>Log:</p><![CDATA[for jo@example.com]]>");
+    assert!(terms.contains(&"jo".into()), "the section is not indexed");
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use proptest::prelude::*;
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::{Content, FieldWeights, Fuzziness, HighlightOptions, Operator, Syntax, Text, TextOptions};
-use raftsearch_textquery::{Highlighter, TermMatcher, TextQuery, TextSelection};
+use raftsearch_textquery::{Highlighter, TermMatcher, TextQuery, TextSelection, Verdict};
 use unicode_segmentation::UnicodeSegmentation;
 
 const TICKET_TEXT: &str = "The installation isn't working; we'll be happily relying on O'Brien's e-mails. \
@@ -98,8 +98,9 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
         ("john.smith@gmail.com", "mary-john.smith@gmail.com johnsmith@gmail.com john.smith@gmail.com.au", false),
         ("\"from jo@x.example\"", "from jo@x.example.org", false),
         ("ORD-12345", "ORD-12345-2", false),
-        ("ORD-12345 refunds", "Refund of ord-12345", true),
-        ("ORD-12345 refunds", "Refund of ord12345", false),
+        ("ORD-12345 refund", "Refund of ord-12345", true),
+        ("ORD-12345 refunds", "Refund of ord-12345", false),
+        ("ORD-12345 refund", "Refund of ord12345", false),
         ("A-1", "A-2 B-1", false),
         ("O'Brien", "Brien", false),
         ("not received", "Parcel received", false),
@@ -110,9 +111,14 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
                 Analyzer::new("english", 1).unwrap(),
                 TextOptions { syntax, operator: Operator::And, ..TextOptions::default() },
             );
-            let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), &[], false).unwrap();
+            let verifier =
+                TextSelection::new(analyzer, query, &options, &FieldWeights::new(), &Default::default(), false)
+                    .unwrap();
             assert_eq!(
-                verifier.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() }),
+                verifier.classify_document(
+                    analyzer,
+                    &Content { text: Some(Text::Plain(text.into())), ..Content::default() }
+                ) == Verdict::Selected,
                 expected,
                 "{query} in {text}"
             );
@@ -158,34 +164,14 @@ fn a_whole_selection_needs_identifiers_as_written() {
             let options = TextOptions { syntax, operator: Operator::And, ..TextOptions::default() };
             for &(query, text, expected) in cases {
                 let analyzer = Analyzer::new(name, version).unwrap();
-                let verifier = TextSelection::new(analyzer, query, &options, &FieldWeights::new(), &[], false).unwrap();
-                let is_match =
-                    verifier.matches(&Content { text: Some(Text::Plain(text.into())), ..Content::default() });
+                let verifier =
+                    TextSelection::new(analyzer, query, &options, &FieldWeights::new(), &Default::default(), false)
+                        .unwrap();
+                let is_match = verifier.classify_document(
+                    analyzer,
+                    &Content { text: Some(Text::Plain(text.into())), ..Content::default() },
+                ) == Verdict::Selected;
                 assert_eq!(is_match, expected, "{query} in {text}: {analyzer:?}, {syntax:?}");
-            }
-        }
-    }
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(20_000) })]
-
-    #[test]
-    fn the_index_supplies_every_document_that_a_deletion_selects(
-        query in "ORD-48213|48213|E1234|C#|\\$100|jo@x\\.at|will@shops\\.example|10\\.0\\.0\\.123|1Z999AA|202[-. ]?555[-. ]?0143|555-0143|/srv/a\\.pdf|田中@x\\.de",
-        before in "[-a7é东.,:'/_(+ ]{0,4}",
-        after in "[-sX7é东.,:'/_)+ ]{0,4}",
-        (name, version) in (prop::sample::select(vec!["standard", "english", "french"]), 2..=3u32),
-    ) {
-        let (analyzer, text) = (Analyzer::new(name, version).unwrap(), format!("{before}{query}{after}"));
-        let options = TextOptions { operator: Operator::And, ..TextOptions::default() };
-        let selection = TextSelection::new(analyzer, &query, &options, &FieldWeights::new(), &[], false).unwrap();
-        if selection.matches(&Content { text: Some(Text::Plain(text.clone())), ..Content::default() }) {
-            let (candidates, mut terms) = (selection.candidate_query.unwrap_or_default(), Vec::new());
-            analyzer.analyze(&text, &mut Scratch::default(), |term, _, _| terms.push(term.to_owned()));
-            let has_pattern = |&index: &usize| terms.iter().any(|term| TermMatcher::new(&candidates.patterns[index]).matches(term));
-            for clause in &candidates.clauses {
-                prop_assert!(has_pattern(&clause.words[0].0) || clause.alternatives.iter().any(has_pattern), "{terms:?}");
             }
         }
     }

@@ -12,7 +12,7 @@ use utoipa::{PartialSchema, ToSchema};
 use super::data::{DEFAULT_DELETION_TIMEOUT, SELECTION_FIELDS, decode_selection};
 use super::parse::{decode, encode};
 use super::search::SearchRequestJson;
-use crate::{Deletion, DeletionPreview, DeletionRequest, Error, Operator, Result};
+use crate::{Deletion, DeletionPreview, DeletionRequest, Error, Operator, Result, UndecidedDocuments};
 
 const DRY_RUN_FIELD: &str = "dry_run";
 
@@ -21,6 +21,7 @@ const DRY_RUN_FIELD: &str = "dry_run";
 pub struct DeletionRequestJson {
     dry_run: Option<bool>,
     operator: Option<Operator>,
+    syntax: Option<IgnoredAny>,
     text: Option<IgnoredAny>,
     filter: Option<IgnoredAny>,
     #[expect(dead_code, reason = "it makes a repeated field an error")]
@@ -30,15 +31,15 @@ pub struct DeletionRequestJson {
 impl PartialSchema for DeletionRequestJson {
     fn schema() -> RefOr<Schema> {
         let RefOr::T(Schema::Object(mut object)) = SearchRequestJson::schema() else { unreachable!("it is a struct") };
-        object.properties.retain(|name, _| SELECTION_FIELDS.contains(&name.as_str()));
+        object.properties.retain(|name, _| SELECTION_FIELDS.contains(&name.as_str()) && name != "fuzziness");
         let describe = |kind: Type, description| ObjectBuilder::new().schema_type(kind).description(Some(description));
         ObjectBuilder::from(object)
             .description(Some(
-                "The documents to delete. It needs `text` or `filter`, and `operator` is by default `and`.",
+                "The documents to delete. It needs `text` or `filter`. With `syntax`, `operator` is by default `and`.",
             ))
             .property(
                 "text",
-                describe(Type::String, "The words that a document must have. Identifiers match only whole."),
+                describe(Type::String, "The text that a document must have in one piece and as written. `operator` or `syntax` divides it into words."),
             )
             .property("timeout_ms", describe(Type::Integer, "The deadline in milliseconds; by default 60000."))
             .property(
@@ -57,11 +58,11 @@ impl ToSchema for DeletionRequestJson {
 
 /// Decodes the body of a deletion by query.
 pub fn decode_deletion_request(body: &[u8]) -> Result<DeletionRequest> {
-    let DeletionRequestJson { dry_run, operator, text, filter, .. } = decode(body)?;
+    let DeletionRequestJson { dry_run, operator, syntax, text, filter, .. } = decode(body)?;
     let mut fields: BTreeMap<String, &RawValue> = decode(body)?;
     fields.remove(DRY_RUN_FIELD);
     let mut selection = decode_selection(&encode(&fields), &[DRY_RUN_FIELD], 0, DEFAULT_DELETION_TIMEOUT)?;
-    selection.text_options.operator = operator.unwrap_or(Operator::And);
+    selection.text_options.operator = operator.unwrap_or(syntax.map_or(Operator::Whole, |_| Operator::And));
     if text.is_none() && filter.is_none() {
         return Err(Error::invalid_request(
             "`text` and `filter` are both missing; to delete every document, give the `filter` {}",
@@ -82,6 +83,12 @@ pub struct DeletionJson {
     /// Only in a dry run: the first 10 of their ids.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sample_ids: Option<Vec<String>>,
+    /// Only with `text`: the documents that are not deleted, but have its letters and digits in the same sequence.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub undecided: Option<u64>,
+    /// Only with `text`: the first 1000 of their ids. Read these documents, and delete by id those that are meant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub undecided_ids: Option<Vec<String>>,
     /// A token of each shard. A search that carries them finds none of the deleted documents.
     pub tokens: Vec<String>,
 }
@@ -90,18 +97,24 @@ impl From<Deletion> for DeletionJson {
     fn from(deletion: Deletion) -> Self {
         let (matched, sample_ids) = deletion.preview.map(|preview| (preview.matched_count, preview.sample_ids)).unzip();
         let tokens = deletion.tokens.iter().map(ToString::to_string).collect();
-        Self { deleted: deletion.deleted_count, matched, sample_ids, tokens }
+        let (undecided, undecided_ids) = deletion.undecided.map(|it| (it.count, Vec::from_iter(it.ids))).unzip();
+        Self { deleted: deletion.deleted_count, matched, sample_ids, undecided, undecided_ids, tokens }
     }
 }
 
 /// Decodes the response to a deletion of many documents.
 pub fn decode_deletion(body: &[u8]) -> Result<Deletion> {
-    let DeletionJson { deleted, matched, sample_ids, tokens } = decode(body)?;
+    let DeletionJson { deleted, matched, sample_ids, undecided, undecided_ids, tokens } = decode(body)?;
+    let undecided =
+        undecided.zip(undecided_ids).map(|(count, ids)| UndecidedDocuments { count, ids: ids.into_iter().collect() });
     Ok(Deletion {
         deleted_count: deleted,
-        preview: matched
-            .zip(sample_ids)
-            .map(|(matched_count, sample_ids)| DeletionPreview { matched_count, sample_ids }),
+        preview: matched.zip(sample_ids).map(|(matched_count, sample_ids)| DeletionPreview {
+            matched_count,
+            sample_ids,
+            undecided: undecided.clone(),
+        }),
+        undecided,
         tokens: tokens.iter().map(|token| token.parse()).collect::<Result<_>>()?,
     })
 }

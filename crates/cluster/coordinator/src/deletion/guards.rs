@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{Document, Error, Filter, FormatVersion, Metadata, Predicate, Result, Scalar};
+use raftsearch_textquery::Verdict;
 
 use super::scan::Selection;
 
@@ -96,7 +97,8 @@ impl Selection<'_> {
         let filters = Vec::from_iter(filters.iter().map(|filter| DocumentFilter::new(filter, FormatVersion::LATEST)));
         scan.verifier = Arc::new(move |Document { key, content, .. }| {
             let matches = filters.iter().filter(|filter| filter.matches(&key.id, &content.metadata));
-            is_affected(&content.metadata) && (1..filters.len()).contains(&matches.count())
+            let is_ambiguous = is_affected(&content.metadata) && (1..filters.len()).contains(&matches.count());
+            if is_ambiguous { Verdict::Selected } else { Verdict::Spared }
         });
         Ok(scan.read_page().await?.into_iter().next())
     }

@@ -74,6 +74,7 @@ impl Coordinator {
         selection.check_year_bounds().await?;
         selection.check_wide_integers().await?;
         let witness_ids = selection.find_witnesses().await?;
+        let scan_start = scan.position.clone();
         let mut page = scan.read_page().await?;
         // A deletion that finds nothing is not refused, so that repeating a finished one succeeds.
         let is_guarded = !page.is_empty() && progress.get_deleted_count().is_none();
@@ -83,16 +84,17 @@ impl Coordinator {
             witness_ids => witness_ids.unwrap_or_default(),
         };
         let (mut preview, mut witnesses) = (is_dry_run.then(DeletionPreview::default), Vec::new());
-        let mut page_start = None;
+        let mut page_start = scan_start.clone();
         while !page.is_empty() || !witnesses.is_empty() {
-            if let Some(DeletionPreview { matched_count, sample_ids }) = &mut preview {
+            if let Some(DeletionPreview { matched_count, sample_ids, .. }) = &mut preview {
                 *matched_count += page.len() as u64;
-                let ids = page.into_iter().map(|document| document.key.id);
-                sample_ids.extend(ids.take(SAMPLE_ID_COUNT - sample_ids.len()));
+                sample_ids.extend(page.into_iter().map(|document| document.key.id));
+                sample_ids.sort_unstable();
+                sample_ids.truncate(SAMPLE_ID_COUNT);
             } else {
                 // The witnesses go last, because without them the repeat of an interrupted deletion would be refused.
                 if page.is_empty() {
-                    (page, page_start) = (std::mem::take(&mut witnesses), None);
+                    (page, page_start) = (std::mem::take(&mut witnesses), scan_start.clone());
                     // Several shards may apply only a part of this write.
                     if page.len() > 1 {
                         for witness in &page {
@@ -105,13 +107,15 @@ impl Coordinator {
                 records.confirm_page().await?;
                 // A document that changed since the search may still match, so its page is searched again.
                 if !self.delete_documents(routes, page, progress, deadline).await? {
-                    scan.request.search_after = page_start;
+                    scan.position = page_start;
                 }
             }
-            page_start = scan.request.search_after.clone();
+            page_start = scan.position.clone();
             page = scan.read_page().await?;
         }
-        Ok(Deletion { deleted_count: progress.get_deleted_count().unwrap_or(0), preview, tokens: scan.tokens })
+        let undecided = request.text.is_some().then_some(scan.position.undecided);
+        let deleted_count = progress.get_deleted_count().unwrap_or(0);
+        Ok(Deletion { deleted_count, preview, undecided, tokens: scan.tokens })
     }
 
     /// Deletes each of `documents` at its version. Returns false if one has another version.

@@ -1,14 +1,27 @@
-//! Reads the documents that a deletion selects, page by page in order of id.
+//! Reads the documents that a deletion selects, page by page.
+//!
+//! A filter alone is a search in order of id. A text needs the stored text of every document, which the shards' nodes
+//! scan. Cluster version 3 lacks that request, so there the search returns the texts, and this node compares them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
+use raftsearch_index::{TextScanPage, TextScanQuery};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Consistency, Document, ErrorCode, Filter, Result, SearchRequest, Token};
+use raftsearch_model::{
+    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, Result,
+    SearchRequest, ShardId, TextOptions, Token, UndecidedDocuments,
+};
 use raftsearch_runtime::{Instant, should_stop};
-use raftsearch_textquery::{TextQuery, TextSelection};
+use raftsearch_textquery::{TextSelection, Verdict};
 
+use crate::protocol::{Request, Response, TextScanCall};
 use crate::search::{SearchResources, TimeResolver};
 use crate::{CollectionRoutes, Coordinator};
+
+/// The shards that one deletion scans at a time.
+const MAX_CONCURRENT_SCANS: usize = 64;
 
 /// One call for a deletion.
 #[derive(Clone, Copy)]
@@ -20,13 +33,25 @@ pub(super) struct Selection<'a> {
     pub deadline: Instant,
 }
 
-/// A linearizable search for candidates, each of which is then verified on this node.
+/// What a scan has read. A scan that is reset to an earlier position reads the later pages again.
+#[derive(Clone, Default)]
+pub(super) struct ScanPosition {
+    search_after: Option<Cursor>,
+    /// The shards whose nodes have not scanned all documents, each with its last scanned id.
+    pending_shards: VecDeque<(ShardId, String)>,
+    pub undecided: UndecidedDocuments,
+}
+
+/// A linearizable read of selected documents.
 pub(super) struct Scan<'a> {
     selection: Selection<'a>,
     pub request: SearchRequest,
-    text: Option<TextQuery>,
-    pub verifier: Arc<dyn Fn(&Document) -> bool + Send + Sync>,
-    /// The positions of the last page.
+    /// Classifies each hit of `request`.
+    pub verifier: Arc<dyn Fn(&Document) -> Verdict + Send + Sync>,
+    /// If it is set, `request` has no hits, and only checks the client's tokens and returns new ones.
+    text_query: Option<Arc<TextScanQuery>>,
+    pub position: ScanPosition,
+    /// The log positions at the start of the last page.
     pub tokens: Vec<Token>,
 }
 
@@ -35,6 +60,7 @@ impl<'a> Selection<'a> {
     pub fn scan_filter(self, filter: Option<Filter>, include_fields: &[&str]) -> Scan<'a> {
         let request = SearchRequest {
             text: None,
+            text_options: TextOptions::default(),
             filter,
             limit: MAX_RESULT_WINDOW,
             sort: Some(Vec::new()),
@@ -43,29 +69,32 @@ impl<'a> Selection<'a> {
             include_fields: Some(include_fields.iter().map(|&field| field.into()).collect()),
             ..self.request.clone()
         };
-        Scan { selection: self, request, text: None, verifier: Arc::new(|_| true), tokens: Vec::new() }
+        let (verifier, position) = (Arc::new(|_: &Document| Verdict::Selected), ScanPosition::default());
+        Scan { selection: self, request, verifier, text_query: None, position, tokens: Vec::new() }
     }
 
     /// Returns a scan of the selected documents.
     pub async fn scan_matches(self) -> Result<Scan<'a>> {
-        let Self { request, resolver, .. } = self;
+        let Self { routes, request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
-        let mut text = self.parse_text().await?;
-        let include_fields = if text.is_some() { vec!["text", "metadata.language"] } else { Vec::new() };
-        Ok(Scan {
-            text: text.as_mut().and_then(|text| text.candidate_query.take()),
-            verifier: Arc::new(move |document| text.as_ref().is_none_or(|text| text.matches(&document.content))),
-            ..self.scan_filter(filter, &include_fields)
-        })
+        let Some(text) = self.parse_text().await? else { return Ok(self.scan_filter(filter, &[])) };
+        if self.coordinator.get_cluster_version() < FormatVersion::V4 {
+            let analyzer = routes.analyzer;
+            let verifier = Arc::new(move |document: &Document| text.classify_document(analyzer, &document.content));
+            return Ok(Scan { verifier, ..self.scan_filter(filter, &["text", "metadata.language"]) });
+        }
+        let mut scan = self.scan_filter(Some(Filter::Or(Vec::new())), &[]);
+        scan.text_query = Some(Arc::new(TextScanQuery { tenant: request.tenant.clone(), filter, text }));
+        scan.position.pending_shards = (0..routes.settings.shards).map(|shard| (shard, String::new())).collect();
+        Ok(scan)
     }
 
     async fn parse_text(self) -> Result<Option<TextSelection>> {
         let (analyzer, default_weights) = (self.routes.analyzer, self.routes.settings.field_weights.clone());
         let parse = move |(): &mut (), request: &SearchRequest| {
             let Some(text) = &request.text else { return Ok(None) };
-            let hidden_fields = Vec::from_iter(request.hidden_fields.iterate_text_fields());
             let (options, has_filter) = (&request.text_options, request.filter.is_some());
-            TextSelection::new(analyzer, text, options, &default_weights, &hidden_fields, has_filter).map(Some)
+            TextSelection::new(analyzer, text, options, &default_weights, &request.hidden_fields, has_filter).map(Some)
         };
         self.create_resources().run_step(&mut (), parse).await
     }
@@ -73,14 +102,37 @@ impl<'a> Selection<'a> {
     fn create_resources(self) -> SearchResources<'a> {
         SearchResources::new(self.coordinator, self.routes, self.request, self.deadline)
     }
+
+    async fn scan_shard(self, call: TextScanCall) -> Result<TextScanPage> {
+        let select_page = |response| match response {
+            Response::TextScan(page) => page.map(Ok),
+            Response::TooLarge => {
+                let message = "comparing `text` with a document exceeds the memory limit of one search";
+                Some(Err(Error::new(ErrorCode::TooLarge, message)))
+            }
+            _ => None,
+        };
+        let (shard, request) = (call.shard, Request::TextScan(call));
+        self.coordinator.call_any_replica(self.routes, shard, request, select_page, self.deadline).await?
+    }
 }
 
 impl Scan<'_> {
     /// Returns the next documents. They are empty only at the end.
     pub async fn read_page(&mut self) -> Result<Vec<Document>> {
+        let documents = self.search_page().await?;
+        match self.text_query.clone() {
+            Some(query) => self.scan_shards(query).await,
+            None => Ok(documents),
+        }
+    }
+
+    async fn search_page(&mut self) -> Result<Vec<Document>> {
         let Selection { coordinator, routes, deadline, .. } = self.selection;
-        loop {
-            let response = coordinator.find_candidates(routes, &self.request, self.text.clone(), deadline).await;
+        let mut selected = Vec::new();
+        while selected.is_empty() {
+            self.request.search_after = self.position.search_after.clone();
+            let response = coordinator.find_candidates(routes, &self.request, deadline).await;
             if self.request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 self.request.limit = self.request.limit.div_ceil(8);
                 continue;
@@ -89,17 +141,46 @@ impl Scan<'_> {
             let positions = response.positions.into_iter().flatten();
             self.tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
             let Some(last_hit) = response.hits.last() else { return Ok(Vec::new()) };
-            self.request.search_after = last_hit.cursor.clone();
+            self.position.search_after = last_hit.cursor.clone();
             let (mut documents, verifier) =
                 (Vec::from_iter(response.hits.into_iter().map(|hit| hit.document)), self.verifier.clone());
             let verify = move |documents: &mut Vec<Document>, _: &SearchRequest| {
                 Ok(Vec::from_iter(documents.iter().take_while(|_| !should_stop(500)).map(&*verifier)))
             };
-            let mut verdicts = self.selection.create_resources().run_step(&mut documents, verify).await?.into_iter();
-            documents.retain(|_| verdicts.next() == Some(true));
-            if !documents.is_empty() {
-                return Ok(documents);
+            let verdicts = self.selection.create_resources().run_step(&mut documents, verify).await?;
+            for (document, verdict) in documents.into_iter().zip(verdicts) {
+                match verdict {
+                    Verdict::Selected => selected.push(document),
+                    Verdict::Undecided => self.position.undecided.insert_id(document.key.id),
+                    Verdict::Spared => {}
+                }
             }
         }
+        Ok(selected)
+    }
+
+    /// Returns the keys and versions of the next documents that the shards' nodes select.
+    async fn scan_shards(&mut self, query: Arc<TextScanQuery>) -> Result<Vec<Document>> {
+        let Selection { coordinator, routes, deadline, .. } = self.selection;
+        let (ScanPosition { pending_shards, undecided, .. }, mut selected) = (&mut self.position, Vec::new());
+        while selected.is_empty() && !pending_shards.is_empty() {
+            let call_count = pending_shards.len().min(MAX_CONCURRENT_SCANS);
+            let (shards, last_ids): (Vec<_>, Vec<_>) = pending_shards.drain(..call_count).unzip();
+            let read_indexes = coordinator.require_read_indexes(routes, shards.clone(), deadline).await?;
+            let calls = read_indexes.into_iter().zip(last_ids).map(|((shard, minimum_index), after)| {
+                let (collection, query, limit) = (routes.first_group, query.clone(), MAX_RESULT_WINDOW / call_count);
+                self.selection.scan_shard(TextScanCall { collection, shard, minimum_index, query, after, limit })
+            });
+            for (shard, page) in shards.into_iter().zip(try_join_all(calls).await?) {
+                pending_shards.extend(page.next.map(|last_id| (shard, last_id)));
+                undecided.merge(page.undecided);
+                selected.extend(page.selected.into_iter().map(|(id, version)| Document {
+                    key: DocumentKey::new(&query.tenant, id),
+                    version,
+                    content: Content::default(),
+                }));
+            }
+        }
+        Ok(selected)
     }
 }

@@ -33,7 +33,6 @@ use raftsearch_model::{
     get_epoch,
 };
 use raftsearch_runtime::{Instant, Pool};
-use raftsearch_textquery::TextQuery;
 use smallvec::SmallVec;
 
 use self::evaluation::{Evaluation, evaluate_parts};
@@ -174,16 +173,15 @@ impl Coordinator {
         Ok(response)
     }
 
-    /// Runs a sorted search whose text is already parsed.
+    /// Runs a sorted search without a text.
     pub(crate) async fn find_candidates(
         &self,
         routes: &CollectionRoutes,
         request: &SearchRequest,
-        text: Option<TextQuery>,
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let request = &*routes.translate_search(request)?;
-        let queries = QueryBuilder::new(self, routes, request, ParsedText::from_query(text), None)?;
+        let queries = QueryBuilder::new(self, routes, request, ParsedText::default(), None)?;
         self.begin_search(routes, request, queries, deadline)?.build_response().await
     }
 

@@ -27,13 +27,6 @@ pub(super) struct ParsedText {
     identifiers: Vec<(usize, usize)>,
 }
 
-impl ParsedText {
-    /// Returns a text that selects documents, but does not rank them.
-    pub fn from_query(text: Option<TextQuery>) -> Self {
-        Self { text, ..Self::default() }
-    }
-}
-
 fn needs_summary(request: &SearchRequest) -> bool {
     request.is_sorted() || request.has_aggregations() || request.similar_to.is_some()
 }

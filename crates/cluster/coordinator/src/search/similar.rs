@@ -48,7 +48,7 @@ impl Coordinator {
             allow_partial: request.allow_partial,
             ..SearchRequest::default()
         };
-        let mut response = self.find_candidates(routes, &request, None, deadline).await?;
+        let mut response = self.find_candidates(routes, &request, deadline).await?;
         match response.hits.pop() {
             Some(hit) => Ok(hit.document),
             None if response.unreachable_shards.contains(&key.compute_shard(routes.settings.shards)) => {

@@ -47,7 +47,14 @@ impl Node {
             let result = context.delete_documents(collection, &request, &progress).await;
             if let (Err(_), Some(deleted_count)) = (&result, context.find_request_result()) {
                 let tokens = context.read_tokens(collection, tenant).await.map_err(create_committed_error)?;
-                return Ok(Deletion { deleted_count: deleted_count?, preview: None, tokens });
+                // The record of the finished attempt has only its count.
+                let mut undecided = None;
+                if request.selection.text.is_some() && !tokens.is_empty() {
+                    let dry_run = DeletionRequest { is_dry_run: true, ..request.clone() };
+                    let result = Box::pin(context.delete_documents(collection, &dry_run, &progress)).await;
+                    undecided = result.map_err(create_committed_error)?.1.undecided;
+                }
+                return Ok(Deletion { deleted_count: deleted_count?, preview: None, undecided, tokens });
             }
             let (id, mut deletion) = result?;
             if removes_synonyms || scope.request_id.is_some() {

@@ -49,6 +49,10 @@ async fn session_writes_reads_and_deletes_while_a_node_dies() {
     assert_eq!(session.count(selection.clone()).await, Ok(5));
     let preview = session.preview_deletion(selection.clone()).await.unwrap();
     assert_eq!(session.count(selection.clone()).await, Ok(preview.matched_count));
+    let partial_word = SearchRequest { text: Some("tick".into()), ..selection.clone() };
+    let undecided = session.preview_deletion(partial_word.clone()).await.unwrap().undecided.unwrap();
+    assert_eq!((undecided.count, undecided.ids.len()), (5, 5));
+    assert_eq!(session.delete_by_query(partial_word).await.unwrap().undecided, Some(undecided));
     assert_eq!(session.delete_by_query(selection.clone()).await.unwrap().deleted_count, 5);
     assert_eq!(session.delete_tenant("a&b").await.unwrap().deleted_count, 0);
     client.remove_alias("tickets").await.unwrap();

@@ -135,8 +135,14 @@ fn synonyms_are_stemmed_highlighted_and_erased_but_never_widen_a_deletion() {
     );
     assert_eq!(list_highlights("OOO"), json!(["<em>out of office</em>"]));
     let selection = json!({"tenant": "acme", "text": "refund"});
-    assert_eq!(collection.post("/count", selection.clone()).expect_success()["count"], 3);
-    assert_eq!(collection.post("/delete_by_query", selection).expect_success()["deleted"], 1);
+    assert_eq!(collection.post("/count", selection).expect_success()["count"], 3);
+    for (text, expected_count) in [("refund", 0), ("refunded", 1)] {
+        let deletion = collection.post("/delete_by_query", json!({"tenant": "acme", "text": text})).expect_success();
+        assert_eq!(
+            (&deletion["deleted"], &deletion["undecided"]),
+            (&json!(expected_count), &json!(1 - expected_count))
+        );
+    }
 
     let put_rule = |rule: Value| collection.put("/synonyms?tenant=acme", json!({"rules": [rule]}));
     put_rule(json!({"terms": ["alone"]})).expect_invalid("`rules[0]` needs two");

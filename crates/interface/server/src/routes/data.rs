@@ -9,7 +9,7 @@ use raftsearch_model::json::{
     MultiGetRequestJson, MultiGetResponseJson, ScrollPageJson, SearchRequestJson, SuccessJson, TenantJson,
     TenantListJson,
 };
-use raftsearch_model::{Action, Error, Result};
+use raftsearch_model::{Action, Error, ErrorCode, Result};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -131,6 +131,10 @@ pub(super) async fn delete_by_query(
     let result = node.delete_by_query(&collection, request).await?;
     if is_dry_run {
         caller.confirm_key(&state).await?;
+    } else if result.undecided.is_some() && caller.confirm_key(&state).await.is_err() {
+        // The undecided documents are a read, and a refusal would deny the deletes.
+        let message = "the deletion has finished, but the API key could not be confirmed for reading its result";
+        return Err(Error::new(ErrorCode::OutcomeUnknown, message).into());
     }
     Ok(JsonBody::encode(DeletionJson::from(result)))
 }

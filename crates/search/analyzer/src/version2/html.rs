@@ -66,10 +66,16 @@ pub(super) fn extract_text(source: &str, version: u8) -> Option<VisibleText> {
     Some(visible_text)
 }
 
-/// Returns the tags, comments, scripts and style sheets of `source` that the current analyzer version omits.
-pub fn list_markup(source: &str) -> Vec<&str> {
-    let markup = find_html_markup(source, Analyzer::CURRENT_VERSION as u8).unwrap_or_default();
-    markup.ranges.into_iter().filter_map(|(range, _)| source.get(range)).collect()
+/// Returns `source` with its markup, but without character references.
+pub(super) fn decode_references(source: &str) -> String {
+    let mut decoded = VisibleText::default();
+    decoded.append_decoded(source, 0..source.len());
+    decoded.text
+}
+
+/// Returns whether the current analyzer version reads `source` as HTML.
+pub fn has_markup(source: &str) -> bool {
+    find_html_markup(source, Analyzer::CURRENT_VERSION as u8).is_some()
 }
 
 fn find_html_markup(source: &str, version: u8) -> Option<Markup> {

@@ -18,9 +18,9 @@ use raftsearch_runtime::should_stop;
 
 use crate::language::Language;
 use crate::{Token, ascii};
-pub use html::list_markup;
+pub use html::has_markup;
 pub(crate) use spans::is_specific_identifier;
-pub use spelling::{CharacterClass, Spelling};
+pub use spelling::{CharacterClass, Spelling, collect_alphanumerics, list_readings};
 use terms::{TermBuffers, TokenWriter};
 
 const BLOCK_BYTES: usize = 64;

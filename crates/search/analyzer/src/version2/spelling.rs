@@ -1,17 +1,21 @@
 //! The form in which two spellings of an identifier are compared. No index stores it.
 
+use std::borrow::Cow;
+
 use raftsearch_runtime::should_stop;
 use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::decompose_compatible;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 use super::html;
 use super::spans::HYPHENS;
 use super::words::{TRADEMARK_SIGNS, is_emoji};
 use crate::Analyzer;
-use crate::folding::fold_case;
+use crate::folding::{fold_case, push_base_letter};
 use crate::unicode::{RunKind, classify_character, is_letter_or_number, is_mark};
 
-/// The visible text of a source in NFKC, with its accents and punctuation.
+/// A text in NFKC, with its accents and punctuation. Its digits are ASCII. Each run of whitespace is one space, or one
+/// line feed where HTML elements, such as two table cells, separate the text.
 #[derive(Default)]
 pub struct Spelling {
     /// The case-folded text.
@@ -21,10 +25,19 @@ pub struct Spelling {
 }
 
 impl Spelling {
-    /// Returns the spelling of `source`.
+    /// Returns the spelling of the text that a reader of `source` sees.
     pub fn new(source: &str) -> Self {
-        let visible_text = html::extract_text(source, Analyzer::CURRENT_VERSION as u8);
-        let text = visible_text.as_ref().map_or(source, |visible_text| &visible_text.text);
+        let source = source.replace('\n', " ");
+        let visible_text = html::extract_text(&source, Analyzer::CURRENT_VERSION as u8);
+        Self::fold_text(&visible_text.map_or(source, |visible_text| visible_text.text))
+    }
+
+    /// Returns the spelling of all of `source`, including its HTML markup.
+    pub fn with_markup(source: &str) -> Self {
+        Self::fold_text(&html::decode_references(source).replace('\n', " "))
+    }
+
+    fn fold_text(text: &str) -> Self {
         let is_space = |character| character == '\u{200b}' || TRADEMARK_SIGNS.contains(&character);
         let characters = text.chars().map(|character| if is_space(character) { ' ' } else { character });
         let mut spelling = Self::default();
@@ -36,12 +49,52 @@ impl Spelling {
             {
                 continue;
             }
-            let character = if HYPHENS.contains(&character) { '-' } else { character };
-            fold_case(character.encode_utf8(&mut [0; 4]), &mut spelling.text);
+            if character.is_whitespace() {
+                let has_line_feed = character == '\n' || spelling.text.ends_with('\n');
+                spelling.text.truncate(spelling.text.trim_end().len());
+                spelling.text.push(if has_line_feed { '\n' } else { ' ' });
+            } else {
+                let character = if HYPHENS.contains(&character) { '-' } else { fold_digit(character) };
+                fold_case(character.encode_utf8(&mut [0; 4]), &mut spelling.text);
+            }
             spelling.is_uppercase.resize(spelling.text.len(), character.is_uppercase());
         }
         spelling
     }
+}
+
+/// Returns `source`, and if it has HTML, also its decoded form with and without the markup.
+pub fn list_readings(source: &str) -> Vec<Cow<'_, str>> {
+    match html::extract_text(source, Analyzer::CURRENT_VERSION as u8) {
+        Some(visible_text) => vec![source.into(), html::decode_references(source).into(), visible_text.text.into()],
+        None => vec![source.into()],
+    }
+}
+
+/// Returns the letters and digits of `text`, case-folded, without combining marks, and with ASCII digits.
+pub fn collect_alphanumerics(text: &str) -> String {
+    let (mut output, mut folded) = (String::with_capacity(text.len()), String::new());
+    for character in text.chars() {
+        if character.is_ascii_alphanumeric() {
+            output.push(character.to_ascii_lowercase());
+        } else if !character.is_ascii() && !TRADEMARK_SIGNS.contains(&character) && !should_stop(50) {
+            folded.clear();
+            decompose_compatible(character, |part| fold_case(part.encode_utf8(&mut [0; 4]), &mut folded));
+            let parts = folded.chars().filter(|&part| is_letter_or_number(part));
+            parts.for_each(|part| push_base_letter(fold_digit(part), &mut output));
+        }
+    }
+    output
+}
+
+/// Returns the ASCII form of a decimal digit, and any other `character` itself. Unicode encodes the digits of each script
+/// as ten consecutive code points, from 0 to 9.
+fn fold_digit(character: char) -> char {
+    if character.is_ascii() || !character.is_numeric() {
+        return character;
+    }
+    let digits = ('\0'..=character).rev().take_while(|next| next.general_category() == GeneralCategory::DecimalNumber);
+    digits.count().checked_sub(1).map_or(character, |offset| char::from(b'0' + (offset % 10) as u8))
 }
 
 /// What a character is to a word.
@@ -77,14 +130,6 @@ impl CharacterClass {
         } else {
             Self::Punctuation
         }
-    }
-
-    /// Returns whether `character` is of the class [`Self::Punctuation`], but not that of a sentence or a list, as `≥`,
-    /// `★` and `{` are.
-    pub fn is_sign(character: char) -> bool {
-        let is_symbol =
-            matches!(character.general_category(), GeneralCategory::MathSymbol | GeneralCategory::OtherSymbol);
-        (is_symbol || "{}".contains(character)) && character != '|' && Self::new(character) == Self::Punctuation
     }
 
     /// Returns whether such characters form words.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use raftsearch_analyzer::{CharacterClass, Spelling, is_mark};
 
 use super::numbers::{
-    MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, find_sole_number, is_digit,
-    is_grouped_number, list_numbers, starts_extension,
+    MIN_NATIONAL_DIGITS, Number, PHONE_DIGITS, count_digits, find_enclosing_number, is_digit, is_group_separator,
+    is_grouped_number, list_numbers, separates_equal_formats, starts_extension,
 };
 use crate::tokens::is_unspaced;
 
@@ -14,8 +14,8 @@ use crate::tokens::is_unspaced;
 const CONTEXT_LENGTH: usize = 64;
 /// The fewest digits of each number in a list with slashes.
 const MIN_LISTED_DIGITS: usize = 5;
-pub(super) const OPENING_BRACKETS: [char; 2] = ['[', '【'];
-pub(super) const CLOSING_BRACKETS: [char; 2] = [']', '】'];
+const OPENING_BRACKETS: [char; 2] = ['[', '【'];
+const CLOSING_BRACKETS: [char; 2] = [']', '】'];
 
 /// One field of a document.
 pub(super) struct FieldText {
@@ -64,6 +64,8 @@ impl Side {
                     || CharacterClass::new(edge) == CharacterClass::new(neighbor)
             }
             "-" | "." | "+" | "%" | "::" => true,
+            // `O'Brien` and `can't`, but not a possessive.
+            "'" if edge.is_alphabetic() => self.word != "s" && !is_unspaced(neighbor),
             "'" => self.word.contains(is_digit),
             "/" if is_digit(edge) && self.word.chars().all(is_digit) => true,
             gap => gap.contains(['_', '@']) && gap.chars().all(|next| "-.+_@".contains(next)),
@@ -71,24 +73,17 @@ impl Side {
     }
 }
 
-pub(super) fn is_word_character(character: char) -> bool {
+fn is_word_character(character: char) -> bool {
     CharacterClass::new(character).is_word()
 }
 
 impl FieldText {
-    pub fn new(source: &str) -> Self {
-        let spelling = Spelling::new(source);
+    pub fn new(spelling: Spelling) -> Self {
         Self { numbers: list_numbers(&spelling.text), spelling }
     }
 
-    /// Like [`Self::new`], for a part of a deletion's text.
-    pub fn from_query(source: &str) -> Self {
-        let Self { spelling, numbers } = Self::new(source);
-        Self { numbers: find_sole_number(&spelling.text).map_or(numbers, |number| vec![number]), spelling }
-    }
-
     /// Returns the one of the text's long numbers that has digits on both sides of `offset`.
-    pub fn find_number(&self, offset: usize) -> Option<&Number> {
+    fn find_number(&self, offset: usize) -> Option<&Number> {
         find_enclosing_number(&self.numbers, offset)
     }
 
@@ -119,14 +114,23 @@ impl FieldText {
         is_boundary(range.start) && !starts_inside && (is_prefix || (is_boundary(range.end) && !ends_inside))
     }
 
-    /// Returns the first and the last part of `range` that a neighbor can continue. Nothing continues a square bracket,
-    /// nor a script without spaces outside an address, a mention or a path.
+    /// Returns the first and the last part of `range` that a neighbor can continue: a word, or all groups of a number.
+    /// Nothing continues a square bracket, nor a script without spaces outside an address, a mention or a path.
     fn find_outer_parts(&self, range: Range<usize>) -> (Range<usize>, Range<usize>) {
         let text = &self.spelling.text[range.clone()];
-        let is_address = text.contains(['@', '\\']) || text.starts_with('/') || text.contains("://");
-        let mut parts = text.split(|next| !is_address && is_unspaced(next)).map(str::len);
-        let first_length = parts.clone().next().filter(|_| !text.starts_with(OPENING_BRACKETS)).unwrap_or(0);
-        let last_length = parts.next_back().filter(|_| !text.ends_with(CLOSING_BRACKETS)).unwrap_or(0);
+        let spaces = text.match_indices(' ').map(|(offset, _)| offset);
+        let mut spaces = spaces.filter(|offset| self.find_number(range.start + offset).is_none());
+        let is_number = text.chars().all(|next| is_digit(next) || is_group_separator(next));
+        let first_word = spaces.clone().next().filter(|_| !is_number).map_or(text, |offset| &text[..offset]);
+        let last_word = spaces.next_back().filter(|_| !is_number).map_or(text, |offset| &text[offset + 1..]);
+        let find_delimiter = |word: &str| {
+            let is_address = word.contains(['@', '\\']) || word.starts_with('/') || word.contains("://");
+            move |next| !is_address && is_unspaced(next)
+        };
+        let first_part = first_word.split(find_delimiter(first_word)).next();
+        let last_part = last_word.split(find_delimiter(last_word)).next_back();
+        let first_length = first_part.filter(|_| !text.starts_with(OPENING_BRACKETS)).map_or(0, str::len);
+        let last_length = last_part.filter(|_| !text.ends_with(CLOSING_BRACKETS)).map_or(0, str::len);
         (range.start..range.start + first_length, range.end - last_length..range.end)
     }
 
@@ -148,6 +152,7 @@ impl FieldText {
         let is_in_path = reversed_prefix.ends_with('/') || reversed_prefix.contains("//:");
         let has_area_code = count_digits(&self.spelling.text[range.clone()]) >= MIN_NATIONAL_DIGITS;
         has_digits(if has_area_code { *PHONE_DIGITS.start() } else { MIN_NATIONAL_DIGITS })
+            || separates_equal_formats(&self.spelling.text, offset)
             || (has_digits(MIN_LISTED_DIGITS) && is_in_path)
             || (has_digits(MIN_LISTED_DIGITS) && left.split(is_digit).eq(right.split(is_digit)))
     }
@@ -157,12 +162,12 @@ impl FieldText {
         let edge = identifier.chars().next().unwrap_or_default();
         let is_path = identifier.contains(['/', '\\']) && identifier.contains(char::is_alphabetic);
         let is_address = identifier.contains('@') && is_word_character(edge);
-        let has_unspaced_unit = self.spelling.text[range.end..].starts_with(is_unspaced)
-            && identifier.chars().take_while(char::is_ascii_digit).count() <= 3
-            && count_digits(identifier) < *PHONE_DIGITS.start();
-        let is_amount = is_digit(edge) && (!identifier.ends_with(is_word_character) || has_unspaced_unit);
+        let is_short_number = identifier.chars().take_while(char::is_ascii_digit).count() <= 3
+            && count_digits(identifier) < *PHONE_DIGITS.start()
+            && identifier.matches('.').count() <= 1;
+        let is_amount = is_digit(edge) && (!identifier.ends_with(is_word_character) || is_short_number);
         match side.gap.as_str() {
-            // `19,99€`, `1,100元` and `.5%`
+            // `19,99€`, `21,100` and `.5%`
             "," if is_amount && side.word.starts_with(is_digit) => true,
             "." if is_amount && side.word.is_empty() => true,
             // `0,1234567` is a fraction, unlike the cells of `12,1234567` or `1,1234567,open`.
@@ -175,8 +180,8 @@ impl FieldText {
             "+" if is_grouped_number(identifier) && count_digits(identifier) > MIN_NATIONAL_DIGITS => {
                 side.word.contains(is_digit)
             }
-            // `order#48213`
-            "" if edge == '#' => false,
+            // `order#48213` and `a<b`
+            "" if "#<{(".contains(edge) => false,
             // `No.48213`, `sent.202-555-0143`, and `arrived.ORD-48213`
             "." if !side.word.contains(is_digit) && !identifier.contains(char::is_alphabetic) => {
                 let is_phone_number = identifier.contains(['-', ' '])
@@ -213,6 +218,8 @@ impl FieldText {
             "" if !has_letter && PHONE_DIGITS.contains(&count_digits(identifier)) && starts_extension(&side.word) => {
                 false
             }
+            // `<password>secret`
+            "" if ">})".contains(edge) => false,
             // A sentence begins in `ORD-48213.Please`, but not in `John.Smith.Jr` or `x.com.Au`.
             "." if side.word.len() > 3 && is_capitalized(range.end + 1) && !side.rest.contains('@') => {
                 is_capitalized(range.start + identifier.trim_end_matches(is_word_character).len())

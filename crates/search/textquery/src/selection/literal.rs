@@ -1,47 +1,98 @@
-//! The parts of a deletion's text that a document must have as they are written, which is all but its plain words.
+//! A text that a document must have in one piece and as it is written.
 
-use std::collections::BTreeSet;
+use std::cell::OnceCell;
 use std::ops::Range;
 
-use raftsearch_analyzer::{Analyzer, CharacterClass, Scratch, TokenKind};
+use raftsearch_analyzer::{Spelling, collect_alphanumerics, has_markup, list_readings};
 use raftsearch_runtime::should_stop;
+use serde::{Deserialize, Serialize};
 
-use super::boundaries::{CLOSING_BRACKETS, FieldText, OPENING_BRACKETS, is_word_character};
+use super::Verdict;
+use super::boundaries::FieldText;
 use super::numbers::{PHONE_DIGITS, collect_digits, is_digit, is_group_separator, is_grouped_number};
-use crate::tokens::{TokenList, is_unspaced};
 
+pub(super) const SENTENCE_PUNCTUATION: [char; 5] = ['.', ',', ';', '?', '!'];
 /// More than a phone number has, with its punctuation.
 const MAX_PHONE_BYTES: usize = 48;
 
-/// A case-folded text that matches only whole.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+/// One field of a document. Most fields lack a literal's letters and digits, and need no spelling.
+pub(super) struct StoredField<'a> {
+    source: &'a str,
+    /// The letters and digits of each of [`list_readings`], and of the text without the `(0)` of `+49 (0)30`.
+    alphanumerics: Vec<String>,
+    visible_text: OnceCell<FieldText>,
+    text_with_markup: OnceCell<FieldText>,
+}
+
+impl<'a> StoredField<'a> {
+    pub fn new(source: &'a str) -> Self {
+        let mut readings = list_readings(source);
+        for trunk_prefix in ["(0)", "（0）"] {
+            let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
+            readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
+        }
+        let alphanumerics = readings.iter().map(|text| collect_alphanumerics(text)).collect();
+        Self { source, alphanumerics, visible_text: OnceCell::new(), text_with_markup: OnceCell::new() }
+    }
+
+    fn has_alphanumerics(&self, sequence: &str) -> bool {
+        self.alphanumerics.iter().any(|text| !should_stop(text.len()) && text.contains(sequence))
+    }
+}
+
+/// A spelling that matches only whole.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Literal {
     pub text: String,
-    /// The digits of a phone number, which match a whole number with any punctuation.
+    alphanumerics: String,
+    /// The digits of a text that is only a phone number, which match a whole number with any punctuation.
     pub digits: Option<String>,
     /// Whether anything may follow `text`.
     pub is_prefix: bool,
+    /// Whether `text` is HTML. Only then does a document's markup select it, or else `class` would select most HTML.
+    has_markup: bool,
 }
 
 impl Literal {
-    pub fn new(text: &str, is_prefix: bool) -> Self {
-        let is_number = is_grouped_number(text) && (!is_prefix || text.ends_with(is_digit));
-        let digits = is_number.then(|| collect_digits(text));
-        Self { text: text.into(), digits: digits.filter(|digits| PHONE_DIGITS.contains(&digits.len())), is_prefix }
+    pub fn new(source: &str, is_prefix: bool) -> Self {
+        let text = Spelling::with_markup(source).text.trim().to_owned();
+        let number = if is_prefix { &text } else { text.trim_end_matches(SENTENCE_PUNCTUATION).trim_end_matches(')') };
+        let number = number.trim_start_matches('(');
+        let digits = (number.ends_with(is_digit) && is_grouped_number(number)).then(|| collect_digits(number));
+        let digits = digits.filter(|digits| PHONE_DIGITS.contains(&digits.len()));
+        Self { alphanumerics: collect_alphanumerics(&text), has_markup: has_markup(&text), text, digits, is_prefix }
     }
 
-    pub fn occurs_in(&self, field: &FieldText) -> bool {
+    pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
+        if self.text.is_empty()
+            || !self.digits.iter().chain([&self.alphanumerics]).any(|it| field.has_alphanumerics(it))
+        {
+            return Verdict::Spared;
+        }
+        let occurs_in = |text: &OnceCell<FieldText>, spell: fn(&str) -> Spelling| {
+            self.occurs_in(text.get_or_init(|| FieldText::new(spell(field.source))))
+        };
+        if occurs_in(&field.visible_text, Spelling::new)
+            || (self.has_markup && occurs_in(&field.text_with_markup, Spelling::with_markup))
+        {
+            Verdict::Selected
+        } else if self.alphanumerics.is_empty() && !field.source.contains(&self.text) {
+            Verdict::Spared
+        } else {
+            Verdict::Undecided
+        }
+    }
+
+    fn occurs_in(&self, field: &FieldText) -> bool {
         let text = field.spelling.text.as_str();
         let has_number = |digits: &String| {
             let mut ranges = iterate_starts(text, &digits[..1]).filter_map(|start| find_digits(text, start, digits));
             ranges.any(|range| field.is_whole(range, false))
         };
-        let first_word = self.text.split_whitespace().next().unwrap_or_default();
-        let is_whole =
-            |start| find_words(text, start, &self.text).is_some_and(|range| field.is_whole(range, self.is_prefix));
+        let is_whole = |start| field.is_whole(start..start + self.text.len(), self.is_prefix);
         !should_stop(text.len())
             && (self.digits.as_ref().is_some_and(has_number)
-                || ((self.digits.is_none() || self.is_prefix) && iterate_starts(text, first_word).any(is_whole)))
+                || ((self.digits.is_none() || self.is_prefix) && iterate_starts(text, &self.text).any(is_whole)))
     }
 }
 
@@ -52,18 +103,6 @@ fn iterate_starts(text: &str, pattern: &str) -> impl Iterator<Item = usize> {
         Some(offset + text[offset..].find(pattern)?)
     };
     std::iter::successors(text.find(pattern), find_next).take_while(|_| !should_stop(500 + pattern.len()))
-}
-
-/// Returns the range from `start` in which `text` has `words`, with any whitespace between them.
-fn find_words(text: &str, start: usize, words: &str) -> Option<Range<usize>> {
-    let mut rest = &text[start..];
-    for (index, word) in words.split_whitespace().enumerate() {
-        if index > 0 {
-            rest = rest.strip_prefix(char::is_whitespace).filter(|_| !should_stop(word.len()))?.trim_start();
-        }
-        rest = rest.strip_prefix(word)?;
-    }
-    Some(start..text.len() - rest.len())
 }
 
 /// Returns the range from `start` in which `text` has `digits`, in any groups.
@@ -83,140 +122,4 @@ fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
     }
     let end = text.len() - rest.len();
     is_grouped_number(&text[start - usize::from(text[..start].ends_with('+'))..end]).then_some(start..end)
-}
-
-/// Returns the ranges of the literals in the spelling of `query`, in order. With `is_prefix`, anything may follow it.
-pub(super) fn find_literals(analyzer: Analyzer, query: &FieldText, is_prefix: bool) -> Vec<Range<usize>> {
-    let (text, mut scratch, mut ranges) = (query.spelling.text.as_str(), Scratch::default(), Vec::new());
-    let is_space =
-        |offset, next| CharacterClass::new(next) == CharacterClass::Separator && query.find_number(offset).is_none();
-    for chunk in split_range(text, 0..text.len(), is_space) {
-        let parts = split_chunk(analyzer, query, chunk.clone(), is_prefix, &mut scratch);
-        if parts.is_empty() || are_parts_whole(analyzer, query, chunk.clone(), &parts, &mut scratch) {
-            ranges.extend(parts);
-        } else {
-            // A document is divided in the same way, so it would have none of the parts of `1234567,89`.
-            let word = trim_punctuation(text, chunk.clone());
-            let word = word.start.min(parts[0].start)..word.end.max(parts[parts.len() - 1].end);
-            ranges.push(if query.is_whole(word.clone(), false) { word } else { chunk });
-        }
-    }
-    ranges
-}
-
-/// Returns whether `query` itself has the literals `parts` of its `chunk` whole, and the words between them.
-fn are_parts_whole(
-    analyzer: Analyzer,
-    query: &FieldText,
-    chunk: Range<usize>,
-    parts: &[Range<usize>],
-    scratch: &mut Scratch,
-) -> bool {
-    let mut collect_words = |range: Range<usize>| {
-        let list = TokenList::new(analyzer.to_standard(), &query.spelling.text[range], scratch);
-        let words = list.tokens.iter().filter(|token| token.kind != TokenKind::Part);
-        BTreeSet::from_iter(words.map(|token| list.get_term(token).to_owned()))
-    };
-    let chunk_words = collect_words(chunk.clone());
-    let gap_starts = std::iter::once(chunk.start).chain(parts.iter().map(|part| part.end));
-    let mut gaps = gap_starts.zip(parts.iter().map(|part| part.start).chain([chunk.end]));
-    parts.iter().all(|part| should_stop(1000) || query.is_whole(part.clone(), false))
-        && gaps.all(|(start, end)| start >= end || collect_words(start..end).is_subset(&chunk_words))
-}
-
-/// Returns the ranges of the literals in the whitespace-delimited `chunk` of `query`.
-fn split_chunk(
-    analyzer: Analyzer,
-    query: &FieldText,
-    chunk: Range<usize>,
-    is_prefix: bool,
-    scratch: &mut Scratch,
-) -> Vec<Range<usize>> {
-    let (text, mut ranges) = (query.spelling.text.as_str(), Vec::new());
-    let is_in_prefix = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '"';
-    let is_url = text[chunk.clone()].contains("://");
-    let is_delimiter = |offset, next| match CharacterClass::new(next) {
-        CharacterClass::Punctuation if next == ',' => !is_url && !is_in_amount(text, offset),
-        CharacterClass::Punctuation if next.is_ascii() && is_url => "<>\"".contains(next),
-        CharacterClass::Punctuation => !"-./:'?!*".contains(next) && query.find_number(offset).is_none(),
-        _ => false,
-    };
-    for range in split_range(text, chunk.clone(), is_delimiter).take_while(|_| !should_stop(1000)) {
-        let word = trim_punctuation(text, range.clone());
-        if word.is_empty() {
-            continue;
-        }
-        let has_ending = word.end < text.len();
-        let word = word.start..text[word.end..].strip_prefix("'s").map_or(word.end, |rest| text.len() - rest.len());
-        let tag = add_brackets(text, word.clone());
-        // The punctuation of `ORD-*` and `(SPAM)*` ends no sentence.
-        if is_prefix && has_ending && text[range.end..].chars().all(is_in_prefix) {
-            let is_enclosed = text[chunk.start..range.start] == *"(" && range.end < text.len();
-            ranges.push(if is_enclosed { chunk.start } else { tag.start }..text.len());
-            break;
-        } else if has_identifier(analyzer, &text[word.clone()], scratch) {
-            ranges.push(word);
-        } else if tag != word || text[word].contains(|next| next == '*' || is_unspaced(next)) {
-            ranges.push(tag);
-        }
-    }
-    ranges
-}
-
-/// Returns `word` with the square brackets beside it, as in `[SPAM]` and `[NOT SPAM]`.
-fn add_brackets(text: &str, word: Range<usize>) -> Range<usize> {
-    let start = text[..word.start].strip_suffix(OPENING_BRACKETS).map_or(word.start, str::len);
-    start..text[word.end..].strip_prefix(CLOSING_BRACKETS).map_or(word.end, |rest| text.len() - rest.len())
-}
-
-/// Returns whether the comma at `offset` is that of an amount such as `$1,250`, and not that of a list.
-fn is_in_amount(text: &str, offset: usize) -> bool {
-    let rest = text[offset + 1..].trim_start_matches(is_digit);
-    let digit_count = text[..offset].chars().rev().take(4).take_while(char::is_ascii_digit).count();
-    (1..=3).contains(&digit_count) && (1..=3).contains(&(text.len() - rest.len() - offset - 1))
-}
-
-/// Splits `range` of `text` at each character for which `is_delimiter(offset, character)`.
-fn split_range(
-    text: &str,
-    range: Range<usize>,
-    is_delimiter: impl Fn(usize, char) -> bool,
-) -> impl Iterator<Item = Range<usize>> {
-    let characters = text[range.clone()].char_indices().map(move |(offset, next)| (range.start + offset, next));
-    let delimiters = characters.filter(move |&(offset, next)| is_delimiter(offset, next));
-    let delimiters =
-        delimiters.map(|(offset, next)| offset..offset + next.len_utf8()).chain(Some(range.end..range.end));
-    delimiters.scan(range.start, |start, delimiter| Some(std::mem::replace(start, delimiter.end)..delimiter.start))
-}
-
-/// Returns `range` without the punctuation of its sentence and a possessive ending.
-fn trim_punctuation(text: &str, range: Range<usize>) -> Range<usize> {
-    let is_punctuation = |next| CharacterClass::new(next) == CharacterClass::Punctuation && next != '*';
-    let word = text[range.clone()]
-        .trim_start_matches("...")
-        .trim_start_matches(|next| is_punctuation(next) && !"-./".contains(next));
-    let start = range.end - word.len();
-    start..start + word.trim_end_matches(is_punctuation).trim_end_matches("'s").len()
-}
-
-/// Returns whether `word` has an identifier or a symbol, apart from its asterisks and its text in scripts without spaces.
-pub(super) fn has_identifier(analyzer: Analyzer, word: &str, scratch: &mut Scratch) -> bool {
-    let is_phrase = word.contains(is_unspaced);
-    split_range(word, 0..word.len(), |_, next| next == '*' || is_unspaced(next) || (is_phrase && next == ' ')).any(
-        |range| {
-            let part = &word[trim_punctuation(word, range.clone())];
-            let tokens = TokenList::new(analyzer.to_standard(), part, scratch).tokens;
-            part.contains(|next| CharacterClass::new(next) == CharacterClass::Symbol)
-                || (range.start == 0 && part.starts_with(|next| !is_word_character(next)))
-                || tokens.iter().any(|token| token.is_identifier)
-                || (part.contains(char::is_numeric) && tokens.iter().any(|token| token.position > 0))
-                || is_short_host_name(part)
-        },
-    )
-}
-
-/// Returns whether `word` is like `hp.de` or `t.co`, which the analyzer does not count as identifiers.
-fn is_short_host_name(word: &str) -> bool {
-    word.bytes().all(|byte| byte.is_ascii_alphabetic() || byte == b'.')
-        && word.split_once('.').is_some_and(|(name, domain)| !name.is_empty() && domain.len() == 2)
 }

@@ -90,22 +90,16 @@ pub(super) fn list_numbers(text: &str) -> Vec<Number> {
     numbers
 }
 
-/// Returns all of `text` as one number, if it is only a phone number in the digits of any script, and punctuation that
-/// ends a sentence. [`list_numbers`] would divide `98765 43210`, which in a document may be two ids.
-pub(super) fn find_sole_number(text: &str) -> Option<Number> {
-    let end = text.trim_end_matches(|next: char| next.is_whitespace() || ".,;?!".contains(next)).len();
-    let start = end - text[..end].trim_start().trim_start_matches(['(', '+']).len();
-    let is_international = text[..start].ends_with('+');
-    let replace_digit = |next: char| if next.is_numeric() && !next.is_ascii() { '9' } else { next };
-    let shape = String::from_iter(text[start - usize::from(is_international)..end].chars().map(replace_digit));
-    let digit_count = count_digits(&shape);
-    let is_number = PHONE_DIGITS.contains(&digit_count) && shape.ends_with(is_digit) && is_grouped_number(&shape);
-    // A slash may separate the numbers of a list, and ` -` begins an exclusion.
-    (is_number && shape.contains(' ') && !shape.contains('/') && !shape.contains(" -")).then_some(Number {
-        range: start..end,
-        digit_count,
-        has_prefix: true,
-        is_closed: true,
+/// Returns whether the slash at `offset` is between two phone numbers of one format, as in `98765 43210/98765 43211`.
+pub(super) fn separates_equal_formats(text: &str, offset: usize) -> bool {
+    let (before, after) = (&text[..offset], &text[offset + 1..]);
+    (MIN_NATIONAL_DIGITS..=MAX_DIGITS.min(offset)).any(|length| {
+        before.get(offset - length..).zip(after.get(..length)).is_some_and(|(left, right)| {
+            left.split(is_digit).eq(right.split(is_digit))
+                && count_digits(left) >= MIN_NATIONAL_DIGITS
+                && !left.contains('/')
+                && is_grouped_number(left)
+        })
     })
 }
 
@@ -124,6 +118,7 @@ fn find_chunk(text: &str, offset: usize) -> Option<Number> {
             [b'0'..=b'9', ..] => digit_count += 1,
             [b'-' | b'.' | b')', b'0'..=b'9', ..] => {}
             [b'/', ..] if text.get(end.saturating_sub(12)..end).is_some_and(is_american_number) => break,
+            [b'/', ..] if separates_equal_formats(text, end) => break,
             [b'/' | b'(', b'0'..=b'9', ..] if digit_count < MIN_DIGITS => {}
             _ => break,
         }

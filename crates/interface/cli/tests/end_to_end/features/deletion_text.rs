@@ -1,10 +1,13 @@
 //! The text of a deletion selects the same documents under every analyzer version.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::harness::{LATEST_VERSION, TestCluster};
 
-/// A deletion's text, the documents that it selects, and those that it spares.
+/// A deletion's text, the documents that it selects, and those that it spares. A selected document that begins with
+/// `~`, which is no part of its text, must be undecided instead.
 type Case = (&'static str, &'static [&'static str], &'static [&'static str]);
 
 fn check_cases(analyzers: &[&str], options: &Value, cases: &[Case]) {
@@ -20,13 +23,15 @@ fn check_cases(analyzers: &[&str], options: &Value, cases: &[Case]) {
         for (analyzer, collection) in collections {
             for (index, &(text, selected, spared)) in cases.iter().enumerate() {
                 let (tenant, texts) = (index.to_string(), [selected, spared].concat());
-                let create_line =
-                    |text| json!({"tenant": tenant, "id": text, "text": text, "metadata": {"language": "en"}});
+                let create_line = |text: &&str| json!({"tenant": tenant, "id": text, "text": text.trim_start_matches('~'), "metadata": {"language": "en"}});
                 collection.load(texts.iter().map(create_line));
                 let mut body = options.clone();
                 (body["tenant"], body["text"], body["dry_run"]) = (json!(tenant), json!(text), json!(true));
-                let actual = collection.post("/delete_by_query", body).expect_success()["sample_ids"].take();
-                if actual != json!(std::collections::BTreeSet::from_iter(selected)) {
+                let response = collection.post("/delete_by_query", body).expect_success();
+                let (actual, undecided_ids) = (&response["sample_ids"], response["undecided_ids"].as_array().unwrap());
+                let (undecided, selected): (BTreeSet<&str>, _) =
+                    selected.iter().partition(|text| text.starts_with('~'));
+                if *actual != json!(selected) || undecided.iter().any(|text| !undecided_ids.contains(&json!(text))) {
                     failures.push(format!("{analyzer} {version}: {text} selects {actual}"));
                 }
             }
@@ -72,8 +77,8 @@ fn an_identifier_matches_only_whole_and_wherever_it_is_whole() {
         ("$100", &["$100."], &["€100", "100%", "$100,000", "$1000"]),
         ("@sam", &["hi @Sam!"], &["sam", "jo@sam", "@sam_b"]),
     ];
-    for syntax in ["plain", "simple"] {
-        check_cases(&["english", "multilingual"], &json!({"syntax": syntax}), cases);
+    for options in [json!({}), json!({"syntax": "plain"}), json!({"syntax": "simple"})] {
+        check_cases(&["english", "multilingual"], &options, cases);
     }
 }
 
@@ -106,8 +111,8 @@ fn a_number_matches_only_with_all_of_its_groups() {
         ),
         ("+49 30 7654321", &["+49 (0)30 7654321", "+49307654321"], &["+49 30 7654321-12"]),
     ];
-    for syntax in ["plain", "simple"] {
-        check_cases(&["standard"], &json!({"syntax": syntax}), cases);
+    for options in [json!({}), json!({"syntax": "plain"}), json!({"syntax": "simple"})] {
+        check_cases(&["standard"], &options, cases);
     }
 }
 
@@ -178,10 +183,15 @@ fn a_document_must_have_the_markup_of_the_text() {
         ),
     ];
     for syntax in ["plain", "simple"] {
-        check_cases(&["english"], &json!({"syntax": syntax}), cases);
+        let case_count = if syntax == "simple" { cases.len() } else { cases.len() - 1 };
+        check_cases(&["english"], &json!({"syntax": syntax}), &cases[..case_count]);
     }
     let cases: &[Case] = &[
-        ("offer <img src='a.png'>", &["<img src='a.png'> offer"], &["offer", "offer <img src='b.png'>"]),
+        (
+            "offer <img src='a.png'>",
+            &["an offer <img src='a.png'>"],
+            &["offer", "<img src='a.png'> offer", "offer <img src='b.png'>"],
+        ),
         ("<p>Order ORD-1 &amp; more</p>", &["<p>Order ORD-1 &amp; more</p>"], &["<p>Order ORD-2 &amp; more</p>"]),
     ];
     check_cases(&["english"], &json!({}), cases);
@@ -211,7 +221,7 @@ fn the_terms_of_one_written_word_match_only_together() {
         ("김민수", &["김민수입니다"], &["김민지 고객님, 상담원 박민수입니다"]),
         ("สมาน", &["คุณสมานโทรมา"], &["สมัครสมาชิกแล้วแต่ใช้งานไม่ได้"]),
         ("テスト", &["これはテストです"], &["コストが高い"]),
-        ("out-of-office", &["Out-of-Office", "out of office"], &["our office", "One of my parcels", "office out of"]),
+        ("out-of-office", &["Out-of-Office", "~out of office"], &["our office", "One of my parcels", "office out of"]),
         ("Mary-Jo", &["Mary-Jo"], &["Regards, Mary"]),
     ];
     for options in [json!({}), json!({"operator": "or"}), json!({"operator": "or", "syntax": "simple"})] {
@@ -326,7 +336,7 @@ fn asterisks_and_square_brackets_belong_to_their_word() {
         ("*urgent*", &["it is *urgent*!"], &["urgently", "not urgent"]),
         ("4111****", &["card 4111****"], &["41112222", "4111"]),
         ("[SPAM]", &["Re:[EXT][Spam]offer"], &["my spam folder", "[NOT SPAM]"]),
-        ("[PROJ-12]", &["[PROJ-12]", "PROJ-12"], &["[PROJ-123]"]),
+        ("[PROJ-12]", &["[PROJ-12]", "~PROJ-12"], &["[PROJ-123]"]),
     ];
     for syntax in ["plain", "simple"] {
         check_cases(&["english"], &json!({"syntax": syntax}), cases);
@@ -353,7 +363,7 @@ fn a_script_without_spaces_matches_as_written() {
         ("价格100", &["价格100元"], &["价格100,50元", "价格100,000元"]),
         ("\"山田 太郎\"", &["山田\n 太郎様"], &["山田の太郎", "太郎 山田"]),
         ("๑๒", &["ห้อง๑๒"], &["๑๒๓"]),
-        ("\"ที่3 ok\"", &["วันที่3 OK", "วันที่3, ok"], &["ok วันที่3"]),
+        ("\"ที่3 ok\"", &["วันที่3 OK", "~วันที่3, ok"], &["ok วันที่3"]),
         ("\"late refu\"*", &["late refund"], &["refund late"]),
     ];
     for operator in ["and", "or"] {
@@ -373,13 +383,17 @@ fn a_possessive_ending_belongs_to_its_literal() {
 }
 
 #[test]
-fn punctuation_separates_the_words_of_a_quotation_in_every_script() {
+fn a_quotation_with_other_punctuation_is_undecided_in_every_script() {
     let cases: &[Case] = &[
-        ("\"订单 48213\"", &["您的订单：48213", "订单48213"], &["订单：48213-2", "48213订单", "订单号48213"]),
-        ("\"ジョン スミス\"", &["ジョン・スミス様"], &["ジョンとスミス"]),
-        ("\"请退款。\"", &["请退款"], &["请退、款"]),
-        ("\"3月 refund\"", &["在3月, refund"], &["3个月 refund 3月"]),
-        ("\"วันที่ ok\"", &["วันที่: ok"], &["ok วันที่"]),
+        (
+            "\"订单 48213\"",
+            &["订单 48213", "~您的订单：48213", "~订单48213"],
+            &["订单：48213-2", "48213订单", "订单号48213"],
+        ),
+        ("\"ジョン スミス\"", &["~ジョン・スミス様"], &["ジョンとスミス"]),
+        ("\"请退款。\"", &["~请退款"], &["请退、款"]),
+        ("\"3月 refund\"", &["~在3月, refund"], &["3个月 refund 3月"]),
+        ("\"วันที่ ok\"", &["~วันที่: ok"], &["ok วันที่"]),
     ];
     check_cases(&["standard"], &json!({"syntax": "simple"}), cases);
 }
@@ -409,9 +423,10 @@ fn a_word_whose_parts_are_not_whole_in_it_matches_as_written() {
             &["1234567,89", "paid 1234567,89.", "1234567,\u{200e}89"],
             &["1234567 89", "1234567,891", "1234567"],
         ),
-        ("paid (48213,100).", &["48213,100 paid"], &["paid 48213 100"]),
+        ("paid (48213,100).", &["(48213,100) paid", "~48213,100 paid"], &["paid 48213 100"]),
         ("3,14159265", &["is 3,14159265"], &["3 of 14159265", "13,14159265"]),
-        ("48213,48214", &["48213,48214", "48214 and 48213"], &["48213"]),
+        ("48213,48214", &["48213,48214"], &["48213", "48214 and 48213"]),
+        ("48213, 48214", &["48213,48214", "48214 and 48213"], &["48213"]),
     ];
     for syntax in ["plain", "simple"] {
         check_cases(&["standard", "english"], &json!({"syntax": syntax}), cases);

@@ -22,11 +22,13 @@ fn a_deletion_needs_every_word_and_whole_identifiers_in_both_versions() {
             "Order ORD-1234-B",
         ];
         collection.load((1..).zip(texts).map(|(id, text)| json!({"id": id.to_string(), "text": text})));
-        for text in ["john.smith@gmail.com", "proj-12 proj-14", "john.Smith", "C#"] {
-            collection.post("/delete_by_query", json!({"text": text, "operator": "or"})).expect_invalid("identifier");
-        }
+        collection
+            .post("/delete_by_query", json!({"text": "Jo 98765 43210", "operator": "or"}))
+            .expect_invalid("one number");
+        collection.post("/delete_by_query", json!({"text": "parcel", "fuzziness": 1})).expect_invalid("`fuzziness`");
         for (body, remaining_ids) in [
-            (json!({"text": "john.smith@gmail.com"}), "2 3 4 5 6 7 8"),
+            (json!({"text": "ord-12 ord-14 john.Smith C#", "operator": "or"}), "1 2 3 4 5 6 7 8"),
+            (json!({"text": "john.smith@gmail.com", "operator": "or"}), "2 3 4 5 6 7 8"),
             (json!({"text": "parcel order"}), "2 3 4 5 6 7 8"),
             (json!({"text": "not received"}), "2 3 4 6 7 8"),
             (json!({"text": "ORD-1234"}), "2 3 4 6 8"),

@@ -1,0 +1,43 @@
+# One rule for the text of a deletion
+
+**Problem.** `delete_by_query` guessed how its text divides into words, identifiers and numbers, matched the words by their stems, and guessed which terms
+the index has for each. Every report added a case. Models that wrote none of the code still found wrong deletions (`John Smith` deleted
+`John Miller met Anna Smith`, `no-reply` deleted `no reply`) and silent survivors (wrapped, slashed and Arabic-Indic phone numbers, an address in an HTML comment).
+With only two outcomes, each wrong guess was one or the other.
+
+**Rule.** The text is one literal, unless the request names an `operator` or a `syntax`. A document that has it whole is deleted. Any other document with its
+sequence of letters and digits is *undecided*: it stays, and the response lists it. A boundary rule that is too strict therefore no longer hides a document.
+`textquery/src/selection` went from 1,132 to 768 lines, and the parser, tokenizer and matcher of searches lost their modes for deletions.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which documents are compared? | All of the tenant's, by one scan on the shards' nodes | Candidates from the index. The undecided documents need the scan anyway, and analyzer versions 1 and 2 lack terms |
+| In which order? | By id, so any replica continues, and a rewritten document counts once | By version, which counts it twice. A pinned view, which a failover loses |
+| On which threads? | `Pool::Bulk`, in pages of at most 4,096 documents or 4 MiB | `Pool::Background`, which has the same priority, but where a page waits for whole merges |
+| At cluster version 3? | The coordinator fetches the texts with the searches of that version, and gives the same answer | The old rules, which delete wrong documents. A refusal, for as long as the version is held |
+| Does markup select? | Only for a text that has markup. An address in a comment is undecided | Always: `class` would delete most HTML |
+| Must an undecided sequence be whole? | No, since `+12025550143` may be `202-555-0143`. A text as short as `C#` therefore lists many documents | Boundaries, which are the guess that the list exists to cover |
+| Do exclusions match as written? | Also as in a search | Only as written: the same request would delete more than before |
+| `fuzziness`? | A 400 | Keeping the analyzer's matcher for it |
+
+**Wrong guesses.** The letters and digits are also the filter that saves most documents the full comparison. It first dropped `+49 (0)30 7654321` for `+49 30 7654321`, which an
+existing test caught. The boundary rules were written for one identifier. On a whole sentence they would take `paid 100` for a part of `paid 100,000`, so they now see only the first and the last word.
+Plain words had relied on the analyzer for `can't` and `21,100`, and the rules for apostrophes and amounts now cover them.
+
+**What became undecided.** A plain word inside an address or a hyphenated word. A quoted phrase with other punctuation. A phone number whose next line begins with a short
+number, as `020 7946 0958` above `10 Downing Street`, because a line break now counts as a space.
+
+**Cost.** A dry run for one address among 200,000 documents of about 410 bytes, in 6 shards on 3 nodes that share 3 cores. The three clusters took turns, four times.
+The new code was a development build, and the machine's load average was 35 to 45, so these are upper bounds.
+
+| Build | ms |
+|---|---|
+| 0.3.0, with candidates from the index | 25, 7, 5, 11 |
+| The scan on the shards' nodes | 874, 744, 840, 880 |
+| At cluster version 3, on the coordinator | 2,629, 3,294, 3,123, 2,983 |
+
+The time now grows with the tenant, whatever the text, and on the shards' nodes a filter saves only the comparison. A retry scans from the first id again.
+Searches, writes and deletions without a text are unchanged.
+
+**Tests.** `tests/test_undecided_documents.py` fails on 0.3.0. The five expected failures of `textquery/tests/deletion.rs` are ordinary cases now, and a property test there and
+the oracle of `tests/test_deletion_text.py` check that no document with the letters and digits goes unlisted.
