@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
-    Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse, WriteOptions,
-    WriteResult,
+    CollectionId, Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse,
+    WriteOptions, WriteResult,
 };
 use raftsearch_shard::WriteOrigin;
 
@@ -56,6 +56,8 @@ impl Node {
 
     /// Like [`Node::write_bulk`], for the `operations` at the ascending `line_numbers`. The others only identify the request,
     /// so that a retry may select different ones.
+    ///
+    /// Once a shard may have evaluated a line, the request stays in that collection, across its reindexes.
     pub async fn write_lines(
         &self,
         collection: &str,
@@ -68,12 +70,15 @@ impl Node {
         let key = options.idempotency_key.as_deref();
         let origin = key.map(|text| WriteOrigin::from_bulk_request(collection, text, operations));
         let key = key.zip(origin.as_ref()).map(|(text, origin)| RequestKey { text, origin });
-        // The results so far, once a reindex or a drop has fenced some lines.
-        let known_results = &Mutex::new(Vec::<Result<WriteResult>>::new());
+        // The results so far and their generation, once some lines are fenced and others may have been evaluated.
+        let progress = &Mutex::new(None::<(CollectionId, Vec<Result<WriteResult>>)>);
         // A shard's own refusals hold whatever the state of the catalog.
         let has_local_refusal = &AtomicBool::new(false);
         let write = |entry: Entry| async move {
-            let mut results = known_results.lock().clone();
+            let (id, mut results) = progress.lock().clone().unwrap_or((entry.routes.id, Vec::new()));
+            if id != entry.routes.id && entry.routes.generation.lineage.ancestors.iter().all(|it| it.id != id) {
+                return Ok(fail_fenced_lines(results, &create_replacement_error(collection, &entry.routes)));
+            }
             // A key stands for all lines of a shard, and makes repeating the applied ones harmless.
             let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
             let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
@@ -89,7 +94,6 @@ impl Node {
                 results = outcomes;
             } else {
                 for (line, outcome) in lines.into_iter().zip(outcomes) {
-                    // After a drop, no shard remembers the key, so a line that has a result may apply again.
                     if outcome.is_ok() || results[line].as_ref().is_err_and(is_refusal) {
                         results[line] = outcome;
                     }
@@ -97,18 +101,9 @@ impl Node {
             }
             match results.iter().find(|result| is_fenced(result)).cloned() {
                 Some(fenced) => {
-                    // The successor of `entry` may have other settings, so it checks the rejected lines again. After an
-                    // evaluated line, that could change the order of a document's lines.
-                    let is_confirmed = results.iter().any(is_evaluated);
-                    for (result, &line) in results.iter_mut().zip(line_numbers) {
-                        let is_rejection = |error: &Error| {
-                            routes.settings.check_operation(&operations[line]).is_err_and(|it| it.code == error.code)
-                        };
-                        if !is_confirmed && result.as_ref().is_err_and(is_rejection) {
-                            *result = fenced.clone();
-                        }
+                    if results.iter().any(|result| is_evaluated(result) || is_unknown(result)) {
+                        *progress.lock() = Some((id, results));
                     }
-                    *known_results.lock() = results;
                     fenced.map(|_| Vec::new())
                 }
                 None => Ok(withhold_unconfirmed_errors(results)),
@@ -119,13 +114,10 @@ impl Node {
             results.iter().all(|result| result.as_ref().is_err_and(has_no_effect))
                 && (results.is_empty() || has_local_refusal.load(Relaxed))
         };
-        context.run_on_collection(collection, may_be_outdated, write).await.or_else(|error| {
-            let results = std::mem::take(&mut *known_results.lock());
-            if results.iter().all(is_fenced) {
-                return Err(error);
-            }
-            Ok(results.into_iter().map(|result| if is_fenced(&result) { Err(error.clone()) } else { result }).collect())
-        })
+        context
+            .run_on_collection(collection, may_be_outdated, write)
+            .await
+            .or_else(|error| progress.lock().take().map(|(_, results)| fail_fenced_lines(results, &error)).ok_or(error))
     }
 
     /// Reads a document linearizably.
@@ -164,9 +156,24 @@ fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation)
     })
 }
 
+/// Returns the error of the remaining lines of a request whose `name` has passed to the collection of `routes`. Only a retry
+/// through an alias gets the results of the other lines again, so only then is the error transient.
+fn create_replacement_error(name: &str, routes: &CollectionRoutes) -> Error {
+    if name == routes.name {
+        let message = format!("collection \"{name}\" was dropped during the request; the write was not applied");
+        return Error::new(ErrorCode::CollectionNotFound, message);
+    }
+    super::create_unavailable_error(Access::Write, &format!("alias \"{name}\" has moved during the request"))
+}
+
+/// Returns `results` with `error` for each fenced line.
+fn fail_fenced_lines(mut results: Vec<Result<WriteResult>>, error: &Error) -> Vec<Result<WriteResult>> {
+    results.iter_mut().filter(|result| is_fenced(result)).for_each(|result| *result = Err(error.clone()));
+    withhold_unconfirmed_errors(results)
+}
+
 /// If no shard has evaluated a line and some have timed out, nothing confirms the settings by which the others are invalid.
 fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Result<WriteResult>> {
-    let is_unknown = |result: &Result<_>| result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
     if !results.iter().any(is_evaluated) && results.iter().any(is_unknown) {
         let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
         for error in errors.filter(|error| error.code == ErrorCode::InvalidRequest) {
@@ -175,6 +182,10 @@ fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Res
         }
     }
     results
+}
+
+fn is_unknown(result: &Result<WriteResult>) -> bool {
+    result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown)
 }
 
 fn is_evaluated(result: &Result<WriteResult>) -> bool {
