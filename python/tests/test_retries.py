@@ -5,6 +5,7 @@ import enum
 import json
 import time
 from email.utils import formatdate
+from types import SimpleNamespace
 from typing import Any
 
 import httpx
@@ -36,9 +37,11 @@ def open_collection(
         step = script.pop(0)
         if isinstance(step, Exception):
             raise step
-        if isinstance(step, httpx.Response):
-            return step
-        return httpx.Response(503 if "error" in step else 200, json=step)
+        if not isinstance(step, httpx.Response):
+            step = httpx.Response(503 if "error" in step else 200, json=step)
+        step.headers.setdefault("Raftsearch-Client-Address", "[::1]:5000")
+        step.extensions["network_stream"] = SimpleNamespace(get_extra_info={"client_addr": ("::1", 5000, 0, 0)}.get)
+        return step
 
     client = Client(["first.invalid", "second.invalid"], retry_timeout=retry_timeout)
     client._pool = Pool(1, transport=httpx.MockTransport(respond))
@@ -58,6 +61,7 @@ def test_attempts_share_one_key_and_skip_a_failed_node() -> None:
         ([httpx.ReadTimeout("scripted"), REFUSED], OutcomeUnknownError),
         ([httpx.ReadTimeout("scripted"), httpx.Response(413)], OutcomeUnknownError),
         ([httpx.Response(413)], ProxyError),
+        ([httpx.Response(503, json=REFUSED, headers={"Raftsearch-Client-Address": "[::1]:1"})], OutcomeUnknownError),
         ([httpx.ConnectError("scripted"), REFUSED], ApiError),
         ([httpx.ConnectError("scripted"), httpx.ConnectError("scripted")], UnavailableError),
     ],
@@ -72,6 +76,12 @@ def test_write_is_refused_only_if_no_attempt_can_have_applied(script: list[Any],
 def test_bulk_keeps_the_results_of_earlier_attempts() -> None:
     collection, _ = open_collection([{"items": [COMMITTED, REFUSED]}, {"items": [REFUSED, COMMITTED]}], 60)
     assert collection.write_bulk([{"id": "1"}, {"id": "2"}]).errors == {}
+
+
+def test_bulk_discards_the_results_of_a_dropped_collection() -> None:
+    rejected = {"error": {"code": "invalid_request", "message": "scripted"}}
+    collection, _ = open_collection([{"items": [COMMITTED, REFUSED]}, {"items": [rejected, COMMITTED]}], 60)
+    assert list(collection.write_bulk([{"id": "1"}, {"id": "2"}], raise_on_error=False).errors) == [0]
 
 
 def encode_token(shard: int, version: int) -> str:

@@ -11,7 +11,7 @@ from typing import Any
 
 import httpx
 
-from ._retries import Attempt, Reply
+from ._retries import Attempt, Reply, mark_direct_response
 
 # httpx's asynchronous backend lets `ssl.SSLError` through.
 _TRANSPORT_ERRORS = (httpx.RequestError, ssl.SSLError)
@@ -48,7 +48,7 @@ class Pool:
 
     def __init__(self, max_concurrency: int, **options: Any) -> None:
         self._max_concurrency = max_concurrency
-        self._options = options
+        self._options = {**options, "event_hooks": {"response": [mark_direct_response]}}
         self._state = self._create_state()
 
     def _create_state(self) -> tuple[int, httpx.Client, _FairSemaphore]:
@@ -73,6 +73,10 @@ class Pool:
         self._get_state()[0].close()
 
 
+async def _mark_direct_response(response: httpx.Response) -> None:
+    mark_direct_response(response)
+
+
 class AsyncPool:
     """The asynchronous form of `Pool`.
 
@@ -81,7 +85,7 @@ class AsyncPool:
 
     def __init__(self, max_concurrency: int, **options: Any) -> None:
         self._max_concurrency = max_concurrency
-        self._options = options
+        self._options = {**options, "event_hooks": {"response": [_mark_direct_response]}}
         self._thread_state = threading.local()
 
     def _get_state(self) -> tuple[list[tuple[str, httpx.AsyncClient]], asyncio.Semaphore]:

@@ -6,9 +6,11 @@ perform these steps, so they share all other logic.
 
 import contextlib
 import email.utils
+import ipaddress
 import itertools
 import math
 import random
+import re
 import secrets
 import ssl
 import time
@@ -42,6 +44,7 @@ _KEY_RETENTION = 600.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # Another attempt of a write with this rejection may fit another collection of its alias.
 _ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)"
+_DIRECT_EXTENSION = "raftsearch_is_direct"
 _PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
 
@@ -159,7 +162,8 @@ class Cluster:
         backoff = _Backoff(self._retry_timeout, len(self._urls))
         was_unknown, lost_attempt = False, None
         while True:
-            reply, is_recorded = yield from self._send_once(request, backoff)
+            reply, response = yield from self._send_once(request, backoff)
+            is_recorded = isinstance(response, httpx.Response) and "Raftsearch-Recorded" in response.headers
             if not isinstance(reply, RaftsearchError):
                 if is_recorded or lost_attempt is None:
                     return reply
@@ -183,8 +187,10 @@ class Cluster:
         key_expiry = float("inf")
         # Unlike the monotonic clock, the wall clock advances while the machine is suspended.
         while (start := time.time()) < key_expiry:
-            reply, _ = yield from self._send_once(request, backoff, key_expiry)
+            reply, response = yield from self._send_once(request, backoff, key_expiry)
             attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
+            attempt = [_convert_indirect_refusal(outcome, response) for outcome in attempt]
+            known = attempt if _has_lost_key(known, attempt) and not isinstance(reply, RaftsearchError) else known
             # A refusal speaks of its own attempt alone, so it never hides an earlier result.
             known = [max(new, old, key=_rank_outcome) for new, old in zip(attempt, known, strict=True)]
             errors = (outcome for outcome in known if isinstance(outcome, RaftsearchError) and outcome.is_transient)
@@ -202,18 +208,14 @@ class Cluster:
 
     def _send_once(
         self, request: Request, backoff: _Backoff, expiry_time: float = math.inf
-    ) -> Call[tuple[Json | RaftsearchError, bool]]:
-        """Return the reply, and whether the cluster has recorded it as the result of every attempt."""
+    ) -> Call[tuple[Json | RaftsearchError, Reply]]:
+        """Return the decoded reply and the response."""
         attempt = Attempt(request, self._select_url, expiry_time)
         response = yield attempt
         url = attempt.get_url()
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
-        if isinstance(reply, ApiError) and _may_hide_attempt(request, response, reply):
-            cause = str(reply).replace("; the write was not applied", "")
-            message = f"a proxy may have sent the write to another node before this refusal: {cause}"
-            reply = OutcomeUnknownError("outcome_unknown", message)
-        return reply, isinstance(response, httpx.Response) and "Raftsearch-Recorded" in response.headers
+        return (reply if request.idempotency_key is None else _convert_indirect_refusal(reply, response)), response
 
 
 def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
@@ -234,14 +236,36 @@ def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
     return UnavailableError(message, True)
 
 
-def _may_hide_attempt(request: Request, response: Reply, error: ApiError) -> bool:
-    """Return whether `error` is a node's transient refusal of a request that a proxy may have repeated.
+def mark_direct_response(response: httpx.Response) -> None:
+    """Record whether the node got the request from the socket of `response`, which must still be open."""
+    host, _, port = response.headers.get("Raftsearch-Client-Address", "").rpartition(":")
+    stream = response.extensions.get("network_stream")
+    with contextlib.suppress(OSError, ValueError):
+        if host and stream and (local := stream.get_extra_info("client_addr")):
+            is_same_host = ipaddress.ip_address(host.strip("[]")) == ipaddress.ip_address(local[0])
+            response.extensions[_DIRECT_EXTENSION] = is_same_host and int(port) == local[1]
 
-    Proxies repeat only idempotent methods. Nodes send neither `Server` nor `Via`.
+
+def _convert_indirect_refusal(outcome: T, response: Reply) -> T | OutcomeUnknownError:
+    """Make a node's transient refusal an unknown outcome if a proxy may have sent the request to another node first."""
+    if not isinstance(outcome, ApiError) or isinstance(outcome, ProxyError | OutcomeUnknownError):
+        return outcome
+    if not outcome.is_transient or (
+        isinstance(response, httpx.Response) and response.extensions.get(_DIRECT_EXTENSION)
+    ):
+        return outcome
+    cause = re.sub("; (the write|it) was not applied", "", str(outcome))
+    message = f"a proxy may have sent the write to another node before this refusal: {cause}"
+    return OutcomeUnknownError("outcome_unknown", message, outcome.unreachable_shards)
+
+
+def _has_lost_key(earlier: list[Outcome], later: list[Outcome]) -> bool:
+    """Return whether `later` has evaluated a committed line again.
+
+    The collection of the `earlier` results was then dropped, and another has taken its name.
     """
-    is_proxied = isinstance(response, httpx.Response) and ("Server" in response.headers or "Via" in response.headers)
-    is_refusal = error.is_transient and not isinstance(error, ProxyError | OutcomeUnknownError)
-    return is_proxied and is_refusal and request.method in ("PUT", "DELETE")
+    pairs = zip(earlier, later, strict=True)
+    return any(isinstance(old, WriteResult) and _rank_outcome(new) >= 3 and new != old for old, new in pairs)
 
 
 def _is_certificate_error(error: BaseException | None) -> bool:

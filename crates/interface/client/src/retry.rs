@@ -1,9 +1,10 @@
 //! Retries of reads and of writes.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
-use hyper::header::{SERVER, VIA};
-use hyper::{HeaderMap, Method};
+use hyper::http::response::Parts;
+use hyper_util::client::legacy::connect::HttpInfo;
 use raftsearch_model::{Error, ErrorCode, WriteResult};
 
 use crate::transport::{DecodeBody, Failure, Request, Transport};
@@ -68,32 +69,51 @@ pub(crate) fn generate_idempotency_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
-/// Sends one attempt of a request that has an effect. Also returns whether its result is recorded as that of every attempt.
-///
-/// A proxy may have sent a `PUT` or `DELETE` to another node first, so a transient refusal through one is an unknown
-/// outcome. Nodes send neither `Server` nor `Via`.
+/// What the headers of a response say about the other attempts of its request.
+#[derive(Default)]
+struct ResponseScope {
+    /// The result is recorded as that of every attempt.
+    is_recorded: bool,
+    /// The node got the request from this client's socket, so no proxy can have repeated it.
+    is_direct: bool,
+}
+
+fn is_direct_response(head: &Parts) -> bool {
+    let reported = head.headers.get("raftsearch-client-address").and_then(|value| value.to_str().ok()?.parse().ok());
+    let local = head.extensions.get::<HttpInfo>().map(HttpInfo::local_addr);
+    reported.zip(local).is_some_and(|(reported, local): (SocketAddr, _)| {
+        (reported.ip(), reported.port()) == (local.ip().to_canonical(), local.port())
+    })
+}
+
+/// Sends one attempt of a request that has an effect.
 async fn send_attempt<T>(
     transport: &Transport,
     request: &Request,
     decode_body: DecodeBody<T>,
-) -> (Result<T, Failure>, bool) {
-    let (mut is_recorded, mut is_proxied) = (false, false);
-    let inspect_headers = |headers: &HeaderMap| {
-        is_recorded = headers.contains_key("raftsearch-recorded");
-        is_proxied = headers.contains_key(SERVER) || headers.contains_key(VIA);
+) -> (Result<T, Failure>, ResponseScope) {
+    let mut scope = ResponseScope::default();
+    let inspect_head = |head: &Parts| {
+        scope.is_recorded = head.headers.contains_key("raftsearch-recorded");
+        scope.is_direct = is_direct_response(head);
     };
-    let mut result = transport.send_and_inspect(request, decode_body, inspect_headers).await;
-    if let Err(Failure { error, is_from_proxy: false, .. }) = &mut result
-        && is_proxied
-        && matches!(request.method, Method::PUT | Method::DELETE)
-        && error.is_transient()
-        && rank_error(error) == Evidence::Refused
+    let mut result = transport.send_and_inspect(request, decode_body, inspect_head).await;
+    if let Err(Failure { error: ClientError::Api(error), is_from_proxy: false, .. }) = &mut result
+        && !scope.is_direct
     {
-        let cause = error.to_string().replace("; the write was not applied", "");
-        let message = format!("a proxy may have sent the write to another node before this refusal: {cause}");
-        *error = ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, message));
+        convert_indirect_refusal(error);
     }
-    (result, is_recorded)
+    (result, scope)
+}
+
+/// Makes a transient refusal an unknown outcome, because a proxy may have sent the request to another node first.
+fn convert_indirect_refusal(error: &mut Error) {
+    if error.code != ErrorCode::OutcomeUnknown && ClientError::Api(error.clone()).is_transient() {
+        let cause = error.message.replace("; the write was not applied", "").replace("; it was not applied", "");
+        error.message =
+            format!("a proxy may have sent the write to another node before this refusal: {}: {cause}", error.code);
+        error.code = ErrorCode::OutcomeUnknown;
+    }
 }
 
 /// Sends a change of the metadata or a mass deletion. It is refused only if no attempt can have applied. With an
@@ -106,7 +126,7 @@ pub(crate) async fn send_mutation<T>(
     let is_unknown = |error: &ClientError| error.get_code() == Some(ErrorCode::OutcomeUnknown);
     let (mut backoff, mut was_unknown, mut lost_attempt) = (Backoff::new(transport), false, None);
     loop {
-        let (result, is_recorded) = send_attempt(transport, request, decode_body).await;
+        let (result, ResponseScope { is_recorded, .. }) = send_attempt(transport, request, decode_body).await;
         let failure = match result {
             result if is_recorded => return result.map_err(|failure| failure.error),
             Ok(value) => return lost_attempt.map_or(Ok(value), Err),
@@ -143,9 +163,13 @@ pub(crate) async fn send_write(
     loop {
         // Unlike `Instant`, it advances while the machine is suspended.
         let start = SystemTime::now();
-        let (attempt, failure) = match send_attempt(transport, request, decode_body).await.0 {
-            Ok(outcomes) => (Ok(outcomes), None),
-            Err(failure) => (Err(mark_outcome_unknown(failure.error.clone())), Some(failure)),
+        let (attempt, failure) = match send_attempt(transport, request, decode_body).await {
+            (Ok(mut outcomes), scope) => {
+                let errors = outcomes.iter_mut().filter_map(|outcome| outcome.as_mut().err());
+                errors.filter(|_| !scope.is_direct).for_each(convert_indirect_refusal);
+                (Ok(outcomes), None)
+            }
+            (Err(failure), _) => (Err(mark_outcome_unknown(failure.error.clone())), Some(failure)),
         };
         let is_from_proxy = failure.as_ref().is_some_and(|failure| failure.is_from_proxy);
         let is_refusal = |error: &ClientError| rank_error(error) <= Evidence::Refused;
@@ -186,6 +210,7 @@ fn merge_attempts(earlier: Result<Outcomes>, later: Result<Outcomes>) -> Result<
         if rank_outcome(&earlier) > rank_outcome(&later) { earlier } else { later }
     };
     match (earlier, later) {
+        (Ok(earlier), Ok(later)) if has_lost_key(&earlier, &later) => Ok(later),
         (Ok(earlier), Ok(later)) => Ok(earlier.into_iter().zip(later).map(|(a, b)| select(a, b)).collect()),
         (Ok(outcomes), Err(ClientError::Api(error))) | (Err(ClientError::Api(error)), Ok(outcomes)) => {
             Ok(outcomes.into_iter().map(|outcome| select(Err(error.clone()), outcome)).collect())
@@ -193,6 +218,13 @@ fn merge_attempts(earlier: Result<Outcomes>, later: Result<Outcomes>) -> Result<
         (Ok(outcomes), Err(_)) | (Err(_), Ok(outcomes)) => Ok(outcomes),
         (Err(earlier), Err(later)) => Err(if rank_error(&earlier) > rank_error(&later) { earlier } else { later }),
     }
+}
+
+/// Returns whether `later` has evaluated a committed line again. The collection of the `earlier` results was then dropped,
+/// and another has taken its name.
+fn has_lost_key(earlier: &Outcomes, later: &Outcomes) -> bool {
+    let mut pairs = earlier.iter().zip(later);
+    pairs.any(|(earlier, later)| earlier.is_ok() && rank_outcome(later) >= Evidence::Rejected && earlier != later)
 }
 
 /// How much an attempt's outcome says about the write as a whole, in ascending order.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::http::response::Parts;
 use hyper::{Method, StatusCode, Uri};
 use hyper_util::client::legacy::Client as HttpClient;
@@ -108,16 +108,16 @@ impl Transport {
         self.send_and_inspect(request, decode_body, |_| {}).await
     }
 
-    /// Like [`Transport::send`], and passes the headers of any response to `inspect_headers`.
+    /// Like [`Transport::send`], and passes the head of any response to `inspect_head`.
     pub async fn send_and_inspect<T>(
         &self,
         request: &Request,
         decode_body: DecodeBody<T>,
-        inspect_headers: impl FnOnce(&HeaderMap),
+        inspect_head: impl FnOnce(&Parts),
     ) -> Result<T, Failure> {
         check_target(&request.target)?;
         let endpoint = self.select_endpoint();
-        let result = self.send_to(&endpoint.url, request, decode_body, inspect_headers).await;
+        let result = self.send_to(&endpoint.url, request, decode_body, inspect_head).await;
         let has_failed =
             matches!(result, Err(Failure { error: ClientError::Connection { .. } | ClientError::Response { .. }, .. }));
         *endpoint.failed_at.lock() = has_failed.then(Instant::now);
@@ -139,15 +139,16 @@ impl Transport {
         url: &str,
         request: &Request,
         decode_body: DecodeBody<T>,
-        inspect_headers: impl FnOnce(&HeaderMap),
+        inspect_head: impl FnOnce(&Parts),
     ) -> Result<T, Failure> {
         let upload_time = Duration::from_secs(request.body.len() as u64 / MIN_BYTES_PER_SECOND);
         let timeout = request.timeout + self.options.connect_timeout + upload_time + TRANSFER_TIMEOUT;
         let describe = |reason| ClientError::Response { url: url.to_owned(), reason };
-        let (Parts { status, headers, .. }, body) = tokio::time::timeout(timeout, self.exchange(url, request))
+        let (head, body) = tokio::time::timeout(timeout, self.exchange(url, request))
             .await
             .map_err(|_| describe(format!("timed out after {timeout:?}")))??;
-        inspect_headers(&headers);
+        inspect_head(&head);
+        let Parts { status, headers, .. } = head;
         if status.is_success() {
             return decode_body(&body).map_err(|error| describe(error.message).into());
         }

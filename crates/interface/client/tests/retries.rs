@@ -1,8 +1,10 @@
 //! Retries and sessions against a mock node that gives scripted responses.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::ConnectInfo;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -34,7 +36,11 @@ async fn start_mock_node(responses: Vec<Response>) -> MockNode {
         let (status, body) = responses[requests.len().min(responses.len()) - 1].clone();
         (status, (status == StatusCode::TOO_MANY_REQUESTS).then_some([("retry-after", "1")]), body)
     });
-    tokio::spawn(axum::serve(listener, router).into_future());
+    let report_address = async |ConnectInfo(address): ConnectInfo<SocketAddr>, response: axum::response::Response| {
+        ([("raftsearch-client-address", address.to_string())], response)
+    };
+    let router = router.layer(axum::middleware::map_response(report_address));
+    tokio::spawn(axum::serve(listener, router.into_make_service_with_connect_info::<SocketAddr>()).into_future());
     node
 }
 
@@ -193,14 +199,39 @@ async fn attempt_that_outlasts_the_retry_timeout_is_retried() {
 }
 
 #[tokio::test]
-async fn refusal_of_a_method_that_a_proxy_repeats_is_an_unknown_outcome() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let proxy = MockNode { url: listener.local_addr().unwrap().to_string(), ..start_mock_node(Vec::new()).await };
-    let refuse_write = || async { ([("server", "nginx")], create_failure(ErrorCode::NoQuorum)) };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse_write)).into_future());
-    let (collection, key) = (open_collection(&[&proxy], Duration::ZERO), DocumentKey::new("", "1"));
-    assert_eq!(collection.delete(key.clone()).await.unwrap_err().get_code(), Some(ErrorCode::OutcomeUnknown));
-    assert_eq!(collection.patch(key, Content::default()).await.unwrap_err().get_code(), Some(ErrorCode::NoQuorum));
+async fn refusal_without_the_address_of_the_client_is_an_unknown_outcome() {
+    let refused_line = json::encode_bulk_response(vec![Err(Error::new(ErrorCode::NoQuorum, "scripted"))]);
+    for header in [("server", "nginx"), ("raftsearch-client-address", "127.0.0.1:1")] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = MockNode { url: listener.local_addr().unwrap().to_string(), ..start_mock_node(Vec::new()).await };
+        let refused_line = refused_line.clone();
+        let refuse_write = move |uri: Uri| async move {
+            let is_bulk = uri.path().ends_with("/bulk");
+            ([header], if is_bulk { (StatusCode::OK, refused_line) } else { create_failure(ErrorCode::NoQuorum) })
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse_write)).into_future());
+        let (collection, key) = (open_collection(&[&proxy], Duration::ZERO), DocumentKey::new("", "1"));
+        let operation = Operation { key: key.clone(), change: Change::Delete, if_version: None };
+        let outcomes = collection.write_bulk(&[operation], &WriteOptions::default()).await.unwrap();
+        let codes = [
+            Some(outcomes[0].as_ref().unwrap_err().code),
+            collection.delete(key.clone()).await.unwrap_err().get_code(),
+            collection.patch(key, Content::default()).await.unwrap_err().get_code(),
+        ];
+        assert_eq!(codes, [Some(ErrorCode::OutcomeUnknown); 3]);
+    }
+}
+
+#[tokio::test]
+async fn bulk_discards_the_results_of_a_dropped_collection() {
+    let [refusal, rejection] = [ErrorCode::NoQuorum, ErrorCode::InvalidRequest].map(|code| Err(Error::new(code, "")));
+    let expected = vec![rejection, Ok(create_result(1, 2))];
+    let attempts = [vec![Ok(create_result(0, 5)), refusal], expected.clone()];
+    let node = start_mock_node(attempts.map(|items| (StatusCode::OK, json::encode_bulk_response(items))).into()).await;
+    let operations =
+        ["1", "2"].map(|id| Operation { key: DocumentKey::new("", id), change: Change::Delete, if_version: None });
+    let outcomes = open_collection(&[&node], LONG_TIMEOUT).write_bulk(&operations, &WriteOptions::default()).await;
+    assert_eq!(outcomes, Ok(expected));
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::Query;
 use axum::http::header::{CONNECTION, CONTENT_ENCODING, EXPECT};
-use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderName, HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -63,6 +63,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request whose API key needs a lookup waits for its body, whose `timeout_ms` limits that lookup.
 const PREFETCH_TIMEOUT: Duration = Duration::from_millis(50);
+/// The header of a response that may contain a refusal. A client that finds its own address there has sent the request
+/// itself, so no proxy has sent it to another node before.
+const CLIENT_ADDRESS: HeaderName = HeaderName::from_static("raftsearch-client-address");
 
 /// Starts listening on `address`. Call it in a Tokio runtime.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -141,6 +144,8 @@ struct HttpServer {
 /// What a request needs to know of its connection.
 struct ConnectionState<'a> {
     is_encrypted: bool,
+    /// The value of [`CLIENT_ADDRESS`].
+    client_address: HeaderValue,
     /// It is an error for a connection past a limit, and answers all of its requests.
     memory: Result<ConnectionMemory<'a>, Error>,
     deadline: Arc<ConnectionDeadline>,
@@ -242,6 +247,7 @@ impl HttpServer {
         let ServerConfig { security, client_timeout, .. } = &self.state.config;
         let mut connection = ConnectionState {
             is_encrypted: false,
+            client_address: format_client_address(stream.peer_addr()?).try_into().map_err(io::Error::other)?,
             memory,
             deadline: ConnectionDeadline::new(*client_timeout).into(),
             has_unread_body: Arc::default(),
@@ -317,6 +323,9 @@ impl HttpServer {
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
         self.log.record(&id, &method, &uri, &response, elapsed);
         response.headers_mut().insert(REQUEST_ID, id);
+        if !response.status().is_success() || uri.path().ends_with("/bulk") {
+            response.headers_mut().insert(CLIENT_ADDRESS, connection.client_address.clone());
+        }
         let response_bytes = response.body().size_hint().lower() as usize;
         let lacks_memory = connection.memory.as_ref().is_ok_and(|memory| memory.begin_response(response_bytes));
         // hyper closes a connection whose request body is unread. Without this header the client would reuse it.
@@ -355,6 +364,11 @@ impl HttpServer {
             None => response,
         })
     }
+}
+
+/// An IPv6 listener reports the address of an IPv4 client in its mapped form.
+fn format_client_address(address: SocketAddr) -> String {
+    SocketAddr::new(address.ip().to_canonical(), address.port()).to_string()
 }
 
 /// hyper checks the size of its buffer only between two reads.

@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Child, Command};
 
+use raftsearch_client::model::{DocumentKey, ErrorCode};
+use raftsearch_client::{Client, ClientOptions};
 use reqwest::Method;
 use serde_json::json;
 
@@ -149,6 +151,25 @@ impl Drop for Nginx {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).unwrap();
     }
+}
+
+#[test]
+#[ignore = "needs nginx in PATH"]
+fn a_refusal_through_nginx_is_an_unknown_outcome_without_its_server_header() {
+    let mut cluster = TestCluster::start(3);
+    let collection = create_collection(&cluster, false);
+    for node in [2, 3] {
+        cluster.kill_node(node).unwrap();
+    }
+    wait_for("a refusal", || (collection.delete("/documents/1?timeout_ms=200").status == 503).then_some(()));
+    let nginx = Nginx::start(&cluster.get_url(1), "proxy_pass_header Server;");
+    let codes = [cluster.get_url(1), nginx.url.clone()].map(|url| {
+        let options = ClientOptions { retry_timeout: Default::default(), ..ClientOptions::default() };
+        let collection = Client::with_options([url], options).unwrap().open_collection(collection.get_name());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(collection.delete(DocumentKey::new("", "1"))).unwrap_err().get_code()
+    });
+    assert_eq!(codes, [Some(ErrorCode::NoQuorum), Some(ErrorCode::OutcomeUnknown)]);
 }
 
 #[test]
