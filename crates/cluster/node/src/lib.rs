@@ -107,6 +107,11 @@ impl Node {
         self.0.member.get().map(|member| member.multiraft.clone())
     }
 
+    /// Returns what the peers report about suspensions of this node, once it has joined its cluster.
+    pub fn get_peer_silences(&self) -> Option<&raftsearch_transport::PeerSilences> {
+        self.0.multiraft.get().map(|multiraft| multiraft.get_transport().get_silences())
+    }
+
     /// Completes when the node cannot go on. The caller then calls [`Node::shutdown`].
     pub async fn wait_until_stopped(&self) -> StopReason {
         self.0.stop_reason.wait().await.clone()

@@ -87,7 +87,7 @@ pub async fn serve<T>(
     // A connection holds its descriptor before its task has run.
     let descriptors = Arc::new(Semaphore::new(config.max_connections + config.max_excess_connections));
     let bodies = BodyPool::new(node.get_runtime().clone());
-    let suspension = SuspensionDetector::new(config.client_timeout);
+    let suspension = SuspensionDetector::new(node.clone(), config.client_timeout);
     let state = Arc::new(ServerState { config, node, recorder, bodies, suspension });
     let server = Arc::new(HttpServer {
         router: create_router(state.clone()),

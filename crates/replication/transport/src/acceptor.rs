@@ -44,6 +44,8 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
 
 async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>) -> io::Result<()> {
     let hello = receive_handshake(&mut *connection).await;
+    let reported_silence_ms = hello.as_ref().map_or(0, |&(_, silence_ms)| silence_ms);
+    let hello = hello.map(|(hello, _)| hello);
     let is_padded = hello.as_ref().is_ok_and(Hello::is_padded);
     let answer = match hello {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Answer::Refused(error.to_string()),
@@ -72,8 +74,9 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
             let peer = shared.peers.load().get(&sender).cloned();
             match peer {
                 Some(peer) if peer.should_install(&channel) => {
-                    send_handshake(&mut *connection, &Answer::LaneAccepted { process: shared.process }, is_padded)
-                        .await?;
+                    shared.silences.compare_report(sender, reported_silence_ms);
+                    let answer = Answer::LaneAccepted { process: shared.process };
+                    send_handshake(&mut *connection, &answer, Some(shared.silences.create_report(sender))).await?;
                     peer.install_channel(shared, channel, connection);
                     return Ok(());
                 }
@@ -82,7 +85,7 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
             }
         }
     };
-    send_handshake(&mut *connection, &answer, is_padded).await?;
+    send_handshake(&mut *connection, &answer, is_padded.then_some(0)).await?;
     // The dialer closes first, so that the close cannot overtake the answer.
     while connection.receive().await.is_ok() {}
     Ok(())

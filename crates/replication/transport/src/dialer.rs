@@ -37,9 +37,13 @@ impl Route {
     }
 }
 
-async fn exchange_handshakes(connection: &mut dyn Connection, hello: &Hello) -> io::Result<Answer> {
-    send_handshake(connection, hello, hello.is_padded()).await?;
-    match receive_handshake(connection).await? {
+async fn exchange_handshakes(shared: &Shared, connection: &mut dyn Connection, hello: &Hello) -> io::Result<Answer> {
+    let peer = if let Hello::Lane { recipient, .. } = *hello { Some(recipient) } else { None };
+    let silence_ms = peer.map_or(0, |peer| shared.silences.create_report(peer));
+    send_handshake(connection, hello, hello.is_padded().then_some(silence_ms)).await?;
+    let (answer, reported_silence_ms) = receive_handshake(connection).await?;
+    peer.into_iter().for_each(|peer| shared.silences.compare_report(peer, reported_silence_ms));
+    match answer {
         Answer::Refused(reason) => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
         answer => Ok(answer),
     }
@@ -63,9 +67,9 @@ pub(crate) async fn dial_address(
         shared.connect_times.record_connection(start_time, runtime.now());
         if let Some(recipient) = route.relay_to {
             let hello = Hello::Relay { cluster_id: shared.get_cluster_id()?, recipient };
-            exchange_handshakes(&mut *connection, &hello).await?;
+            exchange_handshakes(shared, &mut *connection, &hello).await?;
         }
-        let answer = exchange_handshakes(&mut *connection, hello).await?;
+        let answer = exchange_handshakes(shared, &mut *connection, hello).await?;
         Ok((connection, answer))
     };
     runtime

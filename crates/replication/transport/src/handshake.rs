@@ -1,5 +1,5 @@
 //! The first frame in each direction of a connection: a magic, the protocol version, a `postcard` value, and optional
-//! padding that every release ignores.
+//! padding. From cluster version 4 on, the last 8 bytes of the padding are a silence report (see [`crate::suspension`]).
 
 use std::io;
 
@@ -46,15 +46,16 @@ pub(crate) enum Answer {
     Refused(String),
 }
 
-/// Sends `value` as a handshake frame.
+/// Sends `value` as a handshake frame. It is padded if it has a `silence_ms`.
 pub(crate) async fn send_handshake(
     connection: &mut dyn Connection,
     value: &impl Serialize,
-    is_padded: bool,
+    silence_ms: Option<u64>,
 ) -> io::Result<()> {
     let mut frame = encode_handshake(value);
-    if is_padded {
-        frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES), 0);
+    if let Some(silence_ms) = silence_ms {
+        frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES - size_of::<u64>()), 0);
+        frame.extend(silence_ms.to_le_bytes());
     }
     connection.send(&[frame.into()]).await
 }
@@ -64,13 +65,16 @@ pub(crate) fn encode_handshake(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Receives a handshake frame. Fails with [`io::ErrorKind::InvalidData`] if the other side has another protocol.
-pub(crate) async fn receive_handshake<T: DeserializeOwned>(connection: &mut dyn Connection) -> io::Result<T> {
+/// Also returns its `silence_ms`, which has a meaning only in the handshake of a lane.
+pub(crate) async fn receive_handshake<T: DeserializeOwned>(connection: &mut dyn Connection) -> io::Result<(T, u64)> {
     // A relay sends empty frames while it receives one.
     let mut frame = Bytes::new();
     while frame.is_empty() {
         frame = connection.receive().await?;
     }
-    decode_handshake(&frame).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))
+    let value = decode_handshake(&frame).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))?;
+    let report = frame.last_chunk().filter(|_| frame.len() >= MIN_HANDSHAKE_BYTES);
+    Ok((value, report.copied().map_or(0, u64::from_le_bytes)))
 }
 
 pub(crate) fn decode_handshake<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {

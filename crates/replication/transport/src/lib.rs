@@ -32,6 +32,7 @@ mod peer;
 mod progress;
 mod relay;
 mod request;
+mod suspension;
 mod transport;
 #[cfg(test)]
 mod version_1_tests;
@@ -41,6 +42,7 @@ use raftsearch_runtime::Instant;
 pub use error::{CallError, SendError};
 pub use lease::{CallLease, Resource};
 pub use request::{Request, Responder};
+pub use suspension::PeerSilences;
 pub use transport::{CallTimes, Transport};
 
 /// The `send_by` of a message that waits for no others.

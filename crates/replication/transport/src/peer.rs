@@ -102,6 +102,9 @@ impl Peer {
         for channel in self.list_channels() {
             let (ping_ticks, timeout_ticks) = get_idle_ticks(channel.lane);
             let silent_ticks = channel.advance_tick(ping_ticks);
+            if silent_ticks <= 1 && channel.received_frame_count.load(Ordering::Relaxed) > 0 {
+                shared.silences.record_contact(self.id);
+            }
             if silent_ticks >= timeout_ticks {
                 tracing::warn!(
                     peer = self.id,

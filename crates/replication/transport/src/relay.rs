@@ -99,7 +99,7 @@ pub(crate) async fn close_broken_link(shared: Arc<Shared>, peer: Arc<Peer>) {
 pub(crate) async fn start_relay(shared: &Shared, mut incoming: Box<dyn Connection>, address: &str) -> io::Result<()> {
     let runtime = shared.runtime.clone();
     let (to_recipient, from_recipient) = runtime.network.connect(address).await?.split()?;
-    send_handshake(&mut *incoming, &Answer::Response(Bytes::new()), false).await?;
+    send_handshake(&mut *incoming, &Answer::Response(Bytes::new()), None).await?;
     let (to_dialer, from_dialer) = incoming.split()?;
     shared.io_thread.spawn(async move {
         let forward = copy_frames(&runtime, from_dialer, to_recipient);

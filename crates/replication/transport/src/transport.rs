@@ -21,7 +21,8 @@ use crate::handshake::{Answer, Hello};
 use crate::io_thread::IoThread;
 use crate::peer::{Peer, TICK_INTERVAL};
 use crate::{
-    AT_ONCE, CallError, CallLease, Lane, NodeId, PeerEvent, Request, SendError, ServiceId, acceptor, progress, relay,
+    AT_ONCE, CallError, CallLease, Lane, NodeId, PeerEvent, PeerSilences, Request, SendError, ServiceId, acceptor,
+    progress, relay,
 };
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     pub cluster_id: OnceLock<u64>,
     pub uses_relays: AtomicBool,
     pub connect_times: ConnectTimes,
+    pub silences: PeerSilences,
     pub io_thread: IoThread,
     pub peers: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
     /// Indexed by service id.
@@ -167,6 +169,7 @@ impl Transport {
             cluster_id: OnceLock::new(),
             uses_relays: AtomicBool::new(false),
             connect_times: ConnectTimes::default(),
+            silences: PeerSilences::new(runtime.clone()),
             io_thread: IoThread::start(&runtime),
             peers: ArcSwap::default(),
             handlers: (0..=ServiceId::MAX).map(|_| ArcSwapOption::empty()).collect(),
@@ -372,6 +375,11 @@ impl Transport {
     /// Returns when `lane` last had a backlog that was moving. With an earlier release, that is whenever it is in use.
     pub fn get_last_transfer_time(&self, peer: NodeId, lane: Lane) -> Option<Instant> {
         *self.shared.get_channel(peer, lane).ok()?.progress.transfer_time.lock()
+    }
+
+    /// Returns what the peers' handshakes show about suspensions of this node.
+    pub fn get_silences(&self) -> &PeerSilences {
+        &self.shared.silences
     }
 
     /// Lets this node connect to a peer through another. Every peer must be of a release with version 3.
