@@ -8,7 +8,7 @@ use raftsearch_context::{LocalReplica, get_shard_reader, has_disputed_results};
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{RetiredAnswer, ShardReader, writes_documents};
 
 use super::{DroppedError, Service};
@@ -37,6 +37,9 @@ impl Service {
             match action {
                 LeaderAction::Propose(entry) => match find_output(&handle, &entry) {
                     Some(answer) => confirm_answer(handle, answer).await,
+                    None if get_shard_reader(&handle).is_some_and(|reader| reader.may_repeat_write(&entry)) => {
+                        Ok(Box::pin(self.propose_repetition(handle, entry)).await)
+                    }
                     None => Ok(self.propose_entry(&handle, entry).await),
                 },
                 LeaderAction::FindOutput(entry) => match find_output(&handle, &entry) {
@@ -59,6 +62,14 @@ impl Service {
             }
             result => result,
         }
+    }
+
+    /// Proposes `entry` without the operations that have a result, because a purge may have erased their documents.
+    async fn propose_repetition(&self, handle: Arc<ReplicaHandle>, entry: Bytes) -> Result<LeaderReply, Refusal> {
+        let reader = LocalReplica::new(handle.clone()).ok_or(Refusal::NotLeader(None))?.reader;
+        let result = self.runtime.run_blocking(Pool::Encoding, move || reader.remove_repeated_operations(entry)).await;
+        let entry = result.inspect_err(|error| report_damage(&handle, error)).map_err(|_| Refusal::NotLeader(None))?;
+        self.propose_entry(&handle, entry).await
     }
 
     fn try_charge_quota(&self, handle: &ReplicaHandle, entry: &[u8]) -> bool {
@@ -133,14 +144,15 @@ fn get_first_group(handle: &ReplicaHandle, reader: &ShardReader) -> u64 {
     handle.get_group().0 - u64::from(reader.get_descriptor().shard)
 }
 
-/// Answers a write if the replica is retired.
+/// Answers a write if the replica is retired, and a lookup if it is dropped.
 fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<RetiredAnswer> {
     let answer = get_shard_reader(handle)?.answer_retired_write(entry)?;
-    let report_error = |error: &_| {
-        tracing::error!(group = %handle.get_group(), "cannot read the replica: {error:#}");
-        handle.report_corruption();
-    };
-    answer.inspect_err(report_error).ok()
+    answer.inspect_err(|error| report_damage(handle, error)).ok()
+}
+
+fn report_damage(handle: &ReplicaHandle, error: &anyhow::Error) {
+    tracing::error!(group = %handle.get_group(), "cannot read the replica: {error:#}");
+    handle.report_corruption();
 }
 
 async fn confirm_answer(

@@ -5,11 +5,12 @@
 //! ```
 //!
 //! The header has fixed offsets, so the leader stamps an entry and hit validation tests it without decoding documents.
+//! From version 4 on, a keyed write ends with the byte length of its origin as a u32, so that holds for its identity too.
 
 use std::borrow::Borrow;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use raftsearch_model::{FormatVersion, LogIndex, NodeId, Operation};
+use raftsearch_model::{Change, DocumentKey, FormatVersion, LogIndex, NodeId, Operation};
 use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -81,6 +82,15 @@ pub enum IdempotencyScope {
         /// The hashes under which the same write of another caller is recorded.
         shared_keys: [Option<[u8; 16]>; 2],
     },
+    /// A write whose leader has removed the operations that had a result. It needs version 4.
+    Repetition {
+        /// The hash of the write's original key and scope.
+        scoped_key: [u8; 16],
+        /// The fingerprint that the record must have, if any.
+        fingerprint: Option<u64>,
+        /// The hashes under which the same write of another caller is recorded.
+        shared_keys: [Option<[u8; 16]>; 2],
+    },
 }
 
 /// A change to a shard.
@@ -97,6 +107,8 @@ pub enum Command {
     },
     /// Drops the shard. Every later write fails with `collection_not_found`.
     Drop,
+    /// A [`Command::Drop`] that also removes the documents, because the shard remains to answer lookups. It needs version 4.
+    DropDocuments,
     /// Seals the memtable and merges segments. It changes no document.
     Compact,
     /// Rewrites every file that holds a deleted or superseded document. It changes no document.
@@ -129,6 +141,7 @@ impl Command {
                 encode_write(FormatVersion::V1, *attempt, idempotency.as_ref(), operations)
             }
             Self::Drop => encode_header(FormatVersion::V1, DROP_KIND, &[], 0).into(),
+            Self::DropDocuments => encode_header(FormatVersion::V4, DROP_KIND, &[], 0).into(),
             Self::Compact => encode_header(FormatVersion::V1, COMPACT_KIND, &[], 0).into(),
             Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
             Self::SwitchFormat(version) => encode_header(*version, SWITCH_FORMAT_KIND, &[], 0).into(),
@@ -167,6 +180,11 @@ pub fn encode_keyed_write(
 ) -> Bytes {
     let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
     let (idempotency, origin) = identity.unzip();
+    if let Some(origin) = origin.filter(|_| version >= FormatVersion::V4) {
+        let origin_bytes = postcard::experimental::serialized_size(origin).expect("an origin has a known length");
+        let body = (attempt, idempotency, operations, origin, (origin_bytes as u32).to_le_bytes());
+        return encode_entry(version, WRITE_KIND, key_hashes, &body);
+    }
     match origin.filter(|&origin| version >= FormatVersion::V3 && *origin != WriteOrigin::default()) {
         Some(origin) => encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations, origin)),
         None => encode_entry(version, WRITE_KIND, key_hashes, &(attempt, idempotency, operations)),
@@ -342,6 +360,12 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// Splits the end of a keyed write of version 4 into its operations and its origin.
+fn split_origin(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (rest, origin_length) = bytes.split_last_chunk()?;
+    Some(rest.split_at(rest.len().checked_sub(u32::from_le_bytes(*origin_length) as usize)?))
+}
+
 impl EncodedWrite<'_> {
     pub(crate) fn iter_key_hashes(&self) -> impl ExactSizeIterator<Item = u64> {
         self.key_hashes.iter().map(|hash| u64::from_le_bytes(*hash))
@@ -363,16 +387,39 @@ impl EncodedWrite<'_> {
     }
 
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {
+        self.decode_with(|bytes| postcard::take_from_bytes(bytes))
+    }
+
+    /// Decodes an entry of version 4 or later, with a placeholder for its first operation and without the others.
+    pub(crate) fn decode_identity(&self) -> Option<DecodedWrite> {
+        let write = self.decode_with(|bytes| {
+            let first = postcard::from_bytes::<(usize, DocumentKey)>(bytes);
+            Ok((Vec::from_iter(first.map(|(_, key)| Operation { key, change: Change::Delete, if_version: None })), &[]))
+        });
+        write.ok()
+    }
+
+    /// `decode_operations` also returns the bytes after the operations.
+    fn decode_with(
+        &self,
+        decode_operations: impl FnOnce(&[u8]) -> postcard::Result<(Vec<Operation>, &[u8])>,
+    ) -> postcard::Result<DecodedWrite> {
         let ((attempt, idempotency), mut operation_bytes) =
             postcard::take_from_bytes::<(_, Option<Idempotency>)>(self.body)?;
-        let (operations, origin_bytes) = postcard::take_from_bytes(operation_bytes)?;
         let mut origin = WriteOrigin::default();
-        if self.version >= FormatVersion::V3 && !origin_bytes.is_empty() {
+        if self.version >= FormatVersion::V4 && idempotency.is_some() {
+            let (rest, origin_bytes) =
+                split_origin(operation_bytes).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+            (operation_bytes, origin) = (rest, postcard::from_bytes(origin_bytes)?);
+        }
+        let (operations, origin_bytes) = decode_operations(operation_bytes)?;
+        if self.version == FormatVersion::V3 && !origin_bytes.is_empty() {
             origin = postcard::from_bytes(origin_bytes)?;
             operation_bytes = &operation_bytes[..operation_bytes.len() - origin_bytes.len()];
         }
         let add_fingerprint = |idempotency: Idempotency| match idempotency.scope {
             IdempotencyScope::FirstPart { fingerprint }
+            | IdempotencyScope::Repetition { fingerprint: Some(fingerprint), .. }
             | IdempotencyScope::Lookup { fingerprint: Some(fingerprint), .. } => (idempotency, fingerprint),
             _ => (idempotency, xxh3_64(operation_bytes)),
         };
@@ -383,7 +430,11 @@ impl EncodedWrite<'_> {
             accepts_any_fingerprint: self.version >= FormatVersion::V3
                 && matches!(
                     idempotency.as_ref().map(|idempotency| idempotency.scope),
-                    Some(IdempotencyScope::LaterPart { .. } | IdempotencyScope::Lookup { fingerprint: None, .. })
+                    Some(
+                        IdempotencyScope::LaterPart { .. }
+                            | IdempotencyScope::Lookup { fingerprint: None, .. }
+                            | IdempotencyScope::Repetition { fingerprint: None, .. }
+                    )
                 ),
             idempotency: idempotency.map(add_fingerprint),
             operations,

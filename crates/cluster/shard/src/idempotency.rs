@@ -62,7 +62,9 @@ pub(crate) fn compute_scoped_key(idempotency: &Idempotency, document: Option<&Do
         IdempotencyScope::Document => postcard::to_stdvec(&(key, document)),
         IdempotencyScope::Shard | IdempotencyScope::FirstPart { .. } => postcard::to_stdvec(&(key, no_document)),
         IdempotencyScope::LaterPart { .. } => postcard::to_stdvec(&(key, no_document, scope)),
-        IdempotencyScope::Lookup { scoped_key, .. } => return *scoped_key,
+        IdempotencyScope::Lookup { scoped_key, .. } | IdempotencyScope::Repetition { scoped_key, .. } => {
+            return *scoped_key;
+        }
     };
     xxh3_128(&bytes.expect("strings have a known length")).to_le_bytes()
 }

@@ -109,6 +109,11 @@ impl KeyTable {
         }
     }
 
+    /// Returns false only if `key` has no record. It reads no file.
+    pub fn may_have_record(&self, key: &ScopedKey) -> bool {
+        self.recent.find_record(key).is_some() || self.find_chunk_offsets(key).next().is_some()
+    }
+
     /// Returns the result of `convert` for the latest record of `key`. It fails if a file is damaged.
     pub fn find_record<T>(&self, key: &ScopedKey, convert: impl FnOnce(Record<'_>) -> T) -> anyhow::Result<Option<T>> {
         if let Some(record) = self.recent.find_record(key) {

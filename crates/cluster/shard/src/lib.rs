@@ -14,6 +14,7 @@
 mod attempts;
 mod chunk;
 mod command;
+mod deduplication;
 mod deletions;
 mod descriptor;
 mod draft;
@@ -36,12 +37,13 @@ pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_keyed_write, encode_lookup,
     encode_write, may_write_key,
 };
+pub use deduplication::RetiredAnswer;
 pub use descriptor::ShardDescriptor;
 pub use entry_class::{classify_entry, is_drop_entry, is_lookup_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};
-pub use reindex::{Fence, Import, RetiredAnswer};
+pub use reindex::{Fence, Import};
 pub use retries::WriteOrigin;
 pub use state_machine::{
     MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, retire_checkpoint,

@@ -35,6 +35,8 @@ pub(crate) enum Output {
     Malformed,
     /// The results of bulk lines that several entries have evaluated. A line without one is fenced. It needs version 3.
     Lines(Vec<Option<LineResult>>),
+    /// The record of a [`crate::IdempotencyScope::Repetition`] has expired before its entry was applied.
+    KeyExpired,
 }
 
 /// The entry that has evaluated a bulk line, and the outcome.
@@ -92,6 +94,9 @@ pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
             (ErrorCode::IdempotencyConflict, "the `Idempotency-Key` was already used with another request body")
         }
         Ok(Output::Abandoned) => (ErrorCode::OutcomeUnknown, "the write arrived after its coordinator stopped waiting"),
+        Ok(Output::KeyExpired) => {
+            (ErrorCode::OutcomeUnknown, "the result of an earlier request with this `Idempotency-Key` has just expired")
+        }
         Ok(Output::Malformed) => (ErrorCode::InvalidRequest, "the write is malformed or does not fit the collection"),
         Err(_) => (ErrorCode::OutcomeUnknown, "the shard's result could not be decoded"),
     };

@@ -2,17 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_index::Index;
 use raftsearch_model::{DocumentChange, FormatVersion, LogIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::attempts::{AttemptState, AttemptTable};
-use crate::command::DecodedWrite;
 use crate::external_versions::{DeletedVersion, DeletedVersions};
-use crate::key_table::KeyTable;
-use crate::output::Output;
 
 /// Whether a shard accepts new writes. The numbers identify the attempts to switch, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,34 +106,5 @@ impl ReindexState {
             }
         }
         Ok(byte_count)
-    }
-}
-
-/// The deduplication tables of a retired shard. They never change, so any replica answers from them without its log.
-pub(crate) struct RetiredTables {
-    pub attempts: AttemptTable,
-    pub idempotency: KeyTable,
-}
-
-/// What a retired shard answers to a write.
-pub struct RetiredAnswer {
-    /// The output that the shard remembers, or else a refusal.
-    pub output: Bytes,
-    /// Whether `output` comes from an earlier request with the same idempotency key. It then holds only if the shard was
-    /// not dropped before this request, because the collection's name may have been reused.
-    pub is_from_earlier_request: bool,
-}
-
-impl RetiredTables {
-    pub fn answer_write(&self, write: &DecodedWrite) -> anyhow::Result<RetiredAnswer> {
-        let (output, is_keyed) = match self.attempts.get_state(&write.attempt) {
-            AttemptState::Applied(output) => (Some(output), false),
-            AttemptState::Abandoned => (Some(Output::Abandoned.encode()), false),
-            AttemptState::New => {
-                (write.find_earlier_results(&self.idempotency)?.into_output().map(|output| output.encode()), true)
-            }
-        };
-        let is_from_earlier_request = is_keyed && output.is_some();
-        Ok(RetiredAnswer { output: output.unwrap_or_else(|| Output::Dropped.encode()), is_from_earlier_request })
     }
 }

@@ -143,10 +143,15 @@ pub(crate) struct EarlierResults {
     /// The number of entries that have applied lines of the same bulk request.
     entry_count: u128,
     /// The result of each of the write's lines in those entries. It is empty if there are no such entries.
-    lines: Vec<Option<LineResult>>,
+    pub(crate) lines: Vec<Option<LineResult>>,
 }
 
 impl EarlierResults {
+    /// Returns the fingerprint of the earlier write with the same key and operations.
+    pub(crate) fn get_fingerprint(&self) -> Option<u64> {
+        self.equal_write.as_ref().map(|record| record.fingerprint)
+    }
+
     /// Returns the write's output if none of its `operations` may be applied.
     pub(crate) fn find_final_output(&self, operations: &[Operation]) -> Option<Output> {
         if let Some(record) = &self.equal_write {
@@ -224,7 +229,9 @@ impl DecodedWrite {
         let lines = match *scope {
             _ if self.version < FormatVersion::V3 => return [None; 2],
             IdempotencyScope::Document => return [None; 2],
-            IdempotencyScope::Lookup { shared_keys, .. } => return shared_keys,
+            IdempotencyScope::Lookup { shared_keys, .. } | IdempotencyScope::Repetition { shared_keys, .. } => {
+                return shared_keys;
+            }
             IdempotencyScope::Shard | IdempotencyScope::FirstPart { .. } => (*fingerprint, 0),
             IdempotencyScope::LaterPart { fingerprint, offset } => (fingerprint, offset),
         };
@@ -256,6 +263,14 @@ impl DecodedWrite {
     fn accepts_record(&self, record: &DecodedRecord) -> bool {
         let hashes = record.extension.as_ref().zip(self.origin.name_hash);
         !self.is_lookup() || hashes.is_none_or(|(extension, hash)| extension.name_hashes.contains(&hash))
+    }
+
+    /// Returns the keys of which one has a record if [`DecodedWrite::find_earlier_results`] finds any.
+    pub(crate) fn list_record_keys(&self) -> impl Iterator<Item = ScopedKey> {
+        let [shared_key, public_key] = self.compute_shared_keys();
+        [self.compute_identity().map(|(key, _)| key), shared_key, public_key, self.compute_line_key(0)]
+            .into_iter()
+            .flatten()
     }
 
     pub(crate) fn find_earlier_results(&self, table: &KeyTable) -> anyhow::Result<EarlierResults> {

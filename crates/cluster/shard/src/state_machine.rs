@@ -1,8 +1,8 @@
 //! Applies a shard's log to its index.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id};
+use crate::deduplication::DeduplicationTables;
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
@@ -29,7 +30,7 @@ use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES, count_work_bytes};
 use crate::output::Output;
 use crate::recent_writes::RecentWrites;
-use crate::reindex::{Fence, ReindexState, RetiredAnswer, RetiredTables};
+use crate::reindex::{Fence, ReindexState};
 use crate::running_hash::RunningHash;
 use crate::{ShardDescriptor, feed};
 
@@ -60,7 +61,8 @@ pub struct ShardReader {
     history: Mutex<History>,
     /// It is never ahead of the published view.
     fence: Mutex<Fence>,
-    retired_tables: OnceLock<RetiredTables>,
+    /// They may be ahead of the published view.
+    pub(crate) tables: Mutex<DeduplicationTables>,
     has_key_memory: AtomicBool,
 }
 
@@ -84,14 +86,6 @@ impl ShardReader {
     /// Returns the fence. A view that is taken afterwards includes the entry that set it.
     pub fn get_fence(&self) -> Fence {
         *self.fence.lock()
-    }
-
-    /// Returns the output of `entry` if it is a write and the shard is retired, so that it need not be proposed.
-    pub fn answer_retired_write(&self, entry: &[u8]) -> Option<anyhow::Result<RetiredAnswer>> {
-        let tables = self.retired_tables.get()?;
-        let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
-        let refuse = |_| Ok(RetiredAnswer { output: Output::Malformed.encode(), is_from_earlier_request: false });
-        Some(write.decode().map_or_else(refuse, |write| tables.answer_write(&write)))
     }
 
     /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
@@ -263,8 +257,6 @@ pub struct ShardStateMachine {
     runtime: Runtime,
     directory: PathBuf,
     index: Index,
-    attempts: AttemptTable,
-    idempotency: KeyTable,
     key_memory: Reservation,
     is_dropped: bool,
     reindex: ReindexState,
@@ -317,7 +309,10 @@ impl ShardStateMachine {
             deleted_versions: Mutex::new(deleted_versions),
             history: Mutex::new(history),
             fence: Mutex::new(reindex.fence),
-            retired_tables: OnceLock::new(),
+            tables: Mutex::new(DeduplicationTables {
+                attempts: manifest.attempts,
+                idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
+            }),
             has_key_memory: AtomicBool::new(false),
         };
         let mut machine = Self {
@@ -326,8 +321,6 @@ impl ShardStateMachine {
             runtime: runtime.clone(),
             directory: directory.to_owned(),
             index,
-            attempts: manifest.attempts,
-            idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
             key_memory: runtime.memory.charge(MemoryUse::IdempotencyKeys, 0),
             is_dropped: manifest.is_dropped,
             reader: Arc::new(reader),
@@ -339,7 +332,6 @@ impl ShardStateMachine {
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
             deduplicated_writes: counter!("raftsearch_shard_deduplicated_writes_total"),
         };
-        machine.share_retired_tables();
         machine.charge_key_memory();
         machine.charge_deletion_memory();
         Ok(machine)
@@ -360,20 +352,34 @@ impl ShardStateMachine {
 
     /// A retry gets the output of its first attempt even after a drop, because that attempt did take effect.
     fn apply_write(&mut self, log_index: LogIndex, write: &EncodedWrite<'_>) -> anyhow::Result<Bytes> {
+        if self.reindex.fence == Fence::Retired {
+            let Ok(decoded) = write.decode() else { return Ok(Output::Malformed.encode()) };
+            return Ok(self.reader.tables.lock().answer_write(&decoded)?.output);
+        }
         self.reader.recent_writes.lock().record_entry(log_index, write.iter_key_hashes());
-        self.idempotency.advance_time(write.stamp);
+        self.reader.tables.lock().idempotency.advance_time(write.stamp);
         let Ok(decoded) = write.decode() else { return Ok(Output::Malformed.encode()) };
         let attempt = decoded.attempt;
-        match self.attempts.open_session(&attempt).get_state(attempt.sequence) {
+        let state = self.reader.tables.lock().attempts.open_session(&attempt).get_state(attempt.sequence);
+        match state {
             AttemptState::Applied(output) => {
                 self.deduplicated_writes.increment(1);
                 Ok(output)
             }
             AttemptState::Abandoned => Ok(Output::Abandoned.encode()),
-            AttemptState::New if self.is_dropped => Ok(Output::Dropped.encode()),
+            AttemptState::New
+                if self.is_dropped && !(decoded.is_lookup() && self.format_version >= FormatVersion::V4) =>
+            {
+                Ok(Output::Dropped.encode())
+            }
             AttemptState::New => {
                 let output = self.apply_first_attempt(log_index, write, decoded)?.encode();
-                self.attempts.open_session(&attempt).record_output(attempt.sequence, output.clone());
+                self.reader
+                    .tables
+                    .lock()
+                    .attempts
+                    .open_session(&attempt)
+                    .record_output(attempt.sequence, output.clone());
                 Ok(output)
             }
         }
@@ -385,28 +391,33 @@ impl ShardStateMachine {
         entry: &EncodedWrite<'_>,
         mut write: DecodedWrite,
     ) -> anyhow::Result<Output> {
-        let earlier = write.find_earlier_results(&self.idempotency)?;
+        let mut tables = self.reader.tables.lock();
+        let earlier = write.find_earlier_results(&tables.idempotency)?;
         if write.is_lookup() {
-            write.origin.fence_earlier_attempts(&mut self.idempotency)?;
+            write.origin.fence_earlier_attempts(&mut tables.idempotency)?;
             return Ok(earlier.into_output().unwrap_or(Output::Dropped));
         }
         if let Some(output) = earlier.find_final_output(&write.operations) {
             // A fenced attempt may have lines that another collection has applied.
-            if output == Output::IdempotencyConflict && write.origin.is_fenced(&self.idempotency)? {
+            if output == Output::IdempotencyConflict && write.origin.is_fenced(&tables.idempotency)? {
                 return Ok(Output::Dropped);
             }
             self.deduplicated_writes.increment(1);
-            write.record_name(&mut self.idempotency, earlier);
+            write.record_name(&mut tables.idempotency, earlier);
             return Ok(output);
         }
-        if matches!(self.reindex.fence, Fence::Frozen(_)) || write.origin.is_fenced(&self.idempotency)? {
+        if matches!(self.reindex.fence, Fence::Frozen(_)) || write.origin.is_fenced(&tables.idempotency)? {
             return Ok(Output::Dropped);
         }
+        drop(tables);
         self.reindex.has_writes = true;
         let records = write.prepare_records(&earlier);
         earlier.retain_new_operations(&mut write.operations);
+        if write.lacks_operations() {
+            return Ok(Output::KeyExpired);
+        }
         let output = earlier.merge_output(self.apply_operations(log_index, entry, write.operations)?);
-        records.iter().for_each(|record| record.insert(&mut self.idempotency, &output));
+        records.iter().for_each(|record| record.insert(&mut self.reader.tables.lock().idempotency, &output));
         Ok(output)
     }
 
@@ -445,16 +456,7 @@ impl ShardStateMachine {
         Ok(Output::Done)
     }
 
-    /// Hands the deduplication tables to the reader once the shard is retired.
-    fn share_retired_tables(&self) {
-        if self.reindex.fence == Fence::Retired {
-            let copy_tables =
-                || RetiredTables { attempts: self.attempts.clone(), idempotency: self.idempotency.clone() };
-            self.reader.retired_tables.get_or_init(copy_tables);
-        }
-    }
-
-    /// Removes the documents of a retired shard, and the keys of its deletions.
+    /// Removes the documents of a retired or dropped shard, and the keys of its deletions.
     fn clear_retired_shard(&mut self) -> anyhow::Result<()> {
         // A finished build publishes a view too, and no reader may take the empty one for current.
         self.reader.is_dropped.store(true, Ordering::Release);
@@ -500,7 +502,8 @@ impl ShardStateMachine {
         if self.format_version < FormatVersion::V2 {
             return;
         }
-        let (mut deletions, time_ms) = (self.reader.deletions.lock(), self.idempotency.get_time_ms());
+        let time_ms = self.reader.tables.lock().idempotency.get_time_ms();
+        let mut deletions = self.reader.deletions.lock();
         keys.iter().for_each(|key| deletions.record_deletion(key, log_index, time_ms));
         deletions.remove_expired_chunks(time_ms);
     }
@@ -521,7 +524,8 @@ impl ShardStateMachine {
 
     /// Rounds down, so that few writes touch the node's counter.
     fn charge_key_memory(&mut self) {
-        let byte_count = self.idempotency.estimate_byte_count() / KEY_MEMORY_STEP_BYTES * KEY_MEMORY_STEP_BYTES;
+        let byte_count =
+            self.reader.tables.lock().idempotency.estimate_byte_count() / KEY_MEMORY_STEP_BYTES * KEY_MEMORY_STEP_BYTES;
         if byte_count != self.key_memory.get_byte_count() {
             self.key_memory.resize(byte_count);
             self.reader.has_key_memory.store(byte_count > 0, Ordering::Relaxed);
@@ -530,7 +534,7 @@ impl ShardStateMachine {
 
     /// Returns the chunks that a checkpoint stores as files.
     fn list_chunks(&self) -> Vec<Arc<Chunk>> {
-        let mut chunks: Vec<_> = self.idempotency.iterate_chunks().cloned().collect();
+        let mut chunks: Vec<_> = self.reader.tables.lock().idempotency.iterate_chunks().cloned().collect();
         chunks.extend(self.reader.deletions.lock().iterate_chunks().cloned());
         chunks.extend(self.reader.deleted_versions.lock().0.iterate_chunks().cloned());
         chunks
@@ -573,16 +577,12 @@ impl StateMachine for ShardStateMachine {
             self.reader.history.lock().record_entry(log_index, get_clock_id(data));
         }
         let output = match entry {
-            Entry::Write(write) => match self.reader.answer_retired_write(data) {
-                Some(answer) => answer?.output,
-                None => self.apply_write(log_index, &write)?,
-            },
+            Entry::Write(write) => self.apply_write(log_index, &write)?,
             Entry::Import(_) if self.is_dropped || self.reindex.fence == Fence::Retired => Output::Dropped.encode(),
             Entry::Import(import) => self.apply_import(log_index, &import)?,
             Entry::RaiseVersions(entry) => self.raise_versions(log_index, &entry)?.encode(),
             Entry::SetFence(fence) => {
                 self.reindex.advance_fence(fence);
-                self.share_retired_tables();
                 Output::Done.encode()
             }
             Entry::Purge | Entry::EraseKeys(_) if self.reindex.fence == Fence::Retired => {
@@ -591,6 +591,9 @@ impl StateMachine for ShardStateMachine {
             }
             Entry::Drop => {
                 self.is_dropped = true;
+                if version >= FormatVersion::V4 {
+                    self.clear_retired_shard()?;
+                }
                 Output::Done.encode()
             }
             // The drop ends only once the other shards are open, and they may be waiting for this memory.
@@ -677,10 +680,11 @@ impl StateMachine for ShardStateMachine {
             reindex: self.reindex.clone(),
         };
         let history = self.reader.history.lock().clone();
+        let attempts = self.reader.tables.lock().attempts.clone();
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
-            attempts: self.attempts.clone(),
-            idempotency: self.idempotency.create_manifest(),
+            attempts,
+            idempotency: self.reader.tables.lock().idempotency.create_manifest(),
             index: None,
         };
         Box::pin(self.runtime.run_blocking(Pool::Disk, move || {
@@ -702,7 +706,7 @@ impl StateMachine for ShardStateMachine {
     }
 
     fn remove_unused_files(&mut self, retained_files: &[String]) -> anyhow::Result<()> {
-        self.idempotency.release_durable_records();
+        self.reader.tables.lock().idempotency.release_durable_records();
         self.reader.deletions.lock().release_durable_records();
         if self.format_version >= FormatVersion::V3 {
             self.reader.deleted_versions.lock().0.release_durable_records();

@@ -5,6 +5,7 @@ mod appends;
 mod external_versions;
 mod feed;
 mod reopening;
+mod repetitions;
 
 use std::path::Path;
 use std::sync::Arc;
