@@ -1,4 +1,4 @@
-# A keyed bulk line keeps its result from a dropped collection (open)
+# A keyed bulk line keeps its result from a dropped collection
 
 **Found by** a model that tested [the fixes for bulk requests across a drop](bulk-line-rejected-by-dropped-settings.md), and wrote none of them.
 
@@ -11,6 +11,4 @@
 
 **Cause.** The drop discards the key, so `Node::write_lines` repeats all lines in the new collection. Only a success there replaces the result of an evaluated or rejected line.
 
-**No fix was tried.** The request would have to tell a drop, after which its earlier results are void, from a reindex, after which they hold.
-
-**Test.** `test_keyed_bulk_request_reports_a_line_that_fails_after_a_drop` is an expected failure for the first case. It is a race, and so not strict.
+**Fix.** See [the rule for retries](rule-retry.md), which names the tests.

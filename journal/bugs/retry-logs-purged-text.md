@@ -1,4 +1,4 @@
-# A keyed retry writes purged text to the log again (open)
+# A keyed retry writes purged text to the log again
 
 **Found by** a model that checked client histories. Another reproduced it. Neither wrote the code.
 
@@ -7,6 +7,4 @@ in 2 of 2 runs, but not if the retry ended first. The document stayed deleted. A
 
 **Cause.** A retry is proposed with its content, and recognized only when its entry applies. A purge does not wait for open requests.
 
-**No fix was tried.** Waiting would not cover later retries. The leader would have to look up each key before it proposes a write.
-
-**Test.** `test_late_keyed_attempt_writes_no_purged_text_to_the_disk` is an expected failure. It sends the retry after the purge, which needs no race.
+**Fix.** See [the rule for retries](rule-retry.md), which names the tests.

@@ -160,19 +160,13 @@ class Cluster:
         """
         request = replace(request, idempotency_key=secrets.token_hex(16))
         backoff = _Backoff(self._retry_timeout, len(self._urls))
-        was_unknown, lost_attempt = False, None
+        was_unknown = False
         while True:
             reply, response = yield from self._send_once(request, backoff)
-            is_recorded = isinstance(response, httpx.Response) and "Raftsearch-Recorded" in response.headers
             if not isinstance(reply, RaftsearchError):
-                if is_recorded or lost_attempt is None:
-                    return reply
-                message = "a retry succeeded, but an earlier attempt may still apply below cluster version 3"
-                raise OutcomeUnknownError("outcome_unknown", f"{message}: {lost_attempt}")
-            if is_recorded:
+                return reply
+            if isinstance(response, httpx.Response) and "Raftsearch-Recorded" in response.headers:
                 raise reply
-            if isinstance(reply, UnavailableError) and reply.was_sent:
-                lost_attempt = reply
             was_unknown |= isinstance(_mark_outcome_unknown(reply), OutcomeUnknownError)
             if (delay := backoff.compute_delay(reply)) is None:
                 if was_unknown and not isinstance(reply, OutcomeUnknownError):

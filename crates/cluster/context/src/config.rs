@@ -51,8 +51,10 @@ pub struct Tuning {
     pub slot_mode: SlotMode,
     /// The documents that a reindex sends from one shard at a time.
     pub reindex_batch_size: usize,
-    /// How long the shards that a reindex has replaced answer retries. The promise for idempotency keys is 10 minutes.
+    /// How long replaced shards and the results of metadata requests answer retries. The promise for idempotency keys is 10 minutes.
     pub retired_shard_retention: Duration,
+    /// The memory for the results of metadata requests.
+    pub request_log_bytes: u64,
     /// Whether the node connects through a third one to a peer that it cannot reach.
     pub uses_relays: bool,
 }
@@ -69,6 +71,7 @@ impl Default for Tuning {
             slot_mode: SlotMode::default(),
             reindex_batch_size: 128,
             retired_shard_retention: Duration::from_secs(15 * 60),
+            request_log_bytes: 8 << 20,
             uses_relays: true,
         }
     }

@@ -51,10 +51,12 @@ impl MemberContext {
     pub async fn finish_drop(&self, id: CollectionId, deadline: Instant) -> Result<()> {
         let routes = self.catalog.snapshot.load().find_by_id(id).map(|entry| entry.routes.clone());
         let Some(routes) = routes else { return Ok(()) };
-        if let Err(error) = self.coordinator.drop_shards(&routes, deadline).await {
+        let state = self.catalog.get_state();
+        let is_retained = state.find_generation(id).is_some_and(|generation| state.is_retained(generation));
+        if let Err(error) = self.coordinator.drop_shards(&routes, is_retained, deadline).await {
             // The shards stop answering once another node has finished the drop.
-            let is_finished =
-                self.sync_catalog(deadline).await && self.catalog.get_state().find_generation(id).is_none();
+            let is_finished = self.sync_catalog(deadline).await
+                && self.catalog.get_state().find_generation(id).is_none_or(|it| !it.is_dropping);
             return if is_finished { Ok(()) } else { Err(error) };
         }
         self.propose_command(Command::FinishDrop(id), deadline).await.map(drop)

@@ -2,7 +2,7 @@
 //!
 //! Each task compares two states and acts on the difference, so none keeps anything that a crash could lose.
 
-mod alias_moves;
+mod expiry;
 mod move_pace;
 mod placement;
 mod reindex;
@@ -17,7 +17,7 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
     futures::join!(
         placement::control_cluster(member),
         reindex::run_reindexes(member, service),
-        alias_moves::expire_alias_moves(member),
+        expiry::expire_records(member),
     )
     .0
 }

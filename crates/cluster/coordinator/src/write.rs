@@ -75,9 +75,10 @@ impl Coordinator {
         self.write_shard(routes, shard, &[], None, false, deadline).await.map(drop)
     }
 
-    /// Commits the final entry of every shard, after which no replica serves the collection.
-    pub async fn drop_shards(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<()> {
-        let entry = Command::Drop.encode();
+    /// Commits the final entry of every shard, after which no replica serves the collection. If `is_retained`, the replicas
+    /// remain, so that entry also removes their documents.
+    pub async fn drop_shards(&self, routes: &CollectionRoutes, is_retained: bool, deadline: Instant) -> Result<()> {
+        let entry = if is_retained { Command::DropDocuments } else { Command::Drop }.encode();
         let calls = routes
             .shards
             .iter()

@@ -140,6 +140,8 @@ fn preserve_retirement(state: &ClusterState, call: &mut Call) {
         _ => return,
     };
     let generations = state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+    let generations =
+        generations.chain(state.collections.values().map(AsRef::as_ref).filter(|it| state.is_retained(it)));
     if generations.flat_map(Collection::iter_groups).any(|(retired_group, _)| retired_group == group) {
         *call = Call::RecoverRetired { group, epoch, new_replica };
     }

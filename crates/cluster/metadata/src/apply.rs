@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_model::{
-    CollectionId, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result, get_epoch,
-};
+use raftsearch_model::{EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result, get_epoch};
 use raftsearch_multiraft::DiskId;
 
 use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
@@ -38,13 +36,8 @@ impl ClusterState {
                 }
             }
             Command::RecordFeedReader(id) => self.read_feeds.extend(self.find_generation(id).map(|_| id)),
-            Command::BeginDrop(id) => self.begin_drop(id),
-            Command::FinishDrop(id) => {
-                self.collections.retain(|_, collection| collection.id != id);
-                self.founding_settings.remove(&id);
-                self.read_feeds.remove(&id);
-                self.last_drop_index = index;
-            }
+            Command::BeginDrop(id) => self.drop_alias_target(id, index),
+            Command::FinishDrop(id) => self.finish_drop(id, index),
             Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),
             Command::UpdateSettings { collection, update, base_index } => {
                 return self.update_settings(collection, &update, base_index, index);
@@ -63,10 +56,15 @@ impl ClusterState {
             Command::SetAlias { alias, collection, base_index } => {
                 return Ok(self.set_alias(alias, collection, base_index, index));
             }
-            Command::ExpireAliasMoves(last_index) => self.retain_alias_moves(|index, _| index > last_index),
+            Command::ExpireRecords(last_index) => {
+                self.expire_alias_moves(last_index);
+                self.expire_requests(last_index);
+            }
             Command::ApplyMoves(moves) => moves.into_iter().for_each(|change| self.apply_move(change)),
             Command::RaiseVersion { version, prepared_nodes } => {
-                return Ok(self.raise_version(version, &prepared_nodes));
+                let outcome = self.raise_version(version, &prepared_nodes);
+                self.convert_request_records(index);
+                return Ok(outcome);
             }
             Command::ClearMemberLists { base_version } => {
                 if base_version == self.metadata_target.version {
@@ -207,36 +205,6 @@ impl ClusterState {
         for placement in self.collections.values_mut().flat_map(|collection| &mut Arc::make_mut(collection).shards) {
             placement.target.version = epoch_start.max(placement.target.version + 1);
         }
-    }
-
-    fn set_alias(&mut self, alias: String, id: Option<CollectionId>, base_index: LogIndex, index: LogIndex) -> Outcome {
-        let target = self.collections.values().find(|collection| Some(collection.id) == id && !collection.is_dropping);
-        if base_index < self.alias_indexes.get_index(&alias, self.last_alias_index)
-            || self.collections.contains_key(&alias)
-            || target.is_some() != id.is_some()
-        {
-            return Outcome::Outdated;
-        }
-        if self.version >= FormatVersion::V3 {
-            self.alias_indexes.record_change(&alias, index, self.last_alias_index);
-            let mut moves = self.alias_moves.remove(&alias).unwrap_or_default();
-            moves.extend(self.aliases.get(&alias).map(|earlier_target| (index, earlier_target.clone())));
-            moves.retain(|(_, name)| target.is_none_or(|target| target.name != *name));
-            self.alias_moves.extend((!moves.is_empty()).then(|| (alias.clone(), moves)));
-        }
-        match target {
-            Some(collection) => self.aliases.insert(alias, collection.name.clone()),
-            None => self.aliases.remove(&alias),
-        };
-        self.last_alias_index = index;
-        Outcome::Done
-    }
-
-    pub(crate) fn retain_alias_moves(&mut self, is_retained: impl Fn(LogIndex, &str) -> bool) {
-        self.alias_moves.retain(|_, moves| {
-            moves.retain(|(index, earlier_target)| is_retained(*index, earlier_target));
-            !moves.is_empty()
-        });
     }
 
     fn record_report(&mut self, report: ConfigurationReport) {

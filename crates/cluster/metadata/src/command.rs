@@ -147,8 +147,9 @@ pub enum Command {
     },
     /// Marks the restore of the collection with this generation as finished.
     FinishRestore(CollectionId),
-    /// Removes the [`crate::ClusterState::alias_moves`] through this log index. It needs version 3.
-    ExpireAliasMoves(LogIndex),
+    /// Removes the [`crate::ClusterState::alias_moves`] and the results of [`crate::ClusterState::request_log`] through
+    /// this log index. It needs version 3.
+    ExpireRecords(LogIndex),
 }
 
 /// The output of a command that was not an error.
@@ -184,7 +185,7 @@ impl Command {
                 FormatVersion::V2
             }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
-            Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireAliasMoves(_) => FormatVersion::V3,
+            Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
             _ => FormatVersion::V1,
         }
     }

@@ -10,6 +10,7 @@
 //! - An entry that the cluster version lacks is refused on every replica, and changes nothing.
 //! - A target's nodes are distinct. Their number is the collection's replica count, or approaches it after a change.
 
+mod aliases;
 mod apply;
 mod change_indexes;
 mod checkpoint;
@@ -20,6 +21,7 @@ pub mod legacy;
 mod placement;
 mod rebalance;
 mod reindex;
+mod request_log;
 mod requests;
 mod settings;
 mod state;
@@ -34,6 +36,7 @@ pub use rebalance::{Liveness, plan_moves};
 pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,
 };
+pub use request_log::RequestLog;
 pub use requests::{CollectionDescription, RequestCommand, RequestId, RequestRecords};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};

@@ -172,7 +172,7 @@ pub fn plan_reindex(
 }
 
 /// Returns a key of [`ClusterState::collections`] that is no valid name. Reports of health and recovery show it.
-fn format_hidden_key(generation: &Collection) -> String {
+pub(crate) fn format_hidden_key(generation: &Collection) -> String {
     format!("{} (generation {:016x})", generation.name, generation.id)
 }
 
@@ -337,8 +337,12 @@ impl ClusterState {
         self.reindexes.values_mut().find(|reindex| reindex.target == target).map(Arc::make_mut)
     }
 
-    fn mark_dropping(&mut self, is_match: impl Fn(&Collection) -> bool) {
-        for generation in self.collections.values_mut().filter(|generation| is_match(generation)) {
+    /// Skips the generations that an earlier drop has retained, which may have the name of a later collection.
+    pub(crate) fn mark_dropping(&mut self, is_match: impl Fn(&Collection) -> bool) {
+        let ids = Vec::from_iter(
+            self.collections.values().filter(|it| is_match(it) && !self.is_retained(it)).map(|it| it.id),
+        );
+        for generation in self.collections.values_mut().filter(|generation| ids.contains(&generation.id)) {
             Arc::make_mut(generation).is_dropping = true;
         }
     }

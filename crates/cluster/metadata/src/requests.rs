@@ -1,14 +1,15 @@
 //! Applies each client request once, whichever node proposes it and however often.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use raftsearch_model::{CollectionSettings, Error, ErrorCode, LogIndex, ReindexStatus, Result};
+use raftsearch_model::{CollectionSettings, Error, ErrorCode, FormatVersion, LogIndex, ReindexStatus, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::request_log::RequestResult;
 use crate::{ClusterState, Command, Outcome};
 
-/// How many requests' results the state keeps. They take 2 MiB.
+/// How many requests' results the state keeps below version 4. They take 2 MiB.
 const MAX_RECORD_COUNT: usize = 1 << 16;
 /// How many of those results keep the description of a collection.
 const MAX_DESCRIPTION_COUNT: usize = 1 << 10;
@@ -29,6 +30,9 @@ pub struct RequestCommand {
     deleted_count: u64,
     /// The collection that the response describes.
     described_name: Option<String>,
+    /// Whose share of [`ClusterState::request_log`] the result takes.
+    #[serde(default, with = "raftsearch_model::tagged")]
+    caller: String,
 }
 
 /// The results of the latest requests, oldest first. That of a success is the number of documents that it deleted.
@@ -42,7 +46,8 @@ pub struct RequestRecords {
 impl ClusterState {
     /// Returns the result of request `id`, if it has finished.
     pub fn find_request_result(&self, id: &RequestId) -> Option<Result<u64>> {
-        let (_, result) = self.requests.results.iter().rfind(|(found, _)| found == id)?;
+        let find_version_3_result = || self.requests.results.iter().rfind(|(found, _)| found == id).map(|it| it.1);
+        let result = self.request_log.find_result(id).or_else(find_version_3_result)?;
         Some(
             result.map_err(|code| Error::new(code, format!("an earlier attempt of this request failed with `{code}`"))),
         )
@@ -55,7 +60,11 @@ impl ClusterState {
 
     /// Describes the collection of request `id` as that request left it.
     pub fn find_request_description(&self, id: &RequestId) -> Option<CollectionDescription> {
-        let (_, description) = self.requests.descriptions.iter().rfind(|(found, _)| found == id)?;
+        let (_, description) = self
+            .request_log
+            .iter_descriptions()
+            .chain(self.requests.descriptions.iter().rev())
+            .find(|(found, _)| found == id)?;
         Some(CollectionDescription::clone(description))
     }
 
@@ -71,17 +80,27 @@ impl ClusterState {
     ) -> Command {
         let described_name = described_name.map(|name| self.aliases.get(name).map_or(name, String::as_str).to_owned());
         let RequestRecords { results, evicted_count, .. } = &self.requests;
-        let base_count = evicted_count + results.len() as u64;
-        Command::Request(Box::new(RequestCommand { id, base_count, plan, deleted_count, described_name }))
+        let base_count = evicted_count + results.len() as u64 + self.request_log.count_results();
+        Command::Request(Box::new(RequestCommand {
+            id,
+            base_count,
+            plan,
+            deleted_count,
+            described_name,
+            caller: String::new(),
+        }))
     }
 
     pub(crate) fn apply_request(&mut self, index: LogIndex, request: RequestCommand) -> Result<Outcome> {
-        let RequestCommand { id, base_count, plan, deleted_count, described_name } = request;
+        let RequestCommand { id, base_count, plan, deleted_count, described_name, caller } = request;
         if let Some(result) = self.find_request_result(&id) {
             return result.map(|_| Outcome::Done);
         }
         if base_count < self.requests.evicted_count {
-            let message = format!("over {MAX_RECORD_COUNT} requests have finished since this one was planned");
+            let message = match self.version >= FormatVersion::V4 {
+                true => "results have expired since this request was planned".to_owned(),
+                false => format!("over {MAX_RECORD_COUNT} requests have finished since this one was planned"),
+            };
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }
         let outcome = match plan {
@@ -89,33 +108,87 @@ impl ClusterState {
             Ok(None) => Ok(Outcome::Done),
             Err(code) => Err(Error::new(code, format!("the request failed with `{code}`"))),
         };
-        if outcome != Ok(Outcome::Outdated) {
-            let records = &mut self.requests;
-            let results = Arc::make_mut(&mut records.results);
-            if results.len() == MAX_RECORD_COUNT {
-                results.pop_front();
-                records.evicted_count += 1;
-            }
-            results.push_back((id, outcome.as_ref().map(|_| deleted_count).map_err(|error| error.code)));
+        if outcome == Ok(Outcome::Outdated) {
+            return outcome;
         }
-        if outcome == Ok(Outcome::Done)
-            && let Some(description) = described_name.and_then(|name| self.describe_collection(&name))
-        {
-            let descriptions = Arc::make_mut(&mut self.requests.descriptions);
+        let record = (id, outcome.as_ref().map(|_| deleted_count).map_err(|error| error.code));
+        let described_name = described_name.filter(|_| outcome == Ok(Outcome::Done));
+        let description = described_name.and_then(|name| self.describe_collection(&name)).map(Arc::new);
+        match self.version >= FormatVersion::V4 {
+            true => self.request_log.insert_result(index, &caller, record, description),
+            false => self.requests.insert_result(record, description),
+        }
+        outcome
+    }
+
+    pub(crate) fn expire_requests(&mut self, last_index: LogIndex) {
+        self.requests.evicted_count += self.request_log.remove_results(last_index);
+    }
+
+    /// From version 4 on, makes the results of version 3 expire like those of the entry at `index`.
+    pub(crate) fn convert_request_records(&mut self, index: LogIndex) {
+        if self.version >= FormatVersion::V4 {
+            let mut descriptions = BTreeMap::from_iter(std::mem::take(&mut self.requests.descriptions).iter().cloned());
+            for &record in std::mem::take(&mut self.requests.results).iter() {
+                self.request_log.insert_result(index, "", record, descriptions.remove(&record.0));
+            }
+        }
+    }
+}
+
+impl RequestRecords {
+    fn insert_result(&mut self, record: (RequestId, RequestResult), description: Option<Arc<CollectionDescription>>) {
+        let results = Arc::make_mut(&mut self.results);
+        if results.len() == MAX_RECORD_COUNT {
+            results.pop_front();
+            self.evicted_count += 1;
+        }
+        results.push_back(record);
+        if let Some(description) = description {
+            let descriptions = Arc::make_mut(&mut self.descriptions);
             if descriptions.len() == MAX_DESCRIPTION_COUNT {
                 descriptions.pop_front();
             }
-            descriptions.push_back((id, Arc::new(description)));
+            descriptions.push_back((record.0, description));
         }
-        outcome
+    }
+}
+
+impl Command {
+    /// Charges the result of a [`Command::Request`] to `caller`. See [`crate::RequestLog::has_room`].
+    pub fn with_caller(mut self, caller: &str) -> Self {
+        if let Self::Request(request) = &mut self {
+            request.caller = caller.to_owned();
+        }
+        self
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use raftsearch_model::FormatVersion;
-
     use super::*;
+
+    #[test]
+    fn result_outlasts_an_upgrade_and_any_number_of_requests_until_it_expires() {
+        let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
+        state.version = FormatVersion::V3;
+        let first = state.create_request_command([1; 16], Ok(None), 7, None);
+        state.apply_command(1, first.clone()).unwrap();
+        state
+            .apply_command(2, Command::RaiseVersion { version: FormatVersion::V4, prepared_nodes: vec![(1, 1)] })
+            .unwrap();
+        for index in 3..MAX_RECORD_COUNT as u64 + 1000 {
+            let command = state.create_request_command(u128::from(index).to_be_bytes(), Ok(None), 0, None);
+            state.apply_command(index, command.with_caller("other")).unwrap();
+        }
+        state = ClusterState::decode(&state.encode()).unwrap();
+        state.apply_command(100_000, Command::ExpireRecords(1)).unwrap();
+        assert_eq!(state.find_request_result(&[1; 16]), Some(Ok(7)));
+        assert_eq!(["other", "third"].map(|caller| state.request_log.has_room(caller, 4 << 20)), [false, true]);
+        state.apply_command(100_001, Command::ExpireRecords(10_000)).unwrap();
+        assert!(state.request_log.has_room("other", 4 << 20));
+        assert_eq!(state.apply_command(100_002, first).unwrap_err().code, ErrorCode::OutcomeUnknown);
+    }
 
     #[test]
     fn duplicate_has_no_effect_after_a_checkpoint_or_the_eviction_of_its_result() {

@@ -106,7 +106,7 @@ pub struct ClusterState {
     pub nodes: BTreeMap<NodeId, NodeRecord>,
     /// The disk of each node that has left. The node may join again only with another disk.
     pub removed_nodes: BTreeMap<NodeId, DiskId>,
-    /// The collections by name, and the hidden generations of reindexes under keys that are no valid names.
+    /// The collections by name, and the hidden generations of reindexes and drops under keys that are no valid names.
     pub collections: BTreeMap<String, Arc<Collection>>,
     /// The name of each alias's collection, which exists and is not dropping. No alias has the name of a collection.
     pub aliases: BTreeMap<String, String>,
@@ -147,13 +147,16 @@ pub struct ClusterState {
     pub read_feeds: BTreeSet<CollectionId>,
     /// The restores that created collections, by the collection's name.
     pub restores: BTreeMap<String, raftsearch_model::RestoreStatus>,
-    /// The results of the latest client requests.
+    /// The results of the latest client requests below version 4, and the number of forgotten results.
     pub requests: crate::RequestRecords,
+    /// The results of the client requests that have not expired, from version 4 on.
+    pub request_log: crate::RequestLog,
     /// When the synonyms of each tenant last changed.
     pub synonym_indexes: crate::change_indexes::ChangeIndexes,
     /// When each alias last changed.
     pub alias_indexes: crate::change_indexes::ChangeIndexes,
-    /// By alias, the log index of each recent change and the collection that it replaced, oldest first.
+    /// By alias, the log index of each recent change and the collection that it replaced, oldest first. A dropped
+    /// collection is listed by the hidden key of each of its generations.
     pub alias_moves: BTreeMap<String, Vec<(LogIndex, String)>>,
     /// By the key's id, each [`raftsearch_model::Grant::earlier_version`].
     pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,

@@ -124,22 +124,15 @@ pub(crate) async fn send_mutation<T>(
     decode_body: DecodeBody<T>,
 ) -> Result<T> {
     let is_unknown = |error: &ClientError| error.get_code() == Some(ErrorCode::OutcomeUnknown);
-    let (mut backoff, mut was_unknown, mut lost_attempt) = (Backoff::new(transport), false, None);
+    let (mut backoff, mut was_unknown) = (Backoff::new(transport), false);
     loop {
         let (result, ResponseScope { is_recorded, .. }) = send_attempt(transport, request, decode_body).await;
         let failure = match result {
             result if is_recorded => return result.map_err(|failure| failure.error),
-            Ok(value) => return lost_attempt.map_or(Ok(value), Err),
+            Ok(value) => return Ok(value),
             Err(failure) => failure,
         };
         let error = mark_outcome_unknown(failure.error.clone());
-        if request.idempotency_key.is_some() && matches!(failure.error, ClientError::Response { .. }) {
-            let message = format!(
-                "a retry succeeded, but an earlier attempt may still apply below cluster version 3: {}",
-                failure.error
-            );
-            lost_attempt = Some(ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, message)));
-        }
         was_unknown |= is_unknown(&error);
         if error.has_recovered_groups() || !backoff.wait(&failure).await {
             return Err(if was_unknown && !is_unknown(&error) { create_unknown_error(&error) } else { error });

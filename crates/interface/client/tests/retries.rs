@@ -175,11 +175,10 @@ async fn mutation_is_refused_only_if_no_attempt_can_have_applied() {
 }
 
 #[tokio::test]
-async fn mutation_after_a_lost_attempt_is_unknown_unless_its_result_is_recorded() {
+async fn mutation_is_retried_with_its_idempotency_key() {
     let responses = vec![(StatusCode::GATEWAY_TIMEOUT, Vec::new()), (StatusCode::OK, br#"{"ok": true}"#.to_vec())];
     let node = start_mock_node(responses).await;
-    let error = Client::new([&node.url]).unwrap().drop_collection("tickets").await.unwrap_err();
-    assert_eq!(error.get_code(), Some(ErrorCode::OutcomeUnknown));
+    Client::new([&node.url]).unwrap().drop_collection("tickets").await.unwrap();
     let requests = node.requests.lock();
     assert!(requests[0].0.is_some() && requests[0] == requests[1]);
 }

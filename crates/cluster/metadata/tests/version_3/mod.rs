@@ -42,7 +42,7 @@ fn create_version_3_log() -> Log {
         ("request", request(1, Ok(Some(set_alias(Some(910)))), Some("articles"))),
         ("request_without_command", request(2, Ok(None), None)),
         ("move_alias", set_alias(None)),
-        ("expire_alias_moves", Command::ExpireAliasMoves(BASE_INDEX)),
+        ("expire_alias_moves", Command::ExpireRecords(BASE_INDEX)),
         ("register_node", register(40)),
         ("drain_node", Command::DrainNode(4)),
         ("remove_node", Command::RemoveNode(4)),

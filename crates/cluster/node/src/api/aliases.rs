@@ -72,8 +72,11 @@ impl Context<'_> {
             return Err(create_not_found_error(name));
         }
         let origin = Some(key.origin.with_alias_resolution(key.text, snapshot.state.index));
-        let Some(moves) = snapshot.state.alias_moves.get(name) else { return Ok((routes.clone(), origin)) };
-        let entries = Vec::from_iter(moves.iter().filter_map(|(_, target)| snapshot.find_entry(target)));
+        let targets = snapshot.state.iter_earlier_alias_targets(name);
+        let entries = Vec::from_iter(targets.filter_map(|target| snapshot.entries.get(&target.first_group)));
+        if entries.is_empty() {
+            return Ok((routes.clone(), origin));
+        }
         Ok((Arc::new(routes.derive_alias_routes(entries.iter().map(|entry| &*entry.routes))?), origin))
     }
 }

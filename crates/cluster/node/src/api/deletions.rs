@@ -38,7 +38,11 @@ impl Node {
     ) -> Result<Deletion> {
         let mut context = self.begin_request(Access::Write, request.selection.timeout).await?;
         let scope = RequestScope { request_id: self.1.request_id.filter(|_| !request.is_dry_run), ..self.1.clone() };
-        context.scope = &scope;
+        let caller = scope.format_caller("mass deletions");
+        (context.scope, context.admitted_caller) = (&scope, Some(caller.as_str()));
+        if !request.is_dry_run && context.find_request_result().is_none() {
+            context.check_share(&caller)?;
+        }
         context.wait_for_text_settings(&request.selection).await?;
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();

@@ -53,6 +53,8 @@ fn create_unavailable_error(access: Access, cause: &str) -> Error {
 struct Context<'a> {
     member: &'a Member,
     scope: &'a RequestScope,
+    /// The caller of a request that records several results, and has passed [`Context::check_share`] before the first.
+    admitted_caller: Option<&'a str>,
     access: Access,
     deadline: Instant,
 }
@@ -84,7 +86,7 @@ impl Node {
     async fn create_context(&self, access: Access, deadline: Instant) -> Result<Context<'_>> {
         let runtime = &self.0.runtime;
         match runtime.timeout_at(deadline, self.0.member.wait()).await {
-            Ok(member) => Ok(Context { member, scope: &self.1, access, deadline }),
+            Ok(member) => Ok(Context { member, scope: &self.1, admitted_caller: None, access, deadline }),
             Err(_) => Err(create_unavailable_error(access, "the node has not joined its cluster yet")),
         }
     }

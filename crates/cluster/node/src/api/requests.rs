@@ -15,6 +15,13 @@ pub struct RequestScope {
     pub api_key_id: Option<String>,
 }
 
+impl RequestScope {
+    /// Names the share of the recorded results that the API key's requests of one `kind` take.
+    pub(super) fn format_caller(&self, kind: &str) -> String {
+        self.api_key_id.as_ref().map_or_else(|| kind.to_owned(), |id| format!("{kind} of API key {id}"))
+    }
+}
+
 impl Node {
     /// Returns a handle for one change of the metadata, or one deletion of many documents.
     pub fn with_scope(&self, scope: RequestScope) -> Self {
@@ -57,6 +64,7 @@ impl Context<'_> {
     ) -> Result<u64> {
         let Self { member, deadline, scope, .. } = *self;
         let id = scope.request_id.unwrap_or_else(|| self.generate_request_id());
+        let caller = self.admitted_caller.map_or_else(|| scope.format_caller("metadata changes"), str::to_owned);
         self.sync_catalog().await?;
         // Whether a proposal may have been applied without a reply, or may still be.
         let mut is_unresolved = false;
@@ -72,8 +80,11 @@ impl Context<'_> {
             if !needs_record && !matches!(planned, Ok(Some(_))) {
                 return planned.map(|_| deleted_count);
             }
+            if !is_unresolved && self.admitted_caller.is_none() {
+                self.check_share(&caller)?;
+            }
             let planned = planned.map_err(|error| error.code);
-            let command = state.create_request_command(id, planned, deleted_count, described_name);
+            let command = state.create_request_command(id, planned, deleted_count, described_name).with_caller(&caller);
             match member.propose_tracked_command(command, &mut is_unresolved, deadline).await {
                 Ok(Ok(Outcome::Done)) => {
                     return member.catalog.get_state().find_request_result(&id).unwrap_or(Ok(deleted_count));
@@ -90,10 +101,19 @@ impl Context<'_> {
         }
     }
 
-    /// Commits a request without effect, and returns a metadata index above every earlier result.
+    /// Fails if the recorded results of `caller` fill its share.
+    pub(super) fn check_share(&self, caller: &str) -> Result<()> {
+        if self.member.catalog.get_state().request_log.has_room(caller, self.member.config.tuning.request_log_bytes) {
+            return Ok(());
+        }
+        let message =
+            format!("the results of too many recent {caller} are kept for retries; the write was not applied");
+        Err(Error::new(ErrorCode::Overloaded, message))
+    }
+
+    /// Commits an entry without effect, and returns a metadata index above every earlier result.
     pub(super) async fn advance_metadata_index(&self) -> Result<LogIndex> {
-        let scope = &RequestScope { request_id: Some(self.generate_request_id()), ..self.scope.clone() };
-        Context { scope, ..*self }.commit_request(|_| Ok(None)).await?;
+        self.member.propose_command(Command::ExpireRecords(0), self.deadline).await?;
         Ok(self.member.catalog.get_state().index)
     }
 

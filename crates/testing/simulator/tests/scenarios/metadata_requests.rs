@@ -207,6 +207,72 @@ fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() 
     });
 }
 
+#[test]
+fn dropped_collection_answers_retries_through_its_alias_until_the_retention_ends() {
+    let tuning = Tuning { retired_shard_retention: TIMEOUT, ..Tuning::create_for_simulation() };
+    let create_cluster = |simulation| Cluster::new(simulation, 3, 0, tuning.clone());
+    run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
+        let write_ticket = async |node: Node| {
+            node.write(
+                "alias",
+                create_put(1, "open"),
+                WriteOptions { idempotency_key: Some("key".into()), timeout: TIMEOUT },
+            )
+            .await
+        };
+        let count_groups = async |node: Node| node.get_multiraft().unwrap().list_groups().len();
+        let create_other = async |node: Node| {
+            let request = CollectionRequest::new(node.get_collection("main").await?.settings.dimensions);
+            node.create_collection("other", request).await?;
+            node.set_alias("alias", "other").await
+        };
+        let [leader, first, second] = harness.list_metadata_roles();
+        let group_count = first.call(TIMEOUT, count_groups).await;
+        call_node(harness, create_other).await.unwrap();
+        let expected = Some(Ok(call_node(harness, write_ticket).await.unwrap()));
+        call_node(harness, async |node| node.set_alias("alias", "main").await).await.unwrap();
+        // A retry arrives at each step of the drop.
+        let retries = (0..100).map(async |step| {
+            harness.cluster.simulation.sleep(Duration::from_micros(200) * step).await;
+            assert_eq!(first.call(TIMEOUT, write_ticket).await, expected, "step {step}");
+        });
+        let drop_other = leader.call(TIMEOUT, async |node: Node| node.drop_collection("other").await);
+        assert_eq!(futures::join!(drop_other, join_all(retries)).0, Some(Ok(())));
+        harness.isolate_node(leader.id as usize);
+        harness.sleep_millis(5000).await;
+        assert_eq!(second.call(TIMEOUT, write_ticket).await, expected);
+        harness.cluster.simulation.get_network().heal();
+        harness.cluster.simulation.sleep(2 * TIMEOUT).await;
+        assert_eq!(first.call(TIMEOUT, count_groups).await, group_count);
+    });
+}
+
+#[test]
+fn caller_that_fills_its_share_of_the_results_is_refused_until_they_expire() {
+    let tuning = Tuning { retired_shard_retention: TIMEOUT, request_log_bytes: 0, ..Tuning::create_for_simulation() };
+    let create_cluster = |simulation| Cluster::new(simulation, 3, 0, tuning.clone());
+    run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
+        let delete_all = async |number: u128| {
+            let selection = SearchRequest { filter: Some(Filter::And(Vec::new())), ..SearchRequest::default() };
+            let request = DeletionRequest { selection, is_dry_run: false };
+            let scope = RequestScope { request_id: Some(number.to_le_bytes()), api_key_id: None };
+            let result =
+                call_node(harness, async |node| node.with_scope(scope).delete_by_query("main", request).await).await;
+            result.map(|deletion| deletion.deleted_count)
+        };
+        for number in 0..256 {
+            assert_eq!(delete_all(number).await, Ok(0));
+        }
+        call_node(harness, async |node| node.write("main", create_put(1, "open"), Default::default()).await)
+            .await
+            .unwrap();
+        assert_eq!([delete_all(256).await, delete_all(0).await], [Err(ErrorCode::Overloaded), Ok(0)]);
+        call_node(harness, async |node| node.set_alias("alias", "main").await).await.unwrap();
+        harness.cluster.simulation.sleep(2 * TIMEOUT).await;
+        assert_eq!(delete_all(256).await, Ok(1));
+    });
+}
+
 /// Each write's coordinator pauses at another step. Meanwhile the alias moves, and a retry succeeds on another node.
 #[test]
 fn a_late_attempt_does_not_apply_in_the_collection_that_its_alias_has_left() {

@@ -1,0 +1,44 @@
+"""Requests that wait in the socket buffers of a node whose clocks stop during a suspension."""
+
+import contextlib
+import glob
+import http.client
+import signal
+import time
+
+import pytest
+
+from support.cluster import Cluster
+from support.system import wait_until
+
+FAKETIME_PATHS = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+# It exceeds four times `--client-timeout`, plus the 5 s by which two nodes may disagree on a silence.
+SUSPENSION_SECONDS = 12
+
+
+@pytest.mark.skipif(not FAKETIME_PATHS, reason="needs libfaketime")
+def test_request_from_before_a_suspension_that_stops_the_clocks_is_discarded():
+    with Cluster(arguments=["--cores=2", "--client-timeout=1"]) as cluster:
+        offset_path = cluster.directory / "offset"
+        offset_path.write_text("-00\n")
+        cluster.environments[3] = {
+            "LD_PRELOAD": FAKETIME_PATHS[0],
+            "FAKETIME_TIMESTAMP_FILE": str(offset_path),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "0",
+        }
+        cluster.restart_node(3)
+        collection = cluster.create_collection()
+        cluster.wait_until_green(3)
+        time.sleep(1)
+        connection = http.client.HTTPConnection("127.0.0.1", cluster.get_port(3), 60)
+        cluster.signal_node(3, signal.SIGSTOP)
+        time.sleep(SUSPENSION_SECONDS)
+        connection.request("PUT", f"{collection}/documents/stale?timeout_ms=30000", "{}", {"Idempotency-Key": "old"})
+        offset_path.write_text(f"-{SUSPENSION_SECONDS - 1}\n")
+        cluster.signal_node(3, signal.SIGCONT)
+        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+            connection.getresponse()
+        wait_until(lambda: cluster.send(3, "PUT", f"{collection}/documents/new", {}).status == 200)
+        assert cluster.send(1, "GET", f"{collection}/documents/stale").status == 404
+        assert ["was suspended" in cluster.read_log(node) for node in cluster.nodes] == [False, False, True]
