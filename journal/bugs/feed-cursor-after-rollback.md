@@ -10,7 +10,7 @@
 id. For each shard, a cursor has a hash of the last such entry of the view that it was read from, and a page expires the cursor if the shard's hash at that index differs.
 The position's own index would not do: a lost write may have superseded a row before it. A node caches the hash of an idle shard, so polling needs no further call.
 
-**Tests.** `tests/test_feed_history.py`, and `later_entries_never_contradict_a_hash_but_a_lost_entry_does`.
+**Tests.** `tests/test_history.py`, and `later_entries_never_contradict_a_hash_but_a_lost_entry_does`.
 
 **Cost.** About 5 more characters of a cursor per shard, up to 7 KiB of a shard's checkpoint, and one call per shard for a node's first page at a new log index, as for `cursor=now`.
 

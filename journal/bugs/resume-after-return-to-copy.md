@@ -1,4 +1,6 @@
-# An import or re-embedding resumed past writes that a return to a copy had lost (partly open)
+# An import or re-embedding resumed past writes that a return to a copy had lost
+
+[One rule](rule-history.md) has since replaced these fixes, and closed what they left open.
 
 **Found by** a model that tested the clients, and wrote none of the code.
 

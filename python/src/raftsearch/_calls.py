@@ -243,7 +243,7 @@ class CollectionCalls:
 
     @property
     def tokens(self) -> list[str]:
-        """The session's newest token of each shard. Another process can start a session with them."""
+        """The tokens that stand for the session's writes. Another process can start a session with them."""
         return self._session.list_tokens() if self._session else []
 
     def _put(
@@ -284,12 +284,20 @@ class CollectionCalls:
         """Delete a document, if it exists."""
         return self._write("DELETE", id, {}, options)
 
-    def _get(self, id: Identifier, *, tenant: Identifier | None = None) -> Call[Document | None]:
-        """Return the current version of a document, or None if it does not exist."""
+    def _get(
+        self, id: Identifier, *, tenant: Identifier | None = None, include_token: bool = False
+    ) -> Call[Document | None]:
+        """Return the current version of a document, or None if it does not exist.
+
+        With `include_token`, the document has a `token` that a write can pass as `if_version`.
+        """
         id, tenant = _require_identifier("id", id), _format_tenant(tenant)
         if not is_path_safe(id):
+            if include_token:
+                raise ValueError(f"`include_token` needs an `id` that fits into a URL's path, but `id` is {id!r}")
             return (yield from self._get_many([id], tenant=tenant))[0]
-        request = Request("GET", self._format_path(id), _DEFAULT_TIMEOUT_MS / 1000, parameters={"tenant": tenant})
+        parameters: Json = {"tenant": tenant, "include_token": include_token or None}
+        request = Request("GET", self._format_path(id), _DEFAULT_TIMEOUT_MS / 1000, parameters=parameters)
         try:
             return parse_result(Document, (yield from self._cluster.send_idempotent(request)))
         except ApiError as error:
@@ -441,8 +449,8 @@ class CollectionCalls:
     def _send_copy_start(self, tenant: Identifier | None) -> Call[Json]:
         return self._send("POST", "begin_copy", _DELETION_TIMEOUT_MS, encode_json({"tenant": _format_tenant(tenant)}))
 
-    def _send_token_resolution(self, tokens: list[str], /, **fields: object) -> Call[Json]:
-        return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens, **fields}))
+    def _send_token_resolution(self, tokens: list[str]) -> Call[Json]:
+        return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens}))
 
     def _send_initial_token_request(self) -> Call[str]:
         return _fetch_initial_token(self._cluster, self._path)
@@ -498,7 +506,7 @@ class CollectionCalls:
         previous_tokens, unchanged_count = None, 0
         while True:
             try:
-                return (yield from send_query(tokens))
+                response = yield from send_query(tokens)
             except ApiError as error:
                 is_refused = error.code == "invalid_token" or len(tokens) > _MAX_TOKENS
                 if not (self._session and tokens and is_refused):
@@ -516,6 +524,10 @@ class CollectionCalls:
                 except ApiError as resolution_error:
                     raise (resolution_error if resolution_error.is_transient else error) from None
                 self._session.replace_tokens(tokens, resolved)
+            else:
+                if self._session:
+                    self._session.remove_superseded_tokens(tokens)
+                return response
             # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
             previous_tokens, tokens = tokens, resolved
 

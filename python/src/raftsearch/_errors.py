@@ -51,7 +51,10 @@ class ApiError(RaftsearchError):
         code: The machine-readable cause, such as `invalid_request` or `no_quorum`.
         message: A description that names the field and the value.
         unreachable_shards: The affected shards, for `shards_unreachable` and `token_not_reached`.
+        token: The log position at which a shard has refused a write, as for a `version_conflict`.
     """
+
+    token: str | None = None
 
     def __init__(self, code: str, message: str, unreachable_shards: Sequence[int] = ()) -> None:
         super().__init__(code, message)
@@ -91,7 +94,9 @@ def parse_error(error: Mapping[str, Any]) -> ApiError:
         "outcome_unknown": OutcomeUnknownError,
         "cursor_expired": CursorExpiredError,
     }
-    return classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
+    result = classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
+    result.token = error.get("token")
+    return result
 
 
 def check_coverage(unreachable_shards: Sequence[int]) -> None:

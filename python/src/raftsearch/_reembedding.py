@@ -9,9 +9,11 @@ from functools import cache, partial
 from ._clients import Collection
 from ._errors import ApiError, CursorExpiredError, VersionConflictError
 from ._session import SessionTokens
-from ._types import BulkLine, ChangesPage, Document, Identifier, Vector, WriteResult
+from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
 
 _CHECK_PAGE_SIZE = 256
+_MAX_RESOLVED_TOKENS = 8192
+_LOST_WRITES_MESSAGE = "`target` has lost the writes that `cursor` follows"
 _GENERATION_PATTERN = re.compile(r"generation (\d+) has begun")
 
 
@@ -25,7 +27,9 @@ class _Cursor:
     target_empty_at: str = ""
     generation: str = ""
     target_tokens: str = ""
-    hashed_target_tokens: str = ""
+    # Earlier releases stored hashes of the target's tokens here.
+    unused: str = ""
+    generation_token: str = ""
 
     def __str__(self) -> str:
         return ":".join(astuple(self))
@@ -69,19 +73,20 @@ def reembed_documents(
     # A feed from the beginning has no deletion of a document that an earlier call wrote. So a new copy fences the puts
     # of earlier calls, checks what they have written, and also applies the changes since before the fence.
     if cursor:
-        state = _Cursor(*cursor.split(":", 6))
+        state = _Cursor(*cursor.split(":", 7))
     else:
         state = _Cursor(start=source.read_changes("now", tenant=tenant).cursor)
         state.target_tokens = target._fetch_initial_token()
-        state.generation = str(target._begin_copy(tenant)["copy_generation"])
+        copy = target._begin_copy(tenant)
+        state.generation, state.generation_token = str(copy["copy_generation"]), copy.get("copy_token") or ""
         state.target_empty_at = _find_empty_position(target, tenant)
         if not state.target_empty_at:
             _check_earlier_copies(source, target, state.start, tenant)
         if save_cursor:
             save_cursor(str(state))
     target_tokens = SessionTokens()
-    target_tokens.add_tokens(filter(None, state.target_tokens.split(",")))
-    _check_target_writes(target, target_tokens, state)
+    target_tokens.add_tokens(filter(None, [*state.target_tokens.split(","), state.generation_token]))
+    _check_target_writes(target, target_tokens)
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
     is_target_readable = cache(partial(_is_readable, target, tenant))
     has_more = True
@@ -101,15 +106,20 @@ def reembed_documents(
     def send_copies(lines: list[BulkLine], empty_at: str | None) -> dict[int, ApiError]:
         conflicts: dict[int, ApiError] = {}
         parameters = {"empty_at": empty_at, "copy_generation": state.generation or "0"}
-        result = target._write_copies(lines, parameters)
-        target_tokens.add_tokens(item.token for item in result.items if isinstance(item, WriteResult))
+        try:
+            result = target._write_copies(lines, parameters | {"copy_token": state.generation_token or None})
+        except ApiError as cause:
+            raise _convert_lost_token_error(cause) from None
+        target_tokens.add_tokens(item.token for item in result.items if item.token)
         state.target_tokens = ",".join(target_tokens.list_tokens())
         for index, error in result.errors.items():
             if not isinstance(error, VersionConflictError):
-                raise error
+                raise _convert_lost_token_error(error)
             conflicts[index] = error
-            if match := _GENERATION_PATTERN.search(error.message):
-                state.generation = max(state.generation or "0", match[1], key=int)
+            if (match := _GENERATION_PATTERN.search(error.message)) and int(match[1]) > int(state.generation or 0):
+                state.generation = match[1]
+                # Without a token from `begin_copy`, the cluster may have nodes that refuse `copy_token`.
+                state.generation_token = state.generation_token and (error.token or "")
         return conflicts
 
     def apply_page(page: ChangesPage) -> None:
@@ -177,36 +187,27 @@ def reembed_documents(
         if not has_more:
             copy_deleted_versions()
         if save_cursor or not has_more:
-            _check_target_writes(target, target_tokens, state)
+            _check_target_writes(target, target_tokens)
         if save_cursor:
             save_cursor(str(state))
     return str(state)
 
 
-def _check_target_writes(target: Collection, tokens: SessionTokens, state: _Cursor) -> None:
-    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost.
-
-    It stores their hashes in `state`, by which the next check detects a rollback.
-    """
-    expected = list(filter(None, state.hashed_target_tokens.split(",")))
-    hashed_tokens = None
+def _check_target_writes(target: Collection, tokens: SessionTokens) -> None:
+    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost."""
     for group in tokens.group_by_collection():
-        hashed_tokens = _hash_tokens(target, group, expected)
-        if hashed_tokens is None:
-            raise CursorExpiredError("cursor_expired", "`target` has lost the writes that `cursor` follows")
-    # The last group is that of the newest shards.
-    state.hashed_target_tokens = ",".join(hashed_tokens or ())
+        for start in range(0, len(group), _MAX_RESOLVED_TOKENS):
+            try:
+                response = target._resolve_tokens(group[start : start + _MAX_RESOLVED_TOKENS])
+            except ApiError as error:
+                raise _convert_lost_token_error(error) from None
+            if not response["tokens"]:
+                raise CursorExpiredError("cursor_expired", _LOST_WRITES_MESSAGE)
 
 
-def _hash_tokens(target: Collection, tokens: list[str], expected: list[str]) -> list[str] | None:
-    """Return the hashed tokens for `tokens`, or None if `target` lacks their writes or those of `expected`."""
-    try:
-        response = target._resolve_tokens(tokens, hashed_tokens=expected)
-    except ApiError as error:
-        if error.code == "invalid_token" and "forced recovery" in error.message:
-            return None
-        raise
-    return response["hashed_tokens"] if response["tokens"] else None
+def _convert_lost_token_error(error: ApiError) -> ApiError:
+    is_lost = error.code == "invalid_token" and "forced recovery" in error.message
+    return CursorExpiredError("cursor_expired", _LOST_WRITES_MESSAGE) if is_lost else error
 
 
 def _is_readable(collection: Collection, tenant: Identifier | None) -> bool:

@@ -4,9 +4,11 @@ import base64
 import os
 import threading
 from collections.abc import Iterable
+from operator import itemgetter
 
 _TOKEN_CHECKSUM_BYTES = 4
 _EPOCH_SHIFT = 40
+_LEADERSHIP_BITS = 32
 _LOCK = threading.RLock()
 if hasattr(os, "register_at_fork"):
     # A child would otherwise inherit the lock from a thread that it does not have.
@@ -14,19 +16,26 @@ if hasattr(os, "register_at_fork"):
 
 
 def _parse_token(token: str) -> tuple[int, int, int]:
-    """Return the collection id, the shard and the log index, which follow the format version as LEB128 integers."""
+    """Return the issuer, the shard and the log index, which follow the format version as LEB128 integers.
+
+    The high half of the issuer identifies the collection, and the low half the leadership that wrote the entry.
+    """
     numbers, number, shift = [], 0, 0
     for byte in base64.urlsafe_b64decode(token + "==")[1:-_TOKEN_CHECKSUM_BYTES]:
         number, shift = number | (byte & 0x7F) << shift, shift + 7
         if byte < 0x80:
             numbers.append(number)
             number, shift = 0, 0
-    collection, shard, index = numbers
-    return collection, shard, index
+    issuer, shard, index = numbers
+    return issuer, shard, index
+
+
+def _list_collections(tokens: Iterable[str]) -> set[int]:
+    return {_parse_token(token)[0] >> _LEADERSHIP_BITS for token in tokens}
 
 
 class SessionTokens:
-    """The newest token of each shard. A reindex and the move of an alias give a name the shards of another id."""
+    """The newest token of each leadership of a shard, since a rollback between two may have lost the earlier one."""
 
     def __init__(self) -> None:
         self._newest: dict[tuple[int, int], tuple[tuple[int, int], str]] = {}
@@ -35,18 +44,28 @@ class SessionTokens:
 
     def add_tokens(self, tokens: Iterable[str]) -> None:
         for token in tokens:
-            collection, shard, index = _parse_token(token)
+            issuer, shard, index = _parse_token(token)
             # No token stands for one from before a forced recovery, whose write may be lost.
             ranked_token = (-(index >> _EPOCH_SHIFT), index), token
             with _LOCK:
-                self._newest[collection, shard] = max(self._newest.get((collection, shard), ranked_token), ranked_token)
+                self._newest[issuer, shard] = max(self._newest.get((issuer, shard), ranked_token), ranked_token)
 
     def replace_tokens(self, old_tokens: Iterable[str], new_tokens: list[str]) -> None:
         removed = set(old_tokens)
         with _LOCK:
-            self.is_incomplete |= not removed.issubset(new_tokens)
+            self.is_incomplete |= not _list_collections(removed) <= _list_collections(new_tokens)
             self._newest = {key: value for key, value in self._newest.items() if value[1] not in removed}
             self.add_tokens(new_tokens)
+
+    def remove_superseded_tokens(self, accepted_tokens: list[str]) -> None:
+        """Keep only the newest of each shard's `accepted_tokens`, which a search has found in one history."""
+        accepted, shards = set(accepted_tokens), set()
+        with _LOCK:
+            items = [item for item in self._newest.items() if item[1][1] in accepted]
+            for (issuer, shard), _ in sorted(items, key=itemgetter(1), reverse=True):
+                if (issuer >> _LEADERSHIP_BITS, shard) in shards:
+                    del self._newest[issuer, shard]
+                shards.add((issuer >> _LEADERSHIP_BITS, shard))
 
     def list_tokens(self) -> list[str]:
         with _LOCK:
@@ -56,6 +75,6 @@ class SessionTokens:
         """Return the tokens of each collection id."""
         groups: dict[int, list[str]] = {}
         with _LOCK:
-            for (collection, _), (_, token) in self._newest.items():
-                groups.setdefault(collection, []).append(token)
+            for (issuer, _), (_, token) in self._newest.items():
+                groups.setdefault(issuer >> _LEADERSHIP_BITS, []).append(token)
         return list(groups.values())

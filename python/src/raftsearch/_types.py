@@ -27,14 +27,15 @@ class WriteOptions(TypedDict, total=False):
 
     Attributes:
         tenant: Required exactly in a multi-tenant collection.
-        if_version: The version that the document must have; 0 means that it must not exist.
+        if_version: The version that the document must have; 0 means that it must not exist. Or the token of a write
+            or a `get`, since which it must be unchanged. Unlike versions, tokens do not repeat after a rollback.
         external_version: A put or a delete applies only if this is above every one that the document has had.
         timeout_ms: How long one attempt waits for the commit.
         idempotency_key: Shared by all attempts; random by default.
     """
 
     tenant: Identifier | None
-    if_version: int | None
+    if_version: int | str | None
     external_version: int | None
     timeout_ms: int
     idempotency_key: str
@@ -53,7 +54,7 @@ class BulkLine(TypedDict, total=False):
     add: Mapping[str, Any] | None
     remove: Mapping[str, Any] | None
     remove_vector: bool | None
-    if_version: int | None
+    if_version: int | str | None
     external_version: int | None
     source_version: int | None
 
@@ -190,10 +191,11 @@ class BulkInterruptedError(OutcomeUnknownError):
 
 @dataclass(frozen=True, kw_only=True)
 class Document:
-    """One version of a stored document."""
+    """One version of a stored document. It has a `token` only after a `get` with `include_token`."""
 
     id: str
     version: int
+    token: str | None = field(default=None, repr=False, compare=False)
     tenant: str | None = None
     text: str | dict[str, str] | None = None
     vector: list[float] | None = None

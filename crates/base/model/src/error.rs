@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ShardId;
+use crate::{ShardId, Token};
 
 /// The result of a request.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -87,6 +87,9 @@ pub struct Error {
     pub message: String,
     /// The affected shards, in ascending order, for `ShardsUnreachable` and `TokenNotReached`.
     pub unreachable_shards: Vec<ShardId>,
+    /// The position at which a shard has evaluated and refused a write. No peer message has it.
+    #[serde(skip)]
+    pub token: Option<Box<Token>>,
 }
 
 impl Error {
@@ -101,7 +104,7 @@ impl Error {
 
     /// Creates an error that names no shards.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), unreachable_shards: Vec::new() }
+        Self { code, message: message.into(), unreachable_shards: Vec::new(), token: None }
     }
 
     /// Creates an [`ErrorCode::InvalidRequest`] error.

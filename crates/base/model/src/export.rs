@@ -29,6 +29,8 @@ pub struct ExportedDocuments {
 /// One page of an export. The pages of one export together list each live document once.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ExportPage {
+    /// `position` with the id of its leadership.
+    pub token: Token,
     /// The prefix of the shard's log that all pages reflect.
     pub position: Token,
     /// The live documents at `position`.
@@ -115,4 +117,6 @@ pub struct CopyRequest {
 pub struct CopyResponse {
     /// The `copy_generation` of its bulk requests.
     pub copy_generation: u64,
+    /// The `copy_token` of its bulk requests, from cluster version 4 on.
+    pub copy_token: Option<String>,
 }

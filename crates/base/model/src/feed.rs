@@ -9,9 +9,11 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_SHARDS;
-use crate::{CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, ShardId};
+use crate::{CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId};
 
-const CURSOR_FORMAT: u8 = 1;
+/// The first byte of a cursor that ends with [`FeedCursor::last_entries`], and of one of cluster version 2 or 3.
+const CURSOR_FORMAT: u8 = 2;
+const VERSION_3_CURSOR_FORMAT: u8 = 1;
 
 /// The sort key of a change within its shard: its version, and the hash of its document's key.
 pub type ChangeOrder = (LogIndex, u64);
@@ -37,6 +39,11 @@ impl FeedPosition {
     /// Returns the order of the last change that the reader has.
     pub fn get_order(&self) -> ChangeOrder {
         (self.version, self.key_hash.unwrap_or(u64::MAX))
+    }
+
+    /// Returns whether the reader may lack a change through `index`.
+    pub fn is_behind(&self, index: LogIndex) -> bool {
+        self.get_order() < Self::after_version(index).get_order()
     }
 
     /// Returns the log index that a replica must have applied to continue from this position.
@@ -129,7 +136,7 @@ pub enum FeedExpiry {
     Recovery,
 }
 
-/// Identifies a shard's log up to an index. The default value stands for an unknown log.
+/// Identifies a shard's log up to an index, at cluster version 3. The default value stands for an unknown log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryHash([u8; 3]);
 
@@ -146,7 +153,7 @@ impl HistoryHash {
     }
 }
 
-/// The log of the last view that a reader's changes came from. That view may have superseded changes before its position.
+/// What a cursor of cluster version 3 has instead of one of [`FeedCursor::last_entries`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedHistory {
     /// The view's log index minus [`FeedPosition::get_minimum_index`].
@@ -168,17 +175,30 @@ pub struct FeedCursor {
     pub next_shard: ShardId,
     /// The position in each shard.
     pub positions: Vec<FeedPosition>,
-    /// The history of each position. It is empty below cluster version 3, and otherwise follows the other fields.
+    /// For each shard that was read, an entry that covers the views that its changes came from. The position itself would
+    /// not do, because a later write may have superseded a change before it.
     #[serde(skip)]
-    pub histories: Vec<FeedHistory>,
+    pub last_entries: Vec<Option<Position>>,
+    /// It is empty unless `last_entries` is.
+    #[serde(skip)]
+    pub version_3_hashes: Vec<FeedHistory>,
 }
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(&(CURSOR_FORMAT, self)).map_err(|_| fmt::Error)?;
-        if !self.histories.is_empty() {
-            bytes = postcard::to_extend(&self.histories, bytes).map_err(|_| fmt::Error)?;
-        }
+        let bytes = match (&self.last_entries[..], &self.version_3_hashes[..]) {
+            ([], []) => postcard::to_stdvec(&(VERSION_3_CURSOR_FORMAT, self)),
+            ([], hashes) => postcard::to_stdvec(&(VERSION_3_CURSOR_FORMAT, self, hashes)),
+            (entries, _) => {
+                // An entry's index is close to its position's, so their difference is shorter.
+                let shorten = |(entry, position): (&Option<Position>, &FeedPosition)| {
+                    entry.map(|it| (it.index.wrapping_sub(position.version) as i64, it.leadership.to_le_bytes()))
+                };
+                let entries = Vec::from_iter(entries.iter().zip(&self.positions).map(shorten));
+                postcard::to_stdvec(&(CURSOR_FORMAT, self, entries))
+            }
+        };
+        let mut bytes = bytes.map_err(|_| fmt::Error)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -199,10 +219,23 @@ fn decode_cursor(text: &str) -> Option<FeedCursor> {
     let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
     let (body, checksum) = bytes.split_last_chunk()?;
     let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(body).ok()?;
-    if !remainder.is_empty() {
-        cursor.histories = postcard::from_bytes(remainder).ok()?;
+    match format {
+        VERSION_3_CURSOR_FORMAT if remainder.is_empty() => {}
+        VERSION_3_CURSOR_FORMAT => cursor.version_3_hashes = postcard::from_bytes(remainder).ok()?,
+        CURSOR_FORMAT => {
+            let expand = |(entry, position): (Option<(i64, [u8; 4])>, &FeedPosition)| {
+                let (offset, id) = entry?;
+                Some(Position {
+                    index: position.version.wrapping_add_signed(offset),
+                    leadership: u32::from_le_bytes(id),
+                })
+            };
+            let entries: Vec<_> = postcard::from_bytes(remainder).ok()?;
+            cursor.last_entries = entries.into_iter().zip(&cursor.positions).map(expand).collect();
+        }
+        _ => return None,
     }
-    (crc32fast::hash(body).to_le_bytes() == *checksum && format == CURSOR_FORMAT).then_some(cursor)
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(cursor)
 }
 
 /// Where a page of changes begins.

@@ -1,11 +1,15 @@
 //! Changes of a collection's settings while it serves. The JSON forms have the same fields.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_SHARDS, check_limit};
 use crate::validation_options::check_field_weights;
-use crate::{CollectionId, CollectionSettings, Error, FieldWeights, LogIndex, Result};
+use crate::{
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FieldWeights, History, LogIndex, Result, ShardId, Token,
+};
 
 /// A request to copy a collection into new shards. An omitted setting keeps its value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -70,6 +74,19 @@ pub struct ReplacedGeneration {
     pub id: CollectionId,
     /// The last recovery epoch of each shard.
     pub epochs: Vec<u64>,
+    /// The history of each shard that has reached format version 4.
+    #[serde(default, with = "crate::tagged")]
+    pub histories: BTreeMap<ShardId, History>,
+}
+
+impl ReplacedGeneration {
+    /// Returns whether the last state of these shards included `token`, which must be from them.
+    pub fn has_token(&self, token: &Token) -> bool {
+        self.epochs.get(token.shard as usize).is_some_and(|epoch| {
+            let (position, last_index) = (token.get_position(self.id), ((epoch + 1) << EPOCH_SHIFT) - 1);
+            self.histories.get(&token.shard).unwrap_or(&History::default()).contains(position, last_index)
+        })
+    }
 }
 
 /// What the finished reindexes of a collection have left.
@@ -79,6 +96,18 @@ pub struct Lineage {
     pub ancestors: Vec<ReplacedGeneration>,
     /// The log index at which each current shard had every write of the earlier generations.
     pub import_indexes: Vec<LogIndex>,
+}
+
+impl Lineage {
+    /// Appends `generation`, and shortens the oldest histories to [`History::MAX_INHERITED_LENGTH`] in total.
+    pub fn add_ancestor(&mut self, generation: ReplacedGeneration) {
+        self.ancestors.push(generation);
+        let mut free_count = History::MAX_INHERITED_LENGTH;
+        for ReplacedGeneration { histories, .. } in self.ancestors.iter_mut().rev() {
+            let max_length = free_count / histories.len().max(1);
+            free_count -= histories.values_mut().map(|history| history.retain_last(max_length)).sum::<usize>();
+        }
+    }
 }
 
 /// Fails if one of the named `counts` is 0.

@@ -1,5 +1,6 @@
-//! Write tokens.
+//! Tokens: the positions that clients get.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -7,30 +8,51 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Error, ErrorCode, HistoryHash, LogIndex, ShardId};
-
-/// The low bits of a log index that count entries. The bits above them are the recovery epoch, so a forced recovery,
-/// which continues at the first index of the next epoch, never reuses a version.
-pub const EPOCH_SHIFT: u32 = 40;
+use crate::{CollectionId, Error, ErrorCode, LeadershipId, LogIndex, Position, ShardId, get_epoch};
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_ENCODED_BYTES: usize = 32;
 const CHECKSUM_BYTES: usize = 4;
 
-/// Returns the recovery epoch that `index` belongs to.
-pub const fn get_epoch(index: LogIndex) -> u64 {
-    index >> EPOCH_SHIFT
-}
-
-/// The position of a committed write. A search that carries it reflects the write.
+/// A [`Position`] in one shard, such as that of a committed write. A search that carries it reflects the write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Token {
-    /// The collection's unique id.
-    pub collection: CollectionId,
+    /// The collection's unique id XOR the [`LeadershipId`]. The high half thus identifies the collection, and a token of
+    /// format version 3 has [`crate::NO_LEADERSHIP`].
+    #[serde(rename = "collection")]
+    pub issuer: u64,
     /// The shard.
     pub shard: ShardId,
     /// The log index, which includes the recovery epoch.
     pub index: LogIndex,
+}
+
+impl Token {
+    /// Creates the token of `position` in `shard` of `collection`.
+    pub fn new(collection: CollectionId, shard: ShardId, position: Position) -> Self {
+        Self { issuer: collection ^ u64::from(position.leadership), shard, index: position.index }
+    }
+
+    /// Returns the collection's id without its low half, which is equal in all of its tokens.
+    pub fn get_collection_tag(&self) -> CollectionId {
+        self.issuer & !u64::from(LeadershipId::MAX)
+    }
+
+    /// Returns whether the token is of `collection`, which may also be a result of [`Self::get_collection_tag`].
+    pub fn is_from(&self, collection: CollectionId) -> bool {
+        LeadershipId::try_from(self.issuer ^ collection).is_ok()
+    }
+
+    /// Returns the position. The token must be from `collection`.
+    pub fn get_position(&self, collection: CollectionId) -> Position {
+        Position { index: self.index, leadership: (self.issuer ^ collection) as LeadershipId }
+    }
+
+    /// Creates the error for a token outside its shard's history. Clients match its message.
+    pub fn create_loss_error(&self) -> Error {
+        let message = format!("the token \"{self}\" is from before a forced recovery or a rollback of its shard");
+        Error::new(ErrorCode::InvalidToken, message)
+    }
 }
 
 impl fmt::Display for Token {
@@ -62,35 +84,42 @@ fn decode_token(text: &str) -> Option<Token> {
     (crc32fast::hash(body).to_le_bytes() == *checksum && version == FORMAT_VERSION && rest.is_empty()).then_some(token)
 }
 
-/// A token with the hash of its shard's log through its index. Indexes repeat after a rollback, but hashes do not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HashedToken {
-    /// The token.
-    pub token: Token,
-    /// The hash.
-    pub hash: HistoryHash,
-}
+/// The newest token of each leadership. It stands for the earlier ones of that leadership, but not for those of another,
+/// which a rollback or a forced recovery in between may have lost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<Token>", into = "Vec<Token>")]
+pub struct TokenSet(BTreeMap<(ShardId, u64, u64), Token>);
 
-impl fmt::Display for HashedToken {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let hash = postcard::to_stdvec(&self.hash).map_err(|_| fmt::Error)?;
-        write!(formatter, "{}.{}", self.token, URL_SAFE_NO_PAD.encode(hash))
+impl TokenSet {
+    /// Adds `token`.
+    pub fn insert(&mut self, token: Token) {
+        let newest = self.0.entry((token.shard, get_epoch(token.index), token.issuer)).or_insert(token);
+        newest.index = newest.index.max(token.index);
+    }
+
+    /// Returns the tokens, by ascending shard.
+    pub fn iter(&self) -> impl Iterator<Item = Token> {
+        self.0.values().copied()
+    }
+
+    /// Returns the tokens of each collection id, by ascending shard.
+    pub fn group_by_collection(&self) -> Vec<Vec<Token>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        self.iter().for_each(|token| groups.entry(token.get_collection_tag()).or_default().push(token));
+        groups.into_values().collect()
     }
 }
 
-impl FromStr for HashedToken {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        decode_hashed_token(text).ok_or_else(|| {
-            let message = format!("`hashed_tokens` contains \"{text:.64}\", which `resolve_tokens` did not return");
-            Error::new(ErrorCode::InvalidToken, message)
-        })
+impl From<Vec<Token>> for TokenSet {
+    fn from(tokens: Vec<Token>) -> Self {
+        let mut set = Self::default();
+        tokens.into_iter().for_each(|token| set.insert(token));
+        set
     }
 }
 
-fn decode_hashed_token(text: &str) -> Option<HashedToken> {
-    let (token, hash) = text.split_once('.')?;
-    let hash = postcard::from_bytes(&URL_SAFE_NO_PAD.decode(hash).ok()?).ok()?;
-    Some(HashedToken { token: decode_token(token)?, hash })
+impl From<TokenSet> for Vec<Token> {
+    fn from(set: TokenSet) -> Self {
+        set.iter().collect()
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Content, DocumentKey, Edit, Error, LogIndex, Result, Text, Token};
+use crate::{Content, DocumentKey, Edit, Error, ExpectedVersion, LogIndex, Result, Text, Token};
 
 /// The metadata key that holds a document's external version.
 pub const EXTERNAL_VERSION_KEY: &str = "_external_version";
@@ -115,8 +115,9 @@ pub struct Operation {
     pub key: DocumentKey,
     /// The change.
     pub change: Change,
-    /// The version that the document must have, where 0 means that it must not exist.
-    pub if_version: Option<LogIndex>,
+    /// The version that the document must have.
+    #[serde(with = "crate::expected_version::entry_encoding")]
+    pub if_version: Option<ExpectedVersion>,
 }
 
 impl Operation {

@@ -62,7 +62,7 @@ proptest! {
 
     #[test]
     fn any_token_round_trips(collection: u64, shard: u32, index: u64) {
-        let token = Token { collection, shard, index };
+        let token = Token { issuer: collection, shard, index };
         prop_assert_eq!(token.to_string().parse(), Ok(token));
     }
 

@@ -15,7 +15,7 @@ fn create_content() -> Content {
 }
 
 fn create_token(shard: ShardId, index: LogIndex) -> Token {
-    Token { collection: 7, shard, index }
+    Token { issuer: 7, shard, index }
 }
 
 #[track_caller]
@@ -159,7 +159,7 @@ fn filter_negations_wrap_their_positive_forms() {
 #[test]
 fn bulk_lines_fail_alone() {
     let operations = [Change::Put(create_content()), Change::Patch(create_content()), Change::Delete]
-        .map(|change| Operation { key: DocumentKey::new("acme", "1"), change, if_version: Some(0) });
+        .map(|change| Operation { key: DocumentKey::new("acme", "1"), change, if_version: Some(0.into()) });
     let mut body = b"\xef\xbb\xbf\r\n{\"id\": 5.5}\r\n  \n\xff\n".to_vec();
     operations.iter().for_each(|operation| encode_bulk_line(operation, &mut body));
     body.pop();
@@ -183,7 +183,7 @@ fn bulk_response_has_the_newest_token_of_each_shard() {
 #[test]
 fn bulk_response_keeps_the_tokens_of_each_generation_and_epoch() {
     let (old, recovered) = (create_token(1, 9), create_token(1, 1 << raftsearch_model::EPOCH_SHIFT));
-    let tokens = [old, recovered, Token { collection: old.collection + 1, ..recovered }];
+    let tokens = [old, recovered, Token { issuer: old.issuer + 1, ..recovered }];
     let outcomes = tokens.map(|token| Ok(WriteResult { token, effect: WriteEffect::Created }));
     let value: Value = decode(&encode_bulk_response(outcomes.into())).unwrap();
     assert_eq!(value["tokens"], json!(tokens.map(|token| token.to_string())));
@@ -199,7 +199,7 @@ fn an_empty_text_does_not_let_a_vector_change_without_if_version() {
     for fields in
         [r#""text": {}"#, r#""append": {}"#, r#""append": {"a": null}"#, r#""append": {"a": ""}"#, r#""append": """#]
     {
-        assert!(!is_accepted(fields, None) && is_accepted(fields, Some(7)), "{fields}");
+        assert!(!is_accepted(fields, None) && is_accepted(fields, Some(7.into())), "{fields}");
     }
     for fields in [r#""text": """#, r#""text": {"a": null}"#, r#""text": {}, "append": {"a": "b"}"#] {
         assert!(is_accepted(fields, None), "{fields}");

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
-    FeedHistory, FeedPosition, FeedStart, LogIndex, Result, ShardChanges, ShardId,
+    FeedPosition, FeedStart, LogIndex, Result, ShardChanges, ShardId,
 };
 use raftsearch_runtime::{Instant, MemoryUse};
 
@@ -35,28 +35,45 @@ impl Coordinator {
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
         self.wait_for_feed_support(routes, deadline).await?;
-        let mut read_indexes = self.get_all_read_indexes(routes, deadline).await?;
-        cursor.histories.resize(cursor.positions.len(), FeedHistory::default());
-        for (shard, (position, &read_index)) in cursor.positions.iter_mut().zip(&read_indexes).enumerate() {
-            let index_offset = cursor.histories[shard].index_offset;
+        let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
+        for (position, &read_index) in cursor.positions.iter_mut().zip(&read_indexes) {
             if request.start == FeedStart::Now {
                 *position = FeedPosition::after_version(read_index);
             } else if *position == FeedPosition::default() {
                 // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
                 position.start = read_index;
-            } else if position.get_minimum_index().saturating_add(index_offset) > read_index {
+            } else if position.get_minimum_index() > read_index {
                 return Err(create_expiry_error(
                     "it is ahead of a shard's log, which has returned to an earlier state",
                 ));
             }
         }
-        let is_behind = |position: &FeedPosition, shard: ShardId| {
-            position.get_order() < FeedPosition::after_version(read_indexes[shard as usize]).get_order()
-        };
+        let previous_positions = &cursor.positions.clone();
+        let mut page = self.read_page(routes, request, cursor, read_indexes.clone(), deadline).await?;
+        let (tracks_last_entries, cursor) = (self.tracks_last_entries(&page.cursor), &mut page.cursor);
+        if !tracks_last_entries || !cursor.version_3_hashes.is_empty() {
+            cursor.version_3_hashes =
+                Box::pin(self.advance_hashes(routes, cursor, previous_positions, deadline)).await?;
+        }
+        if tracks_last_entries {
+            cursor.version_3_hashes.clear();
+            self.advance_last_entries(routes, cursor, previous_positions, &read_indexes, deadline).await?;
+        }
+        Ok(page)
+    }
+
+    /// Reads the shards whose positions in `cursor` are behind `read_indexes`.
+    async fn read_page(
+        &self,
+        routes: &CollectionRoutes,
+        request: &ChangesRequest,
+        mut cursor: FeedCursor,
+        mut read_indexes: Vec<LogIndex>,
+        deadline: Instant,
+    ) -> Result<ChangesPage> {
         let shards = (cursor.next_shard..routes.settings.shards).chain(0..cursor.next_shard);
-        let (mut queue, current_shards): (VecDeque<_>, _) =
-            shards.partition(|&shard| is_behind(&cursor.positions[shard as usize], shard));
-        self.check_current_histories(routes, &mut cursor, current_shards.into(), deadline).await?;
+        let is_behind = |&shard: &ShardId| cursor.positions[shard as usize].is_behind(read_indexes[shard as usize]);
+        let mut queue = VecDeque::from_iter(shards.filter(is_behind));
         if queue.is_empty() {
             return Ok(ChangesPage { changes: Vec::new(), cursor, has_more: false });
         }
@@ -99,11 +116,10 @@ impl Coordinator {
                     include_vector: request.include_vector,
                     include_deletions: request.include_deletions,
                 };
-                let history = cursor.histories[shard as usize];
-                self.continue_history(routes, shard, query, history, read_indexes[shard as usize], deadline)
+                self.read_shard_changes(routes, shard, query, read_indexes[shard as usize], deadline)
             });
             for (&shard, reply) in shards.iter().zip(join_all(calls).await) {
-                let (mut reply, mut history) = reply?;
+                let mut reply = reply?;
                 // The replica has applied the filter at its own format version.
                 reply.changes.retain(|change| match (change, &document_filter) {
                     (DocumentChange::Written(document), Some(filter)) => {
@@ -123,9 +139,8 @@ impl Coordinator {
                 byte_count += reply.changes.iter().map(DocumentChange::estimate_byte_count).sum::<usize>();
                 let is_full = changes.len() + reply.changes.len() >= limit || byte_count >= MAX_PAGE_BYTES / 2;
                 if hides_fields && is_full && filter.is_some() {
-                    rewind_to_last_change(&mut reply, &mut history, cursor.positions[shard as usize].start);
+                    rewind_to_last_change(&mut reply, cursor.positions[shard as usize].start);
                 }
-                cursor.histories[shard as usize] = history;
                 cursor.positions[shard as usize] = reply.next;
                 // A position past the read index is not enough: an earlier write may be superseded by a later one.
                 queue.extend((!reply.is_complete).then_some(shard));
@@ -249,12 +264,11 @@ fn remove_hidden_fields(changes: &mut [DocumentChange], request: &ChangesRequest
 }
 
 /// Ends `reply` at its last change, because the number of filtered rows that the replica skipped after it depends on
-/// hidden bytes. `start` is that of the query's position. `history` keeps its log index.
-fn rewind_to_last_change(reply: &mut ShardChanges, history: &mut FeedHistory, start: LogIndex) {
+/// hidden bytes. `start` is that of the query's position.
+fn rewind_to_last_change(reply: &mut ShardChanges, start: LogIndex) {
     let Some(DocumentChange::Written(Document { key, version, .. })) = reply.changes.last() else { return };
     let key_hash = Some(DocumentKey::hash_parts(&key.tenant, &key.id));
     let next = FeedPosition { version: *version, key_hash, start: if start >= *version { start } else { 0 } };
-    history.index_offset += reply.next.get_minimum_index() - next.get_minimum_index();
     (reply.next, reply.is_complete) = (next, false);
 }
 
@@ -268,7 +282,8 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
             tenant: request.tenant.clone(),
             next_shard: 0,
             positions,
-            histories: Vec::new(),
+            last_entries: Vec::new(),
+            version_3_hashes: Vec::new(),
         });
     };
     if cursor.tenant != request.tenant {

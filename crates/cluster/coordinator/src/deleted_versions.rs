@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, DocumentKey, ExportedVersion, MAX_IMPORTED_VERSIONS, Result, ShardId, VersionPage,
+    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId,
+    Token, VersionPage,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, decode_output};
@@ -23,10 +24,10 @@ impl Coordinator {
     ) -> Result<VersionPage> {
         let mut cursor = open_cursor(routes, request)?;
         let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
-        let now = self.runtime.now();
+        let (previous_positions, now) = (cursor.positions.clone(), self.runtime.now());
         let last_call_time = now + (deadline - now) / 2;
         let (mut versions, mut is_full, mut has_more) = (Vec::new(), false, false);
-        for ((shard, position), minimum_index) in (0..).zip(&mut cursor.positions).zip(read_indexes) {
+        for ((shard, position), &minimum_index) in (0..).zip(&mut cursor.positions).zip(&read_indexes) {
             while position.version < minimum_index && !is_full {
                 let (collection, after) = (routes.first_group, position.version);
                 let call = Request::DeletedVersions { collection, shard, minimum_index, after };
@@ -37,6 +38,9 @@ impl Coordinator {
                 is_full = versions.len() >= MAX_IMPORTED_VERSIONS || self.runtime.now() > last_call_time;
             }
             has_more |= position.version < minimum_index;
+        }
+        if self.tracks_last_entries(&cursor) {
+            self.advance_last_entries(routes, &mut cursor, &previous_positions, &read_indexes, deadline).await?;
         }
         Ok(VersionPage { versions, cursor: cursor.to_string(), has_more })
     }
@@ -57,18 +61,24 @@ impl Coordinator {
         join_all(imports).await.into_iter().collect()
     }
 
-    /// Makes every shard refuse the copies into `tenant` whose generation is below `generation`.
+    /// Makes every shard refuse the copies into `tenant` whose generation is below `generation`. From cluster version 4 on, it
+    /// returns a token that only a history with that generation has.
     pub async fn begin_copy(
         &self,
         routes: &CollectionRoutes,
         tenant: &str,
         generation: u64,
         deadline: Instant,
-    ) -> Result<()> {
+    ) -> Result<Option<Token>> {
         let record = DeletedVersion::from_copy_generation(tenant, generation);
         let proposals =
             (0..routes.settings.shards).map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
-        join_all(proposals).await.into_iter().collect()
+        join_all(proposals).await.into_iter().collect::<Result<()>>()?;
+        if self.get_cluster_version() < FormatVersion::V4 {
+            return Ok(None);
+        }
+        let summary = self.fetch_history(routes, 0, LogIndex::MAX, false, deadline).await?;
+        Ok(Some(Token::new(routes.id, 0, summary.history.find_position(summary.read_index))))
     }
 
     async fn raise_versions(

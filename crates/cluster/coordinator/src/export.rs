@@ -1,7 +1,9 @@
 //! Exports a shard from one pinned view of one replica.
 
 use raftsearch_index::RowAddress;
-use raftsearch_model::{Error, ErrorCode, ExportPage, NodeId, Result, ShardId, Token};
+use raftsearch_model::{
+    Error, ErrorCode, ExportPage, FormatVersion, LogIndex, NO_LEADERSHIP, NodeId, Position, Result, ShardId, Token,
+};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ExportCall, ExportStart, Request, Response};
@@ -9,8 +11,8 @@ use crate::{CollectionRoutes, Coordinator};
 
 impl Coordinator {
     /// Returns the page of `shard` at `cursor`, or else the first page of a new export, which reflects every write
-    /// acknowledged so far. `since` is the position of an earlier export; it is ignored if it is of another collection,
-    /// shard or epoch. `is_never_restored` says that the metadata rules out that a restore created the collection.
+    /// acknowledged so far. `since` is the position of an earlier export; it is ignored unless the shard's history has it.
+    /// `is_never_restored` says that the metadata rules out that a restore created the collection.
     pub async fn export_shard(
         &self,
         routes: &CollectionRoutes,
@@ -25,16 +27,23 @@ impl Coordinator {
             return Err(Error::invalid_request(message));
         }
         let create_unreachable_error = || routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard]);
-        let (start, nodes) = match cursor {
-            Some(cursor) => parse_cursor(cursor).map(|(node, start)| (start, vec![node])).ok_or_else(|| {
-                Error::invalid_request(format!("`cursor` is \"{cursor:.80}\", which no export returned"))
-            })?,
+        let earlier = since.filter(|token| token.is_from(routes.id) && token.shard == shard);
+        let earlier = earlier.map(|token| token.get_position(routes.id)).unwrap_or_default();
+        let (start, nodes, since_index, position) = match cursor {
+            Some(cursor) => {
+                let (node, start, decisions) = parse_cursor(cursor).ok_or_else(|| {
+                    Error::invalid_request(format!("`cursor` is \"{cursor:.80}\", which no export returned"))
+                })?;
+                let (since_index, position) = decisions.unzip();
+                (start, vec![node], since_index.unwrap_or(earlier.index), position)
+            }
             None => {
-                let index = self.get_read_indexes_across_pause(routes, &[shard], deadline).await?[0];
-                let minimum_index = index.ok_or_else(create_unreachable_error)?;
+                let has_leadership = earlier.leadership != NO_LEADERSHIP;
+                let summary = self.fetch_history(routes, shard, earlier.index, has_leadership, deadline).await?;
                 let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
                 nodes.sort_by_key(|&node| node != self.node_id);
-                (ExportStart::New { minimum_index }, nodes)
+                let since_index = if summary.contains(earlier) { earlier.index } else { 0 };
+                (ExportStart::New { minimum_index: summary.read_index }, nodes, since_index, None)
             }
         };
         // A restored collection begins after epoch 0.
@@ -44,20 +53,29 @@ impl Coordinator {
             None => routes.get_group(shard).get_placement().first_epoch > 0,
         };
         let is_since_unrelated = !may_be_restored && since.is_some_and(|token| !routes.has_issued(&token));
-        let since = since.filter(|token| (token.collection, token.shard) == (routes.id, shard));
-        let since = since.map_or(0, |token| token.index);
-        let request = Request::Export(ExportCall { collection: routes.first_group, shard, since, start });
+        let request = Request::Export(ExportCall { collection: routes.first_group, shard, since: since_index, start });
         for node in nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)) {
             match self.supervise_call(node, request.clone(), deadline, || false).await {
                 Ok(Response::Export(Some(reply))) => {
+                    let token = match position {
+                        Some(position) => Token::new(routes.id, shard, position),
+                        None => self.issue_tokens(routes, vec![(shard, reply.position)], deadline).await?[0],
+                    };
+                    let decisions = match token.get_position(routes.id) {
+                        _ if self.get_cluster_version() < FormatVersion::V4 && earlier.leadership == NO_LEADERSHIP => {
+                            String::new()
+                        }
+                        Position { index, leadership } => format!("-{since_index}-{index}-{leadership}"),
+                    };
+                    let format_cursor =
+                        |(export, RowAddress { source, row })| format!("{node}-{export}-{source}-{row}{decisions}");
                     return Ok(ExportPage {
-                        position: Token { collection: routes.id, shard, index: reply.position },
+                        token,
+                        position: Token::new(routes.id, shard, reply.position.into()),
                         document_count: reply.document_count,
                         documents: reply.documents,
                         is_since_unrelated,
-                        next: reply
-                            .next
-                            .map(|(export, RowAddress { source, row })| format!("{node}-{export}-{source}-{row}")),
+                        next: reply.next.map(format_cursor),
                     });
                 }
                 Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
@@ -73,9 +91,17 @@ impl Coordinator {
     }
 }
 
-fn parse_cursor(cursor: &str) -> Option<(NodeId, ExportStart)> {
+/// What the first page has found, from cluster version 4 on: the accepted log index of `since`, and the export's position.
+type Decisions = (LogIndex, Position);
+
+fn parse_cursor(cursor: &str) -> Option<(NodeId, ExportStart, Option<Decisions>)> {
     let numbers: Vec<u64> = cursor.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
-    let [node, export, source, row] = numbers[..] else { return None };
+    let (&[node, export, source, row], decisions) = numbers.split_first_chunk()?;
+    let decisions = match *decisions {
+        [] => None,
+        [since_index, index, id] => Some((since_index, Position { index, leadership: id.try_into().ok()? })),
+        _ => return None,
+    };
     let row = RowAddress { source: source.try_into().ok()?, row: row.try_into().ok()? };
-    Some((node, ExportStart::Continue { export, row }))
+    Some((node, ExportStart::Continue { export, row }, decisions))
 }

@@ -3,20 +3,17 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    DocumentKey, Error, ErrorCode, Lineage, LogIndex, ReplacedGeneration, Result, SearchRequest, ShardId, Token,
-    get_epoch,
+    DocumentKey, Error, ErrorCode, ExpectedVersion, FormatVersion, Lineage, LogIndex, Operation, ReplacedGeneration,
+    Result, SearchRequest, ShardId, Token,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, Import, VersionOrigin, decode_output};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
-
-const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How a collection's shards relate to those that they replace.
 #[derive(Clone, Default)]
@@ -47,13 +44,6 @@ pub fn is_fenced<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::CollectionNotFound)
 }
 
-pub(crate) fn create_recovery_error(token: &Token) -> Error {
-    Error::new(
-        ErrorCode::InvalidToken,
-        format!("`tokens` contains \"{token}\", which is from before a forced recovery or a rollback of its shard"),
-    )
-}
-
 fn compute_greatest_common_divisor(left: u32, right: u32) -> u32 {
     if right == 0 { left } else { compute_greatest_common_divisor(right, left % right) }
 }
@@ -76,22 +66,43 @@ impl CollectionRoutes {
 
     /// Returns whether `token` is from these shards or from some that they have replaced.
     pub fn has_issued(&self, token: &Token) -> bool {
-        token.collection == self.id || self.find_ancestor(token).is_some()
+        token.is_from(self.id) || self.find_ancestor(token).is_some()
+    }
+
+    /// Checks `operation` against the settings, and the token of its `if_version` as far as its shard cannot.
+    pub fn check_operation(&self, operation: &Operation, cluster_version: FormatVersion) -> Result<()> {
+        self.settings.check_operation(operation)?;
+        let Some(ExpectedVersion::Token(token)) = &operation.if_version else { return Ok(()) };
+        cluster_version.check_feature(FormatVersion::V4, "a token in `if_version`")?;
+        let shard_count = self.find_ancestor(token).map_or(self.settings.shards, |it| it.epochs.len() as u32);
+        if !self.has_issued(token) || token.shard != operation.key.compute_shard(shard_count) {
+            let message = format!("`if_version` is \"{token}\", which is not a token of the document's shard");
+            return Err(Error::new(ErrorCode::InvalidToken, message));
+        }
+        self.check_issuer(token).map(drop)
+    }
+
+    /// Returns `None` for a token of these shards, which know their own histories. Any other must be in the history that
+    /// they have inherited from the returned generation.
+    fn check_issuer(&self, token: &Token) -> Result<Option<&ReplacedGeneration>> {
+        if token.is_from(self.id) && token.shard < self.settings.shards {
+            return Ok(None);
+        }
+        let ancestor = self.find_ancestor(token).ok_or_else(|| self.create_foreign_token_error(token))?;
+        match ancestor.has_token(token) && !self.has_recovered_copy(token, ancestor) {
+            true => Ok(Some(ancestor)),
+            false => Err(token.create_loss_error()),
+        }
     }
 
     /// Replaces each token of a replaced shard by the tokens of the shards that have received its documents.
     pub fn translate_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
         let (mut translated, mut residues) = (Vec::new(), BTreeSet::new());
         for token in tokens {
-            let Some(ancestor) = self.find_ancestor(token) else {
+            let Some(ancestor) = self.check_issuer(token)? else {
                 translated.push(*token);
                 continue;
             };
-            if ancestor.epochs.get(token.shard as usize) != Some(&get_epoch(token.index))
-                || self.has_recovered_copy(token, ancestor)
-            {
-                return Err(create_recovery_error(token));
-            }
             // A shard is a hash modulo the shard count, so two shards share keys only if they are congruent modulo this.
             let modulus = compute_greatest_common_divisor(ancestor.epochs.len() as u32, self.settings.shards);
             residues.insert((token.shard % modulus, modulus));
@@ -100,13 +111,13 @@ impl CollectionRoutes {
             residues.into_iter().flat_map(|(first, modulus)| (first..self.settings.shards).step_by(modulus as usize));
         let positions =
             BTreeSet::from_iter(shards).into_iter().map(|it| (it, self.generation.lineage.import_indexes[it as usize]));
-        translated.extend(positions.map(|(shard, index)| Token { collection: self.id, shard, index }));
+        translated.extend(positions.map(|(shard, index)| Token::new(self.id, shard, index.into())));
         Ok(translated)
     }
 
     /// Returns `request` with translated tokens.
     pub(crate) fn translate_search<'a>(&self, request: &'a SearchRequest) -> Result<Cow<'a, SearchRequest>> {
-        if request.tokens.iter().all(|token| token.collection == self.id) {
+        if request.tokens.iter().all(|token| token.is_from(self.id)) {
             return Ok(Cow::Borrowed(request));
         }
         Ok(Cow::Owned(SearchRequest { tokens: self.translate_tokens(&request.tokens)?, ..request.clone() }))
@@ -123,36 +134,11 @@ impl CollectionRoutes {
     }
 
     fn find_ancestor(&self, token: &Token) -> Option<&ReplacedGeneration> {
-        self.generation.lineage.ancestors.iter().find(|ancestor| ancestor.id == token.collection)
+        self.generation.lineage.ancestors.iter().find(|ancestor| token.is_from(ancestor.id))
     }
 }
 
 impl Coordinator {
-    /// Fails if a shard's leader, or else its placement, has a later epoch than its token, if the leader's log ends before
-    /// the token, or if it is dropped or has no leader by `deadline`. `tokens` has at most one for each shard of `routes`.
-    pub async fn check_epochs(&self, routes: &CollectionRoutes, tokens: &[Token], deadline: Instant) -> Result<()> {
-        if let Some(token) = tokens.iter().find(|token| token.shard >= routes.settings.shards) {
-            return Err(routes.create_foreign_token_error(token));
-        }
-        let shards = Vec::from_iter(tokens.iter().map(|token| token.shard));
-        loop {
-            let indexes = self.get_read_indexes(routes, &shards, deadline).await?;
-            for (token, index) in tokens.iter().zip(&indexes) {
-                let epoch = index.map_or(routes.get_group(token.shard).get_placement().epoch, get_epoch);
-                let is_rolled_back = epoch == get_epoch(token.index) && index.is_some_and(|index| index < token.index);
-                if epoch > get_epoch(token.index) || is_rolled_back {
-                    return Err(create_recovery_error(token));
-                }
-            }
-            let Some(position) = indexes.iter().position(Option::is_none) else { return Ok(()) };
-            if self.runtime.now() + EPOCH_CHECK_INTERVAL >= deadline {
-                return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shards[position]]));
-            }
-            // A call fails at once while a recovered shard's placement names only lost nodes.
-            self.runtime.sleep(EPOCH_CHECK_INTERVAL).await;
-        }
-    }
-
     /// Returns whether a shard of `routes` refuses reads as replaced, or `None` if that is unknown.
     pub async fn has_retired_shard(&self, routes: &CollectionRoutes, deadline: Instant) -> Option<bool> {
         let action = LeaderAction::Get(DocumentKey::new("", ""));

@@ -161,7 +161,7 @@ impl Coordinator {
         action: LeaderAction,
         deadline: Instant,
     ) -> Result<LeaderReply, LeaderFailure> {
-        let is_read = matches!(action, LeaderAction::ReadIndex | LeaderAction::Get(_));
+        let is_read = matches!(action, LeaderAction::ReadIndex | LeaderAction::ReadHistory(_) | LeaderAction::Get(_));
         let max_silence = if is_read { Duration::MAX } else { MAX_WRITE_SILENCE };
         loop {
             // The node may resume during the call.

@@ -14,9 +14,9 @@ mod cover;
 mod deleted_versions;
 mod deletion;
 mod export;
-mod feed_history;
 mod forward;
 mod generation;
+mod history;
 mod leader;
 mod page_groupings;
 mod purge;
@@ -29,6 +29,7 @@ mod shares;
 mod slots;
 mod status;
 mod synonyms;
+mod version_3_cursors;
 mod write;
 
 use std::sync::Arc;

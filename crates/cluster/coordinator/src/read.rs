@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
-use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, Result};
+use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result, Token};
 use raftsearch_runtime::{Instant, MemoryUse};
 
 use crate::protocol::LeaderAction;
@@ -22,9 +22,32 @@ impl Coordinator {
         key: &DocumentKey,
         deadline: Instant,
     ) -> Result<Document> {
+        Ok(self.read_document(routes, key, deadline).await?.0)
+    }
+
+    /// Like [`Self::get_document`], and also returns the position of the read.
+    pub async fn get_document_and_token(
+        &self,
+        routes: &CollectionRoutes,
+        key: &DocumentKey,
+        deadline: Instant,
+    ) -> Result<(Document, Token)> {
+        self.get_cluster_version().check_feature(FormatVersion::V4, "`include_token`")?;
+        let (document, read_index) = self.read_document(routes, key, deadline).await?;
+        let index = (key.compute_shard(routes.settings.shards), read_index.max(document.version));
+        Ok((document, self.issue_tokens(routes, vec![index], deadline).await?[0]))
+    }
+
+    /// Returns the document and the read index.
+    async fn read_document(
+        &self,
+        routes: &CollectionRoutes,
+        key: &DocumentKey,
+        deadline: Instant,
+    ) -> Result<(Document, LogIndex)> {
         let shard = key.compute_shard(routes.settings.shards);
         match self.call_leader_across_pause(routes.get_group(shard), LeaderAction::Get(key.clone()), deadline).await {
-            Ok(reply) => reply.document.map(|document| *document).ok_or_else(|| create_absence_error(key)),
+            Ok(reply) => Ok((*reply.document.ok_or_else(|| create_absence_error(key))?, reply.index)),
             Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
             Err(LeaderFailure::Overloaded) => {
                 Err(Error::new(ErrorCode::Overloaded, format!("the leader of shard {shard} is overloaded")))

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{
-    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, HistoryHash, LogIndex, NodeId, Result, ShardId,
-    Token,
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Position, Result, ShardId, Token,
 };
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
@@ -33,8 +32,8 @@ pub struct Placement {
 pub(crate) struct ShardRoute {
     pub group: GroupRoute,
     pub pending_writes: PendingWrites,
-    /// The last log index at which a page of changes has asked for the hash, and that hash.
-    pub history_hash: Mutex<Option<(LogIndex, HistoryHash)>>,
+    /// A read index and the last entry through it, so that polling the feed of an idle shard needs no further call.
+    pub last_entry: Mutex<Option<(LogIndex, Position)>>,
 }
 
 /// A coordinator's state for one collection. It numbers the writes, so a process creates it once for each collection.
@@ -68,7 +67,7 @@ impl CollectionRoutes {
             .map(|group| ShardRoute {
                 group: GroupRoute::new(group),
                 pending_writes: PendingWrites::default(),
-                history_hash: Mutex::default(),
+                last_entry: Mutex::default(),
             })
             .collect();
         Ok(Self {
@@ -113,7 +112,7 @@ impl CollectionRoutes {
 
     /// Returns a token that stands for no write.
     pub fn create_initial_token(&self) -> Token {
-        Token { collection: self.id, shard: 0, index: self.get_group(0).get_placement().epoch << EPOCH_SHIFT }
+        Token::new(self.id, 0, (self.get_group(0).get_placement().epoch << EPOCH_SHIFT).into())
     }
 
     /// Returns the route of `shard`.
@@ -139,6 +138,6 @@ impl CollectionRoutes {
             self.settings.shards,
             self.name
         );
-        Error { code, message, unreachable_shards: shards }
+        Error { unreachable_shards: shards, ..Error::new(code, message) }
     }
 }

@@ -39,7 +39,7 @@ impl Coordinator {
                 return result;
             }
         }
-        routes.settings.check_operation(&operation)?;
+        routes.check_operation(&operation, self.get_cluster_version())?;
         write(routes).await
     }
 

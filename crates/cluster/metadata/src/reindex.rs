@@ -3,11 +3,13 @@
 //! A collection's shards form a *generation*, which is one [`Collection`] with its own id. A reindex fills a hidden
 //! generation, and one entry of this log swaps the two. Hidden generations are placed and moved like any other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FeedPosition, FormatVersion, LogIndex, MAX_FIRST_EPOCH,
-    NodeId, ReindexPhase, ReindexRequest, ReindexStatus, ReplacedGeneration, Result, ShardId, get_epoch,
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FeedPosition, FormatVersion, History, LogIndex,
+    MAX_FIRST_EPOCH, NodeId, ReindexPhase, ReindexRequest, ReindexStatus, ReplacedGeneration, Result, ShardId,
+    get_epoch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +71,9 @@ pub struct Reindex {
     pub aborted_count: u32,
     /// Whether the target may lack a change or hold a lost one, so that it has to be replaced by an empty one.
     pub needs_restart: bool,
+    /// The history of each shard of the source that has been frozen.
+    #[serde(default, with = "raftsearch_model::tagged")]
+    pub source_histories: BTreeMap<ShardId, History>,
 }
 
 impl Reindex {
@@ -90,6 +95,9 @@ pub struct ProgressReport {
     pub progress: Option<ShardProgress>,
     /// The log index of the leader's last import into each shard of the target.
     pub import_indexes: Vec<(ShardId, LogIndex)>,
+    /// The shard's history, if it has finished [`Phase::Freezing`].
+    #[serde(default, with = "raftsearch_model::tagged")]
+    pub history: History,
 }
 
 /// A step of a reindex. Each names the target, so a late duplicate cannot affect a later reindex.
@@ -124,6 +132,9 @@ pub enum ReindexCommand {
         target: CollectionId,
         /// A current log index of each of its shards.
         import_indexes: Vec<LogIndex>,
+        /// The history of each shard of the source that has answered.
+        #[serde(default, with = "raftsearch_model::tagged")]
+        source_histories: BTreeMap<ShardId, History>,
     },
     /// Gives the name of `source` to the target of a finished reindex that a forced recovery has lost. It needs version 3.
     RestoreGeneration {
@@ -266,8 +277,9 @@ impl ClusterState {
                 }
                 self.cancel_reindex(target);
             }
-            ReindexCommand::RepeatSwitch { target, import_indexes } => {
+            ReindexCommand::RepeatSwitch { target, import_indexes, source_histories } => {
                 if let Some(reindex) = self.find_reindex_mut(target).filter(|it| it.phase != Phase::Retiring) {
+                    reindex.source_histories.extend(source_histories);
                     // A recovered shard keeps an index of its earlier epoch, which refuses the source's tokens.
                     let pairs = reindex.import_indexes.iter_mut().zip(import_indexes);
                     pairs
@@ -382,6 +394,7 @@ impl ClusterState {
             import_indexes: vec![target.first_epoch << EPOCH_SHIFT; target.shards.len()],
             aborted_count: 0,
             needs_restart: false,
+            source_histories: BTreeMap::new(),
         };
         if let Some(failed_target) = running.map(|reindex| reindex.target) {
             self.cancel_reindex(failed_target);
@@ -408,7 +421,7 @@ impl ClusterState {
         Outcome::Done
     }
 
-    fn record_progress(&mut self, ProgressReport { target, shard, progress, import_indexes }: ProgressReport) {
+    fn record_progress(&mut self, ProgressReport { target, shard, progress, import_indexes, history }: ProgressReport) {
         let Some(first_epoch) = self.find_generation(target).map(|target| target.first_epoch) else { return };
         let Some(reindex) = self.find_reindex_mut(target) else { return };
         let (Some(stored), Some(&source_epoch)) =
@@ -421,6 +434,9 @@ impl ClusterState {
                 && import_indexes.iter().all(|&(_, index)| get_epoch(index) == first_epoch)
         };
         let Some(mut progress) = progress.filter(is_usable) else { return self.require_restart(target) };
+        if progress.finished_phase == Some(reindex.phase) && history != History::default() {
+            reindex.source_histories.insert(shard, history);
+        }
         // All leaders of a shard follow the feed of the first report, which has every deletion of a copied document.
         if let Some(stored) = stored {
             if stored.start_index != progress.start_index {
@@ -449,7 +465,8 @@ impl ClusterState {
         let Some(reindex) = self.reindexes.get_mut(&target.name).map(Arc::make_mut) else { return };
         reindex.phase = Phase::Retiring;
         let lineage = Arc::make_mut(self.lineages.entry(target.name.clone()).or_default());
-        lineage.ancestors.push(ReplacedGeneration { id: reindex.source, epochs: reindex.source_epochs.clone() });
+        let (epochs, histories) = (reindex.source_epochs.clone(), std::mem::take(&mut reindex.source_histories));
+        lineage.add_ancestor(ReplacedGeneration { id: reindex.source, epochs, histories });
         lineage.import_indexes = reindex.import_indexes.clone();
         self.replace_generation(target);
     }

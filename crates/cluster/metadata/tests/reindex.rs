@@ -50,8 +50,13 @@ fn report(state: &mut ClusterState, shards: &[ShardId], start_index: u64, phase:
         copied_count: 0,
         finished_phase: Some(phase),
     };
-    let create_report =
-        |&shard| ProgressReport { target: 2, shard, progress: Some(progress.clone()), import_indexes: Vec::new() };
+    let create_report = |&shard| ProgressReport {
+        target: 2,
+        shard,
+        progress: Some(progress.clone()),
+        import_indexes: Vec::new(),
+        history: Default::default(),
+    };
     apply(state, Command::Reindex(ReindexCommand::Report(shards.iter().map(create_report).collect())));
 }
 
@@ -123,7 +128,13 @@ fn a_restart_that_was_planned_before_a_cancellation_or_a_new_rate_is_outdated() 
     for command in [ReindexCommand::Cancel(2), ReindexCommand::SetRate(2, Some(1))] {
         let (mut state, _) = begin_reindex();
         state.version = FormatVersion::V3;
-        let expiry = ProgressReport { target: 2, shard: 0, progress: None, import_indexes: Vec::new() };
+        let expiry = ProgressReport {
+            target: 2,
+            shard: 0,
+            progress: None,
+            import_indexes: Vec::new(),
+            history: Default::default(),
+        };
         apply(&mut state, Command::Reindex(ReindexCommand::Report(vec![expiry])));
         let commands = [plan_begin(&state, 3), Command::Reindex(command)];
         for order in [[0, 1], [1, 0]] {

@@ -9,7 +9,7 @@ use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress, TextScanPage, TextScanQuery};
 use raftsearch_model::{
     ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
-    HistoryHash, Hit, LogIndex, NodeId, SearchRequest, SearchResponse, ShardChanges, ShardId,
+    HistoryHash, Hit, LeadershipId, LogIndex, NodeId, Position, SearchRequest, SearchResponse, ShardChanges, ShardId,
 };
 use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
@@ -208,8 +208,8 @@ pub struct SearchCall {
     pub collection: u64,
     /// The shards to search, in ascending order.
     pub shards: Arc<[ShardId]>,
-    /// The log indexes that some of `shards` must have reached, in ascending shard order.
-    pub minimum_indexes: Vec<(ShardId, LogIndex)>,
+    /// The positions that some of `shards` must have reached, in ascending shard order.
+    pub minimum_indexes: Vec<MinimumIndex>,
     /// How long the node may wait for `minimum_indexes`.
     pub wait_ms: u32,
     /// Whether the hits will be validated. A replica must then have heard from a majority lately.
@@ -222,6 +222,24 @@ pub struct SearchCall {
     pub is_batched: bool,
 }
 
+/// A position that a searched view must include. Without a leadership, only its index counts, and it is encoded like
+/// the pair of the shard and the index, as in version 3.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "(u64, LogIndex)", into = "(u64, LogIndex)")]
+pub struct MinimumIndex(pub ShardId, pub Position);
+
+impl From<(u64, LogIndex)> for MinimumIndex {
+    fn from((ids, index): (u64, LogIndex)) -> Self {
+        Self(ids as ShardId, Position { index, leadership: (ids >> ShardId::BITS) as LeadershipId })
+    }
+}
+
+impl From<MinimumIndex> for (u64, LogIndex) {
+    fn from(MinimumIndex(shard, Position { index, leadership }): MinimumIndex) -> Self {
+        (u64::from(leadership) << ShardId::BITS | u64::from(shard), index)
+    }
+}
+
 /// Why a node left a shard out of a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Omission {
@@ -229,6 +247,8 @@ pub enum Omission {
     Unavailable,
     /// The replica did not reach its minimum index in time.
     Lagging,
+    /// The shard's history lacks the [`MinimumIndex`] of this leadership. It needs version 4.
+    OutsideHistory(LeadershipId),
 }
 
 /// One node's candidates.
@@ -398,6 +418,8 @@ pub enum LeaderAction {
     /// Returns what a retired shard remembers of the write in this entry, and never applies it. Any replica answers.
     ///
     FindOutput(Bytes),
+    /// Like `ReadIndex`, and the output is the shard's [`raftsearch_model::History`] from this log index on. It needs version 4.
+    ReadHistory(LogIndex),
 }
 
 /// The result of a [`LeaderAction`].

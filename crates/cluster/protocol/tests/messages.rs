@@ -102,7 +102,7 @@ fn create_requests() -> Vec<Request> {
         is_batched: false,
         collection: 304,
         shards: [1, 2, 500].into(),
-        minimum_indexes: vec![(2, 305)],
+        minimum_indexes: vec![MinimumIndex(2, 305.into())],
         wait_ms: 306,
         is_validated: true,
         pin: Some(PIN),

@@ -47,6 +47,10 @@ impl Service {
                     None => Ok(Err(Refusal::NotLeader(None))),
                 },
                 LeaderAction::ReadIndex => Ok(get_read_index(&handle).await.map(create_reply)),
+                LeaderAction::ReadHistory(first_index) => Ok(reach_read_index(handle).await.map(|(replica, index)| {
+                    let history = postcard::to_stdvec(&replica.reader.copy_history(first_index.min(index)));
+                    LeaderReply { output: history.expect("a history has a known length").into(), ..create_reply(index) }
+                })),
                 LeaderAction::Get(key) => self.get_document(handle, key, deadline).await,
             }
         };

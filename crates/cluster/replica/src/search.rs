@@ -8,8 +8,8 @@ use raftsearch_admission::search_cost::*;
 use raftsearch_admission::{ExecutionError, SearchPermit, StepRunner};
 use raftsearch_context::LocalReplicas;
 use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
-use raftsearch_model::{LogIndex, ShardId};
-use raftsearch_protocol::{Omission, Pin, PinnedViews, Response, SearchCall, SearchReply, ViewSet};
+use raftsearch_model::{LogIndex, Position, ShardId};
+use raftsearch_protocol::{MinimumIndex, Omission, Pin, PinnedViews, Response, SearchCall, SearchReply, ViewSet};
 use raftsearch_runtime::{Instant, should_stop};
 use tokio::sync::oneshot;
 
@@ -123,7 +123,7 @@ impl Service {
 
     /// Returns whether `call` can start without waiting for a replica to apply a write.
     pub fn has_reached_indexes(&self, call: &SearchCall) -> bool {
-        call.minimum_indexes.iter().all(|&(shard, index)| {
+        call.minimum_indexes.iter().all(|&MinimumIndex(shard, Position { index, .. })| {
             let replicas = self.get_replicas(call.collection).unwrap_or_default();
             replicas.find_replica(shard).is_none_or(|replica| replica.handle.get_applied_index() >= index)
         })
@@ -131,7 +131,7 @@ impl Service {
 
     async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {
         let wait = async {
-            for &(shard, index) in &call.minimum_indexes {
+            for &MinimumIndex(shard, Position { index, .. }) in &call.minimum_indexes {
                 if let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.is_ready()) {
                     // A replica that closes meanwhile is left out when the views are taken.
                     replica.handle.wait_until_applied(index).await.ok();

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use raftsearch_context::LocalReplicas;
-use raftsearch_coordinator::protocol::{Omission, PinnedViews, SearchCall};
-use raftsearch_model::{LogIndex, ShardId};
+use raftsearch_coordinator::protocol::{MinimumIndex, Omission, PinnedViews, SearchCall};
+use raftsearch_model::{LogIndex, NO_LEADERSHIP, Position, ShardId};
 
 use super::DroppedError;
 
@@ -22,7 +22,9 @@ pub(super) fn take_views(
     let mut views = replicas.views.load_full();
     let mut has_changed = false;
     let mut omissions = Vec::new();
+    let mut remaining_minimums = call.minimum_indexes.chunk_by(|left, right| left.0 == right.0).peekable();
     for &shard in call.shards.iter() {
+        let minimums = remaining_minimums.next_if(|minimums| minimums[0].0 == shard).unwrap_or_default();
         let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.accepts_searches()) else {
             omissions.push((shard, Omission::Unavailable));
             continue;
@@ -41,8 +43,14 @@ pub(super) fn take_views(
             Arc::make_mut(&mut views).set_view(shard, view);
             has_changed = true;
         }
-        if position < Some(get_minimum_index(call, shard).max(replicas.get_import_index(shard))) {
+        let mut minimums = minimums.iter().map(|&MinimumIndex(_, minimum)| minimum);
+        let is_lost = |minimum: &Position| {
+            minimum.leadership != NO_LEADERSHIP && !replica.reader.has_position(*minimum, position.unwrap_or(0))
+        };
+        if position < Some(minimums.clone().map(|it| it.index).fold(replicas.get_import_index(shard), LogIndex::max)) {
             omissions.push((shard, Omission::Lagging));
+        } else if let Some(lost) = minimums.find(is_lost) {
+            omissions.push((shard, Omission::OutsideHistory(lost.leadership)));
         } else if call.is_validated && (!replica.handle.has_quorum_contact() || replica.handle.is_lagging()) {
             omissions.push((shard, Omission::Unavailable));
         }
@@ -52,9 +60,4 @@ pub(super) fn take_views(
         replicas.views.store(views.clone());
     }
     Ok((views, omissions))
-}
-
-fn get_minimum_index(call: &SearchCall, shard: ShardId) -> LogIndex {
-    let found = call.minimum_indexes.binary_search_by_key(&shard, |&(shard, _)| shard);
-    found.map_or(0, |index| call.minimum_indexes[index].1)
 }

@@ -275,6 +275,11 @@ pub(crate) fn get_clock_id(entry: &[u8]) -> u64 {
     (&entry[STAMP_OFFSET..]).get_u64_le()
 }
 
+/// Returns the encoded [`Stamp`] of an `entry` that [`Entry::parse`] accepts.
+pub(crate) fn get_stamp_bytes(entry: &[u8]) -> &[u8] {
+    &entry[STAMP_OFFSET..][..size_of::<Stamp>()]
+}
+
 /// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
 /// This is true of a drop, of a retirement, and of any entry that this release cannot parse.
 pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {

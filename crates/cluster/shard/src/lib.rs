@@ -21,7 +21,6 @@ mod draft;
 mod entry_class;
 mod external_versions;
 mod feed;
-mod history;
 mod idempotency;
 mod key_table;
 mod operation;
@@ -30,7 +29,9 @@ mod recent_writes;
 mod reindex;
 mod retries;
 mod running_hash;
+mod shared_history;
 mod state_machine;
+mod version_3_history;
 
 pub use chunk::verify_file;
 pub use command::{

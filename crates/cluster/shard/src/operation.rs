@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use raftsearch_index::Index;
 use raftsearch_model::limits::MAX_METADATA_BYTES;
 use raftsearch_model::{
-    Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LANGUAGE_KEY, LogIndex,
-    MetadataEditor, Operation, Scalar, WriteEffect, compute_tenant_digest,
+    Change, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, ExpectedVersion, FormatVersion, JsonTree, LANGUAGE_KEY,
+    LogIndex, MetadataEditor, Operation, Scalar, Token, WriteEffect, compute_tenant_digest,
 };
 
 use crate::command::EncodedWrite;
@@ -87,7 +87,12 @@ impl<'a> EntryWriter<'a> {
     }
 
     /// Applies a prefix of `operations`, which is not empty unless they are.
-    pub(crate) fn apply_operations(mut self, operations: Vec<Operation>, dimensions: u32) -> Result<AppliedOperations> {
+    pub(crate) fn apply_operations(
+        mut self,
+        operations: Vec<Operation>,
+        dimensions: u32,
+        has_token: impl Fn(Token) -> bool,
+    ) -> Result<AppliedOperations> {
         if operations.len() > MAX_ATOMIC_OPERATIONS {
             self.deleted_versions.lock().prefetch_versions(&operations)?;
         }
@@ -97,7 +102,10 @@ impl<'a> EntryWriter<'a> {
                 break;
             }
             self.work_bytes += count_work_bytes(&operation, dimensions);
-            outcomes.push(self.apply_operation(operation)?);
+            outcomes.push(match operation.if_version {
+                Some(ExpectedVersion::Token(token)) if !has_token(token) => Outcome::LostToken(token),
+                _ => self.apply_operation(operation)?,
+            });
         }
         self.deleted_versions.lock().0.clear_prefetched_records();
         for (key, draft) in self.drafts {
@@ -109,10 +117,13 @@ impl<'a> EntryWriter<'a> {
     /// Unless the outcome is [`Outcome::Written`], the document is unchanged.
     fn apply_operation(&mut self, Operation { key, change, if_version }: Operation) -> Result<Outcome> {
         if let Some(expected) = if_version {
-            match self.get_version(&key)? {
-                0 if change.is_patch() => return Ok(Outcome::PatchOfAbsentDocument),
-                actual if actual != expected => return Ok(Outcome::VersionConflict { expected, actual }),
-                _ => {}
+            match (self.get_version(&key)?, expected) {
+                (0, _) if change.is_patch() => return Ok(Outcome::PatchOfAbsentDocument),
+                (actual, _) if expected.matches(actual) => {}
+                (actual, ExpectedVersion::Number(expected)) => {
+                    return Ok(Outcome::VersionConflict { expected, actual });
+                }
+                (actual, ExpectedVersion::Token(_)) => return Ok(Outcome::TokenConflict { actual }),
             }
         }
         let edit = match change {

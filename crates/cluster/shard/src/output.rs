@@ -15,7 +15,7 @@ const PLACEHOLDER_VERSION: LogIndex = 0xffff_ffff_9e37_79b9;
 /// Returns an operation without effect that stands for a refused line of a bulk request, so that the output which its
 /// idempotency key remembers has an outcome for every line.
 pub fn create_placeholder(key: &DocumentKey) -> Operation {
-    Operation { key: key.clone(), change: Change::Delete, if_version: Some(PLACEHOLDER_VERSION) }
+    Operation { key: key.clone(), change: Change::Delete, if_version: Some(PLACEHOLDER_VERSION.into()) }
 }
 
 /// Variants are only ever appended, here and in [`Outcome`], because checkpoints store outputs.
@@ -58,6 +58,8 @@ pub(crate) enum Outcome {
     ExternalVersionConflict { given: u64, stored: u64 },
     SourceVersionConflict { given: u64, stored: u64 },
     CopyGenerationConflict { given: u64, stored: u64 },
+    TokenConflict { actual: LogIndex },
+    LostToken(Token),
 }
 
 impl Output {
@@ -104,7 +106,7 @@ pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
 }
 
 fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
-    Err(match outcome {
+    let error = match outcome {
         Outcome::Written(effect) => return Ok(WriteResult { token, effect }),
         Outcome::VersionConflict { expected: PLACEHOLDER_VERSION, .. } => Error::invalid_request(
             "the line was refused at the cluster version of the first request with this `Idempotency-Key`; use a new key",
@@ -117,6 +119,14 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
             ErrorCode::VersionConflict,
             format!("`if_version` is {expected}, but the document has version {actual}"),
         ),
+        Outcome::TokenConflict { actual: 0 } => {
+            Error::new(ErrorCode::VersionConflict, "`if_version` is a token, but the document does not exist")
+        }
+        Outcome::TokenConflict { actual } => Error::new(
+            ErrorCode::VersionConflict,
+            format!("`if_version` is a token, but the document has the later version {actual}"),
+        ),
+        Outcome::LostToken(lost) => lost.create_loss_error(),
         Outcome::PatchOfAbsentDocument => Error::new(ErrorCode::NotFound, "the document to patch does not exist"),
         Outcome::TextWithoutVector => Error::invalid_request(
             "the document has a vector, so a change of `text` must also give `vector` or `remove_vector`",
@@ -156,5 +166,6 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
             ErrorCode::TooLarge,
             format!("`metadata` would have {bytes} bytes after the patch, more than the limit of {limit}"),
         ),
-    })
+    };
+    Err(Error { token: Some(Box::new(token)), ..error })
 }

@@ -10,8 +10,8 @@ use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, ReplicaChecksum, View};
 use raftsearch_model::{
-    ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, HistoryHash,
-    LogIndex, Operation, ShardChanges, Token, decode_extended, decode_with_extensions, encode_with_extensions,
+    ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, History,
+    HistoryHash, LogIndex, Operation, Position, ShardChanges, Token, decode_with_extensions, encode_with_extensions,
 };
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
 use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
@@ -19,12 +19,11 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
-use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id};
+use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id, get_stamp_bytes};
 use crate::deduplication::DeduplicationTables;
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
-use crate::history::History;
 use crate::idempotency::{self, Retention, TableManifest};
 use crate::key_table::KeyTable;
 use crate::operation::{AppliedOperations, EntryWriter, MAX_ENTRY_WORK_BYTES, count_work_bytes};
@@ -32,6 +31,8 @@ use crate::output::Output;
 use crate::recent_writes::RecentWrites;
 use crate::reindex::{Fence, ReindexState};
 use crate::running_hash::RunningHash;
+use crate::shared_history::SharedHistory;
+use crate::version_3_history::Version3History;
 use crate::{ShardDescriptor, feed};
 
 /// A replica whose memtables and patches are smaller than this is neither sealed nor refused writes for lack of memory.
@@ -58,7 +59,8 @@ pub struct ShardReader {
     /// It also covers only those entries, and may be ahead of the published view.
     deletions: Mutex<DeletionLog>,
     deleted_versions: Mutex<DeletedVersions>,
-    history: Mutex<History>,
+    history: SharedHistory,
+    version_3_history: Mutex<Version3History>,
     /// It is never ahead of the published view.
     fence: Mutex<Fence>,
     /// They may be ahead of the published view.
@@ -110,9 +112,19 @@ impl ShardReader {
         }
     }
 
-    /// Returns what identifies the log through `log_index`, which the replica must have applied.
+    /// Returns whether the log through the applied `log_index` includes `position`.
+    pub fn has_position(&self, position: Position, log_index: LogIndex) -> bool {
+        self.history.contains(position, log_index)
+    }
+
+    /// Returns the history from `first_index` on. It may be ahead of the published view.
+    pub fn copy_history(&self, first_index: LogIndex) -> History {
+        self.history.copy_suffix(first_index)
+    }
+
+    /// Returns what identifies the log through the applied `log_index` in a feed cursor of cluster version 3.
     pub fn compute_history_hash(&self, log_index: LogIndex) -> HistoryHash {
-        self.history.lock().compute_hash(log_index)
+        self.version_3_history.lock().compute_hash(log_index)
     }
 
     /// Returns the external versions of the documents that were deleted after `log_index`, in log order: all that
@@ -227,9 +239,18 @@ struct ManifestExtension {
     deleted_versions: TableManifest,
     reindex: ReindexState,
     /// The bytes that have expired at the start of `deleted_versions`, which a trim at version 2 makes unpredictable.
-    /// The release of that version neither writes nor reads this last field. Version 3 always has it, since a [`History`] follows.
+    /// The release of that version neither writes nor reads this last field. Version 3 always has it, since [`StoredHistories`] follow.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
     front_offset: Option<u32>,
+}
+
+/// What version 3 adds after the [`ManifestExtension`].
+#[derive(Default, Serialize, Deserialize)]
+struct StoredHistories {
+    version_3: Version3History,
+    /// It is present from version 4 on.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    current: Option<History>,
 }
 
 pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
@@ -241,12 +262,13 @@ pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'
 /// Returns `checkpoint` as that of a retired shard. It is empty if `checkpoint` is absent, or predates fences.
 pub fn retire_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
     let decode = |Checkpoint { data, files }| {
-        let (version, manifest, extension) = decode_extended::<Manifest, ManifestExtension>(&data).ok()?;
-        (version >= FormatVersion::V2).then_some((version, manifest, extension, files))
+        let (version, manifest, extension, histories) =
+            decode_with_extensions::<Manifest, ManifestExtension, StoredHistories>(&data).ok()?;
+        (version >= FormatVersion::V2).then_some((version, manifest, extension, histories, files))
     };
-    let (version, manifest, mut extension, files) = checkpoint.and_then(decode).unwrap_or_default();
+    let (version, manifest, mut extension, histories, files) = checkpoint.and_then(decode).unwrap_or_default();
     extension.reindex.advance_fence(Fence::Retired);
-    let data = encode_with_extensions(version.max(FormatVersion::V2), &manifest, &extension, &History::default());
+    let data = encode_with_extensions(version.max(FormatVersion::V2), &manifest, &extension, &histories);
     Checkpoint { data: data.into(), files }
 }
 
@@ -282,11 +304,16 @@ impl ShardStateMachine {
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
         let descriptor = ShardDescriptor::decode(descriptor)?;
-        let (format_version, manifest, extension, history) = match checkpoint {
+        let (format_version, manifest, extension, histories) = match checkpoint {
             Some(checkpoint) => {
                 decode_with_extensions(&checkpoint.data).context("cannot decode the shard checkpoint")?
             }
-            None => (descriptor.initial_version, Manifest::default(), ManifestExtension::default(), History::default()),
+            None => (
+                descriptor.initial_version,
+                Manifest::default(),
+                ManifestExtension::default(),
+                StoredHistories::default(),
+            ),
         };
         let ManifestExtension { running_hash, deletions, deleted_versions, reindex, front_offset } = extension;
         let options = IndexOptions { initial_version: format_version, ..options };
@@ -307,7 +334,8 @@ impl ShardStateMachine {
             running_hash: Mutex::new(running_hash),
             deletions: Mutex::new(deletions),
             deleted_versions: Mutex::new(deleted_versions),
-            history: Mutex::new(history),
+            history: SharedHistory::new(histories.current.unwrap_or_default()),
+            version_3_history: Mutex::new(histories.version_3),
             fence: Mutex::new(reindex.fence),
             tables: Mutex::new(DeduplicationTables {
                 attempts: manifest.attempts,
@@ -489,11 +517,17 @@ impl ShardStateMachine {
             log_index,
             &mut self.content_hash,
         );
+        // A coordinator proposes the token of another collection id only if a reindex has inherited its position.
+        let has_token = |token: Token| {
+            !token.is_from(descriptor.collection)
+                || self.reader.has_position(token.get_position(descriptor.collection), log_index - 1)
+        };
         let AppliedOperations { outcomes, work_bytes, deleted_keys } =
-            writer.apply_operations(operations, descriptor.settings.dimensions)?;
+            writer.apply_operations(operations, descriptor.settings.dimensions, has_token)?;
         self.unpublished_work_bytes += work_bytes;
         self.applied_operations.increment(outcomes.len() as u64);
-        let token = Token { collection: descriptor.collection, shard: descriptor.shard, index: log_index };
+        let position = Position { index: log_index, ..self.reader.history.get_last_position() };
+        let token = Token::new(descriptor.collection, descriptor.shard, position);
         self.record_deletions(log_index, &deleted_keys);
         Ok(Output::Applied { token, outcomes })
     }
@@ -573,8 +607,11 @@ impl StateMachine for ShardStateMachine {
         if version > self.format_version {
             self.switch_format(version, log_index)?;
         }
-        if self.format_version >= FormatVersion::V3 {
-            self.reader.history.lock().record_entry(log_index, get_clock_id(data));
+        // No entry changes a document of a frozen shard, so the history that a reindex inherits is final.
+        if self.format_version >= FormatVersion::V4 && matches!(self.reindex.fence, Fence::Lifted(_)) {
+            self.reader.history.record_entry(log_index, get_stamp_bytes(data));
+        } else if self.format_version == FormatVersion::V3 {
+            self.reader.version_3_history.lock().record_entry(log_index, get_clock_id(data));
         }
         let output = match entry {
             Entry::Write(write) => self.apply_write(log_index, &write)?,
@@ -679,8 +716,11 @@ impl StateMachine for ShardStateMachine {
             deleted_versions: self.reader.deleted_versions.lock().0.create_manifest(),
             reindex: self.reindex.clone(),
         };
-        let history = self.reader.history.lock().clone();
         let attempts = self.reader.tables.lock().attempts.clone();
+        let histories = StoredHistories {
+            version_3: self.reader.version_3_history.lock().clone(),
+            current: (format_version >= FormatVersion::V4).then(|| self.reader.copy_history(0)),
+        };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
             attempts,
@@ -699,7 +739,7 @@ impl StateMachine for ShardStateMachine {
             Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref), has_parity)?;
             files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));
             Ok(Checkpoint {
-                data: encode_with_extensions(format_version, &manifest, &extension, &history).into(),
+                data: encode_with_extensions(format_version, &manifest, &extension, &histories).into(),
                 files,
             })
         }))

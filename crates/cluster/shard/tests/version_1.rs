@@ -76,7 +76,7 @@ impl Replica {
         let results = decode_output(&self.fixtures.check_bytes(&format!("{name}.output"), &output));
         let actual = results.map(|results| results.into_iter().map(|result| result.map_err(|error| error.code)));
         let expected = expected.map(|(index, effects)| {
-            let token = Token { collection: 900, shard: 3, index };
+            let token = Token { issuer: 900, shard: 3, index };
             effects.iter().map(|effect| effect.map(|effect| WriteResult { token, effect })).collect()
         });
         assert_eq!(actual.map(Vec::from_iter).map_err(|error| error.code), expected, "{name}");
@@ -114,7 +114,7 @@ fn create_fields(fields: &[(&str, &str)]) -> Option<Text> {
 }
 
 fn create_operation(id: &str, change: Change, if_version: Option<LogIndex>) -> Operation {
-    Operation { key: DocumentKey::new("acme", id), change, if_version }
+    Operation { key: DocumentKey::new("acme", id), change, if_version: if_version.map(Into::into) }
 }
 
 fn create_deletes(ids: &[&str]) -> Vec<Operation> {

@@ -105,7 +105,7 @@ pub async fn create_backup(
     }
     // A restore to another cluster or under another name can need a backup of these collections.
     for restore in repository.read_restores().await?.0 {
-        let source_id = restore.source.as_ref().map(|(_, token)| token.collection);
+        let source_id = restore.source.as_ref().map(|(_, token)| token.issuer);
         if collections.values().any(|backup| Some(backup.get_collection_id()) == source_id)
             || restore.is_from_cluster(client).await
         {
@@ -137,7 +137,7 @@ async fn continues_backup(
 ) -> Result<bool> {
     let (position, earlier) = (backup.shards[0].position, earlier.shards[0].position);
     // Earlier releases lack `is_since_unrelated`, but a collection in epoch 0 has replaced none.
-    Ok(position.collection == earlier.collection
+    Ok(position.issuer == earlier.issuer
         || (get_epoch(position.index) > 0
             && !client.open_collection(name).export_shard(0, Some(earlier), None).await?.is_since_unrelated))
 }
@@ -212,7 +212,7 @@ async fn back_up_collection(
             result => result?,
         };
         let current = client.open_collection(name).export_shard(0, Some(shards[0].position), None).await?.position;
-        if shards.iter().all(|shard| shard.position.collection == current.collection) {
+        if shards.iter().all(|shard| shard.position.issuer == current.issuer) {
             return Ok(Some(CollectionBackup {
                 settings: info.settings,
                 aliases: Vec::new(),

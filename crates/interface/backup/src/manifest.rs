@@ -70,7 +70,7 @@ pub struct CollectionBackup {
 
 impl CollectionBackup {
     pub(crate) fn get_collection_id(&self) -> CollectionId {
-        self.shards[0].position.collection
+        self.shards[0].position.issuer
     }
 
     /// Returns the live documents of all tenants.

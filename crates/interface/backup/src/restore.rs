@@ -178,7 +178,7 @@ pub async fn restore_collection(
 
 /// Fails if a write of `tokens` precedes a forced recovery or a rollback, or went to another collection than `name`.
 pub async fn confirm_writes(client: &Client, name: &str, tokens: &[Token]) -> Result<()> {
-    for tokens in tokens.chunk_by(|left, right| left.collection == right.collection) {
+    for tokens in tokens.chunk_by(|left, right| left.is_from(right.get_collection_tag())) {
         match client.open_collection(name).resolve_tokens(tokens).await {
             // Nodes of format version 1 lack that route.
             Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}

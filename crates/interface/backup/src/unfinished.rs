@@ -66,7 +66,9 @@ impl UnfinishedRestore {
     ) -> Result<bool> {
         match self.token {
             None => Ok(self.name == name && document_count == 0),
-            Some(token) if Some(token.collection) == id || self.name != name => Ok(Some(token.collection) == id),
+            Some(token) if id.is_some_and(|id| token.is_from(id)) || self.name != name => {
+                Ok(id.is_some_and(|id| token.is_from(id)))
+            }
             Some(token) => has_issued_token(client, name, token).await,
         }
     }
@@ -125,7 +127,7 @@ impl Repository {
                 continue;
             }
             let Some(info) = find_collection(client, &restore.name).await? else { continue };
-            let id = fetch_token(client, &restore.name, info.settings.multi_tenant).await?.collection;
+            let id = fetch_token(client, &restore.name, info.settings.multi_tenant).await?.get_collection_tag();
             if restore.matches_collection(client, &restore.name, Some(id), info.document_count).await? {
                 found.push(restore);
             }
@@ -175,6 +177,6 @@ pub(crate) async fn find_collection(client: &Client, name: &str) -> Result<Optio
 pub(crate) async fn fetch_token(client: &Client, name: &str, is_multi_tenant: bool) -> Result<Token> {
     let absent_id = format!("{:032x}", rand::random::<u128>());
     let key = DocumentKey::new(if is_multi_tenant { absent_id.as_str() } else { "" }, absent_id.as_str());
-    let operation = Operation { key, change: Change::Delete, if_version: Some(0) };
+    let operation = Operation { key, change: Change::Delete, if_version: Some(0.into()) };
     Ok(client.open_collection(name).write(&operation, &WriteOptions::default()).await?.token)
 }

@@ -139,6 +139,18 @@ impl Collection {
         }
     }
 
+    /// Like [`Self::get`], and also returns a token that a write can pass as `if_version`. An absent document is an error.
+    pub async fn get_with_token(&self, key: &DocumentKey) -> Result<(Document, Token)> {
+        if !is_path_safe(&key.id) {
+            let message =
+                format!("`include_token` needs an `id` that fits into a URL's path, but `id` is {:?}", key.id);
+            return Err(crate::ClientError::Api(raftsearch_model::Error::invalid_request(message)));
+        }
+        let target = self.format_document_target(key, READ_TIMEOUT) + "&include_token=true";
+        let request = Request::new(Method::GET, target, Bytes::new(), READ_TIMEOUT);
+        send_idempotent(&self.transport, &request, json::decode_document_and_token).await
+    }
+
     /// Runs a search. A session adds its tokens to those of `search`.
     pub async fn search(&self, search: SearchRequest) -> Result<SearchResponse> {
         let send = |search: &SearchRequest| {

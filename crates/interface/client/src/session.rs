@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use hyper::Method;
 use raftsearch_model::json::{self, DEFAULT_SCAN_TIMEOUT, TokenListJson};
 use raftsearch_model::limits::MAX_TOKENS;
-use raftsearch_model::{CollectionId, Consistency, ErrorCode, HashedToken, SearchRequest, ShardId, Token, get_epoch};
+use raftsearch_model::{Consistency, ErrorCode, SearchRequest, ShardId, Token, get_epoch};
 
 use crate::retry::send_idempotent;
 use crate::transport::Request;
@@ -16,14 +16,14 @@ const MAX_UNCHANGED_RESOLUTIONS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct SessionTokens {
-    /// The newest token of each shard. A reindex and the move of an alias give a name the shards of another id.
-    newest: BTreeMap<(CollectionId, ShardId), Token>,
+    /// The newest token of each [`Token::issuer`] and shard. A rollback between two leaderships may have lost the earlier one.
+    newest: BTreeMap<(u64, ShardId), Token>,
     /// Whether tokens of an alias's earlier collection may be gone. Only a linearizable read of all shards reflects their writes' copies.
     is_incomplete: bool,
 }
 
 impl Collection {
-    /// Returns the session's newest token of each shard, for example to continue the session in another process.
+    /// Returns the tokens that stand for the session's writes, for example to continue the session in another process.
     pub fn get_tokens(&self) -> Vec<Token> {
         self.session_tokens.as_ref().map_or_else(Vec::new, |tokens| tokens.lock().newest.values().copied().collect())
     }
@@ -54,6 +54,9 @@ impl Collection {
         let (mut previous_tokens, mut unchanged_count) = (Vec::new(), 0);
         loop {
             let result = send(&mut request).await;
+            if let (Ok(_), Some(session_tokens)) = (&result, &self.session_tokens) {
+                remove_superseded_tokens(&mut session_tokens.lock(), &mut tokens);
+            }
             let is_refused = |error: &crate::ClientError| {
                 error.get_code() == Some(ErrorCode::InvalidToken) || tokens.len() > MAX_TOKENS
             };
@@ -88,8 +91,9 @@ impl Collection {
         }
         if let Some(mut session_tokens) = self.session_tokens.as_ref().map(|tokens| tokens.lock()) {
             // `tokens` has the order of the map.
-            let get_rank = |token: &Token| (token.collection, token.shard, token.index);
-            session_tokens.is_incomplete |= tokens.iter().any(|token| !resolved.contains(token));
+            let get_rank = |token: &Token| (token.issuer, token.shard, token.index);
+            let is_current = |token: &Token| resolved.first().is_some_and(|it| token.is_from(it.get_collection_tag()));
+            session_tokens.is_incomplete |= !tokens.iter().all(is_current);
             session_tokens.newest.retain(|_, token| tokens.binary_search_by_key(&get_rank(token), get_rank).is_err());
             resolved.iter().for_each(|&token| insert_token(&mut session_tokens, token));
         }
@@ -101,26 +105,28 @@ impl Collection {
         self.send_token_resolution("?pin_collection=true", &[]).await
     }
 
-    /// Resolves `tokens`, and returns them with their hashes, or none below cluster version 3. It gives `invalid_token`
-    /// if a rollback has lost the write of one of `expected`, which an earlier call returned.
-    pub async fn hash_tokens(&self, tokens: &[Token], expected: &[HashedToken]) -> Result<Vec<HashedToken>> {
-        let request = self.create_resolution_request("", &TokenListJson::new(tokens).with_hashed_tokens(expected));
-        Ok(send_idempotent(&self.transport, &request, json::decode_token_lists).await?.1.unwrap_or_default())
-    }
-
-    fn create_resolution_request(&self, query: &str, body: &TokenListJson) -> Request {
-        let target = format!("{}/resolve_tokens{query}", self.path);
-        Request::new(Method::POST, target, json::encode(body), DEFAULT_SCAN_TIMEOUT)
-    }
-
     async fn send_token_resolution(&self, query: &str, tokens: &[Token]) -> Result<Vec<Token>> {
-        let request = self.create_resolution_request(query, &TokenListJson::new(tokens));
+        let target = format!("{}/resolve_tokens{query}", self.path);
+        let request =
+            Request::new(Method::POST, target, json::encode(&TokenListJson::new(tokens)), DEFAULT_SCAN_TIMEOUT);
         send_idempotent(&self.transport, &request, json::decode_tokens).await
     }
 }
 
+/// Keeps only the newest of each shard's `accepted_tokens`, which a search has found in one history.
+fn remove_superseded_tokens(tokens: &mut SessionTokens, accepted_tokens: &mut [Token]) {
+    let get_shard = |token: &Token| (token.get_collection_tag(), token.shard);
+    accepted_tokens.sort_unstable_by_key(|token| (get_shard(token), token.index));
+    for pair in accepted_tokens.windows(2).filter(|pair| get_shard(&pair[0]) == get_shard(&pair[1])) {
+        let key = (pair[0].issuer, pair[0].shard);
+        if tokens.newest.get(&key) == Some(&pair[0]) {
+            tokens.newest.remove(&key);
+        }
+    }
+}
+
 fn insert_token(tokens: &mut SessionTokens, token: Token) {
-    let newest = tokens.newest.entry((token.collection, token.shard)).or_insert(token);
+    let newest = tokens.newest.entry((token.issuer, token.shard)).or_insert(token);
     // No token stands for one from before a forced recovery, whose write may be lost.
     newest.index = max_by_key(newest.index, token.index, |&index| (Reverse(get_epoch(index)), index));
 }

@@ -94,17 +94,18 @@ pub async fn import_file(
     let collection = if arguments.allow_dot_segments { collection.allow_dot_segments() } else { collection };
     let report = Arc::new(Mutex::new(report));
     let result = upload::upload_batches(collection.clone(), batches, arguments.concurrency.into(), &report).await;
-    let tokens = Vec::from_iter(report.lock().checkpoint.generation_tokens.values().copied());
+    let tokens = report.lock().checkpoint.tokens.clone();
     // The checkpoint outlasts a failure of this check, because another import would repeat appends.
     let result = match result {
-        Ok(()) => checkpoint::has_all_generations(&collection, &tokens).await,
+        Ok(()) => checkpoint::has_all_rows(&collection, &tokens).await,
         Err(error) => Err(error),
     };
     let is_split = matches!(result, Ok(false));
     let result = report.lock().finish(result.map(drop));
     ensure!(
         !is_split,
-        "some rows went to another collection of that name, because it was replaced during the import; import the file again"
+        "some rows went to another collection of that name, because it was replaced during the import, or precede a \
+         forced recovery or a rollback; import the file again"
     );
     result
 }

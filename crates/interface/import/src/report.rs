@@ -54,20 +54,18 @@ impl Report {
         skips_conflicts: bool,
         progress_bar: ProgressBar,
     ) -> Result<Self> {
-        let mut checkpoint = match &arguments.checkpoint {
+        let checkpoint = match &arguments.checkpoint {
             Some(path) => Checkpoint::load(path, file, options, collection)
                 .await
                 .with_context(|| format!("cannot resume from {}", path.display()))?,
             None => Checkpoint::new(),
         };
-        let earlier_token = checkpoint.token.filter(|_| checkpoint.get_row_count() > 0);
-        checkpoint.generation_tokens.extend(earlier_token.map(|token| (token.collection, token)));
         let mut report = Self { arguments, checkpoint, skips_conflicts, progress_bar };
         report.save_progress(report.checkpoint.counts, "")?;
         Ok(report)
     }
 
-    pub fn has_checkpoint_file(&self) -> bool {
+    fn has_checkpoint_file(&self) -> bool {
         self.arguments.checkpoint.is_some()
     }
 
@@ -101,8 +99,7 @@ impl Report {
             let reason = match &row.defect {
                 Some(defect) => defect.clone(),
                 None => match outcomes.next().context("the bulk response has too few items")? {
-                    Ok(result) => {
-                        self.checkpoint.record_token(result.token);
+                    Ok(_) => {
                         counts.imported += 1;
                         continue;
                     }

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use memchr::{memchr, memchr_iter, memrchr};
 use parking_lot::Mutex;
 use raftsearch_client::{ClientError, Collection};
-use raftsearch_model::{Error, ErrorCode, HashedToken, WriteOptions, WriteResult};
+use raftsearch_model::{Error, ErrorCode, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
-use super::checkpoint::{KEY_RETENTION, PartState, fetch_hashed_tokens};
+use super::checkpoint::{KEY_RETENTION, PartState};
 use super::report::Report;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,7 +30,7 @@ type Outcomes = Vec<raftsearch_model::Result<WriteResult>>;
 
 struct Upload {
     batch: Batch,
-    task: JoinHandle<Result<(Outcomes, Duration, Vec<HashedToken>)>>,
+    task: JoinHandle<Result<(Outcomes, Duration)>>,
 }
 
 pub async fn upload_batches(
@@ -58,7 +58,6 @@ pub async fn upload_batches(
         let lines = std::mem::take(&mut batch.body).into();
         let upload =
             write_lines(collection.clone(), lines, batch.first_row_index, report.clone(), max_body_bytes.clone());
-        let upload = add_hashed_tokens(upload, report.lock().has_checkpoint_file().then(|| collection.clone()));
         uploads.push_back(Upload { batch, task: tokio::spawn(upload) });
     };
     while !uploads.is_empty() {
@@ -133,25 +132,16 @@ async fn write_lines(
     Ok((outcomes, start.elapsed()))
 }
 
-/// Awaits `upload`, and fetches the hashed tokens of its writes from `collection`, if there is one.
-async fn add_hashed_tokens(
-    upload: impl Future<Output = Result<(Outcomes, Duration)>>,
-    collection: Option<Collection>,
-) -> Result<(Outcomes, Duration, Vec<HashedToken>)> {
-    let (outcomes, duration) = upload.await?;
-    let tokens = Vec::from_iter(outcomes.iter().flatten().map(|result| result.token));
-    let hashed_tokens = match collection {
-        Some(collection) if !tokens.is_empty() => fetch_hashed_tokens(&collection, tokens).await,
-        _ => Vec::new(),
-    };
-    Ok((outcomes, duration, hashed_tokens))
-}
-
 /// Returns how long the upload took.
 async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &Mutex<Report>) -> Result<Duration> {
     let Some(Upload { batch, task }) = uploads.pop_front() else { return Ok(Duration::ZERO) };
-    let (outcomes, duration, hashed_tokens) =
+    let (outcomes, duration) =
         task.await?.with_context(|| format!("cannot write the rows from line {}", batch.rows[0].line_number))?;
-    report.lock().checkpoint.record_hashed_tokens(hashed_tokens);
-    report.lock().record_batch(&batch, outcomes).map(|()| duration)
+    let tokens = outcomes.iter().filter_map(|outcome| match outcome {
+        Ok(result) => Some(result.token),
+        Err(error) => error.token.as_deref().copied(),
+    });
+    let mut report = report.lock();
+    tokens.for_each(|token| report.checkpoint.tokens.insert(token));
+    report.record_batch(&batch, outcomes).map(|()| duration)
 }

@@ -51,7 +51,7 @@ fn create_delete(id: &str) -> Operation {
 }
 
 fn create_token(index: LogIndex) -> Token {
-    Token { collection: 1, shard: 0, index }
+    Token { issuer: 1, shard: 0, index }
 }
 
 fn succeed(index: LogIndex, effect: WriteEffect) -> Result<WriteResult> {
@@ -223,7 +223,7 @@ fn a_refused_write_must_not_take_effect() {
 
 #[test]
 fn exactly_one_compare_and_set_succeeds() {
-    let create_update = |number| Operation { if_version: Some(1), ..create_put("a", number) };
+    let create_update = |number| Operation { if_version: Some(1.into()), ..create_put("a", number) };
     let history = Builder::new().write(create_update(2), succeed(2, Updated));
     history.clone().write(create_update(3), fail(ErrorCode::VersionConflict)).overlap().assert_accepted();
     history.write(create_update(3), succeed(3, Updated)).overlap().assert_rejected(ViolationKind::WriteResult);
@@ -437,7 +437,15 @@ fn a_retry_of_an_applied_field_patch_is_not_refused() {
 /// Returns a last page of the change feed, whose cursor follows `version`.
 fn create_feed_page(reader: &FeedReader, version: LogIndex, changes: Vec<DocumentChange>) -> Result<ChangesPage> {
     let (tenant, positions) = (reader.tenant.clone(), vec![FeedPosition::after_version(version)]);
-    let cursor = FeedCursor { collection: 1, first_group: 1, tenant, next_shard: 0, positions, histories: Vec::new() };
+    let cursor = FeedCursor {
+        collection: 1,
+        first_group: 1,
+        tenant,
+        next_shard: 0,
+        positions,
+        last_entries: Vec::new(),
+        version_3_hashes: Vec::new(),
+    };
     Ok(ChangesPage { changes, cursor, has_more: false })
 }
 

@@ -96,7 +96,7 @@ impl<'a> Client<'a> {
             vec![Call::Write { operations, is_bulk: false, idempotency_key, result }]
         };
         let result = self.send(member, timeout, request, create_calls).await?;
-        Some(result.inspect(|written| self.cluster.check_retirement(member, written.token.collection)))
+        Some(result.inspect(|written| self.cluster.check_retirement(member, written.token)))
     }
 
     /// Sends a bulk write through `member`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_metadata::{ClusterState, MetadataReader};
-use raftsearch_model::{CollectionId, NodeId};
+use raftsearch_model::{NodeId, Token};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_shard::{Fence, ShardReader};
 
@@ -121,14 +121,14 @@ impl Cluster {
         has_stopped_group || replicas.filter_map(read_state).any(lacks_shard)
     }
 
-    /// Checks that no shard that preceded `generation` still serves reads, now that `member` has written to it.
-    pub(crate) fn check_retirement(&self, member: &SimulatedNode, generation: CollectionId) {
+    /// Checks that no shard that preceded that of `token` still serves reads, now that `member` has written to it.
+    pub(crate) fn check_retirement(&self, member: &SimulatedNode, token: Token) {
         let find_replica = |node, group| self.find_replica(node, group).filter(|replica| replica.is_ready());
         let read_fence =
             |replica: Arc<ReplicaHandle>| Some(replica.get_reader()?.downcast_ref::<ShardReader>()?.get_fence());
         let Some(state) = find_replica(member.id, GroupId::METADATA).and_then(read_state) else { return };
         let Some(lineage) = state.lineages.get(COLLECTION_NAME) else { return };
-        let ancestors = lineage.ancestors.iter().take_while(|ancestor| ancestor.id != generation);
+        let ancestors = lineage.ancestors.iter().take_while(|ancestor| !token.is_from(ancestor.id));
         let configurations = self.find_newest_configurations();
         for ancestor in ancestors.filter_map(|ancestor| state.find_generation(ancestor.id)) {
             let groups = GroupId(ancestor.first_group)..GroupId(ancestor.first_group + ancestor.shards.len() as u64);

@@ -16,6 +16,7 @@
 
 mod client;
 mod cluster;
+mod cluster_rollback;
 mod collections;
 mod convergence;
 mod counters;

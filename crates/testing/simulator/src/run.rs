@@ -109,6 +109,8 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
         workload.check_forced_recovery().await?;
     } else if scenario.has_wipe_with_rollback {
         workload.check_wipe_with_rollback().await?;
+    } else if scenario.has_cluster_rollback {
+        workload.check_cluster_rollback().await?;
     }
     Ok(())
 }

@@ -50,6 +50,8 @@ pub struct Scenario {
     pub(crate) has_majority_loss: bool,
     /// Whether a run without a forced recovery ends by wiping one disk and rolling another one back.
     pub(crate) has_wipe_with_rollback: bool,
+    /// Whether a run that has neither of those endings returns all disks to a copy.
+    pub(crate) has_cluster_rollback: bool,
     /// The faults that follow the final checks, which are then repeated.
     pub(crate) fault_sequence: Option<FaultSequence>,
     /// Whether a disk may be lost before the loss of another one is repaired.
@@ -109,6 +111,7 @@ impl Scenario {
             has_wipe_with_rollback: generator.random_bool(if replica_count == 2 { 0.5 } else { 0.1 }),
             fault_sequence: FaultSequence::sample(generator, initial_member_count),
             has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
+            has_cluster_rollback: generator.random_bool(0.2),
             has_reindexes: false,
         }
     }

@@ -147,7 +147,8 @@ impl<'a> Workload<'a> {
             7 if content.text.is_some() && content.vector.is_some() => Change::Patch(content),
             _ => Change::Put(content),
         };
-        let if_version = generator.random_bool(0.15).then(|| self.versions.borrow().get(&key).copied().unwrap_or(0));
+        let if_version =
+            generator.random_bool(0.15).then(|| self.versions.borrow().get(&key).copied().unwrap_or(0).into());
         Operation { key, change, if_version }
     }
 

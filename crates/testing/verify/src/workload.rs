@@ -156,7 +156,7 @@ impl Workload {
     fn create_operation(&self, key: DocumentKey, generator: &mut Generator) -> Operation {
         let version = *self.knowledge.lock().versions.entry(key.clone()).or_default();
         let change = generator.sample_change(self.write_count.fetch_add(1, Ordering::Relaxed));
-        Operation { key, change, if_version: generator.0.random_bool(0.15).then_some(version) }
+        Operation { key, change, if_version: generator.0.random_bool(0.15).then_some(version.into()) }
     }
 
     /// Sends a write. One with an idempotency key is repeated through other nodes while it is unresolved, and

@@ -13,7 +13,7 @@ use super::value::decode_bounded_object;
 use super::vector::VectorJson;
 use crate::json_tree::DuplicateKeys;
 use crate::limits::{MAX_METADATA_BYTES, check_limit};
-use crate::{Content, Document, DocumentKey, Metadata, Result};
+use crate::{Content, Document, DocumentKey, Metadata, Result, Token};
 
 /// The text, vector and metadata of a document. Each is optional.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -61,6 +61,9 @@ pub struct DocumentJson<'a> {
     tenant: Option<Cow<'a, str>>,
     /// The log index of the document's last write.
     version: u64,
+    /// The log position of the read, which a write can pass as `if_version`. Only a get with `include_token` has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
     /// The embedding as it was written.
@@ -75,11 +78,11 @@ impl<'a> DocumentJson<'a> {
     pub(super) fn new(document: &'a Document) -> Self {
         let ContentJson { text, vector, metadata } = ContentJson::new(&document.content);
         let (id, tenant) = (document.key.id.as_str().into(), format_tenant(&document.key.tenant));
-        Self { id, tenant, version: document.version, text, vector, metadata }
+        Self { id, tenant, version: document.version, token: None, text, vector, metadata }
     }
 
     pub(super) fn into_document(self) -> Result<Document> {
-        let Self { id, tenant, version, text, vector, metadata } = self;
+        let Self { id, tenant, version, text, vector, metadata, .. } = self;
         let content = ContentJson { text, vector, metadata }.into_content()?;
         Ok(Document { key: DocumentKey::new(tenant.unwrap_or_default(), id), version, content })
     }
@@ -115,9 +118,12 @@ pub fn encode_document(document: &Document) -> Vec<u8> {
     encode(&DocumentJson::new(document))
 }
 
-/// Returns [`encode_document`] as one chunk.
-pub fn split_document(document: Document) -> JsonChunks {
-    JsonChunks::from_part(document.estimate_byte_count(), move |output| append_document(&document, output))
+/// Returns [`encode_document`] with `token` as one chunk.
+pub fn split_document(document: Document, token: Option<Token>) -> JsonChunks {
+    JsonChunks::from_part(document.estimate_byte_count(), move |output| {
+        let token = token.map(|token| token.to_string());
+        super::parse::append(&DocumentJson { token, ..DocumentJson::new(&document) }, output)
+    })
 }
 
 /// Returns the chunks of an envelope whose first array is `documents`.
@@ -132,6 +138,13 @@ pub(super) fn split_documents(
 
 fn append_document(document: &Document, output: &mut Vec<u8>) {
     super::parse::append(&DocumentJson::new(document), output);
+}
+
+/// Decodes the response to a get with `include_token`.
+pub fn decode_document_and_token(body: &[u8]) -> Result<(Document, Token)> {
+    let document = decode::<DocumentJson>(body)?;
+    let token = document.token.as_deref().unwrap_or_default().parse()?;
+    Ok((document.into_document()?, token))
 }
 
 /// Decodes the response to a get.

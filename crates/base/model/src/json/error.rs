@@ -23,18 +23,24 @@ pub struct ErrorJson {
     /// All affected shards, for `shards_unreachable` and `token_not_reached`.
     #[serde(skip_serializing_if = "Option::is_none")]
     unreachable_shards: Option<Vec<u32>>,
+    /// The log position at which a shard has refused a write, as for a `version_conflict`. A search that carries this token
+    /// reflects the state that the write has met.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
 }
 
 impl From<Error> for ErrorResponseJson {
-    fn from(Error { code, message, unreachable_shards }: Error) -> Self {
+    fn from(Error { code, message, unreachable_shards, token }: Error) -> Self {
         let names_shards = matches!(code, ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached);
-        Self { error: ErrorJson { code, message, unreachable_shards: names_shards.then_some(unreachable_shards) } }
+        let unreachable_shards = names_shards.then_some(unreachable_shards);
+        Self { error: ErrorJson { code, message, unreachable_shards, token: token.map(|token| token.to_string()) } }
     }
 }
 
 impl From<ErrorResponseJson> for Error {
     fn from(ErrorResponseJson { error }: ErrorResponseJson) -> Self {
         let unreachable_shards = error.unreachable_shards.unwrap_or_default();
-        Self { code: error.code, message: error.message, unreachable_shards }
+        let token = error.token.and_then(|token| token.parse().ok()).map(Box::new);
+        Self { code: error.code, message: error.message, unreachable_shards, token }
     }
 }

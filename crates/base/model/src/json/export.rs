@@ -14,7 +14,9 @@ use crate::{Error, ExportPage, ExportedDocuments, Result};
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(as = ExportPage)]
 pub struct ExportPageJson<'a> {
-    /// The token of the log position that all pages reflect. A later export passes it as `since`.
+    /// The token of the log position that all pages reflect. A later export passes it as `since`. Release 0.3.0 omits it.
+    token: Option<String>,
+    /// That position without the id of its leadership. From cluster version 4 on, it is usually ignored as `since`.
     position: String,
     /// The live documents at that position.
     document_count: u64,
@@ -37,6 +39,7 @@ pub fn split_export_page(mut page: ExportPage) -> JsonChunks {
         size_of_val(&page.documents.unchanged[..]),
         move || {
             encode(&ExportPageJson {
+                token: Some(page.token.to_string()),
                 position: page.position.to_string(),
                 document_count: page.document_count,
                 documents: Vec::new(),
@@ -50,12 +53,14 @@ pub fn split_export_page(mut page: ExportPage) -> JsonChunks {
 
 /// Decodes the response to an export.
 pub fn decode_export_page(body: &[u8]) -> Result<ExportPage> {
-    let ExportPageJson { position, document_count, documents, unchanged, next, is_since_unrelated } = decode(body)?;
+    let ExportPageJson { token, position, document_count, documents, unchanged, next, is_since_unrelated } =
+        decode(body)?;
     let bytes = STANDARD.decode(unchanged).ok();
     let Some((unchanged, [])) = bytes.as_deref().map(<[u8]>::as_chunks) else {
         return Err(Error::invalid_request("`unchanged` is not a list of fingerprints in base64"));
     };
     let changed = documents.into_iter().map(DocumentJson::into_document).collect::<Result<_>>()?;
     let documents = ExportedDocuments { changed, unchanged: unchanged.to_vec() };
-    Ok(ExportPage { position: position.parse()?, document_count, documents, next, is_since_unrelated })
+    let (token, position) = (token.as_ref().unwrap_or(&position).parse()?, position.parse()?);
+    Ok(ExportPage { token, position, document_count, documents, next, is_since_unrelated })
 }

@@ -1,7 +1,6 @@
 //! The JSON forms of bulk lines and of write results.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -15,7 +14,7 @@ use super::text::{TextJson, TextSchema};
 use super::value::limit_value_count;
 use super::vector::VectorJson;
 use crate::limits::{MAX_BULK_LINES, check_limit};
-use crate::{Change, DocumentKey, Error, Operation, Result, WriteEffect, WriteResult, get_epoch};
+use crate::{Change, DocumentKey, Error, ExpectedVersion, Operation, Result, TokenSet, WriteEffect, WriteResult};
 
 /// The kind of a bulk line.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -40,9 +39,8 @@ pub struct BulkLineJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     tenant: Option<Cow<'a, str>>,
-    /// The version that the document must have; 0 means that it must not exist.
     #[serde(skip_serializing_if = "Option::is_none")]
-    if_version: Option<u64>,
+    if_version: Option<ExpectedVersion>,
     /// A put or a delete applies only if this is above the document's external version.
     #[serde(skip_serializing_if = "Option::is_none")]
     external_version: Option<u64>,
@@ -119,7 +117,7 @@ pub struct BulkResponseJson {
     errors: bool,
     /// One item for each line that is not blank, in order.
     items: Vec<BulkItemJson>,
-    /// The newest token of each shard that was written.
+    /// The newest token of each shard that was written, and more if its leader changed during the request.
     tokens: Vec<String>,
 }
 
@@ -215,14 +213,10 @@ pub fn encode_bulk_response(outcomes: Vec<Result<WriteResult>>) -> Vec<u8> {
 
 /// Returns the chunks of [`encode_bulk_response`].
 pub fn split_bulk_response(outcomes: Vec<Result<WriteResult>>) -> JsonChunks {
-    let mut newest_tokens = BTreeMap::new();
-    for WriteResult { token, .. } in outcomes.iter().flatten() {
-        // Across a reindex or a forced recovery, one shard number has tokens that do not stand for each other.
-        let newest = newest_tokens.entry((token.shard, get_epoch(token.index), token.collection)).or_insert(*token);
-        newest.index = newest.index.max(token.index);
-    }
+    let mut newest_tokens = TokenSet::default();
+    outcomes.iter().flatten().for_each(|result| newest_tokens.insert(result.token));
     let errors = outcomes.iter().any(Result::is_err);
-    let tokens = newest_tokens.values().map(ToString::to_string).collect();
+    let tokens = newest_tokens.iter().map(|token| token.to_string()).collect();
     let append_item = |outcome: Result<WriteResult>, output: &mut _| match outcome {
         Ok(result) => append(&BulkItemJson::Committed(result.into()), output),
         Err(error) => append(&BulkItemJson::Failed(error.into()), output),

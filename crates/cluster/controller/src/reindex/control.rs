@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_metadata::{ClusterState, Collection, Command, Phase, Reindex, ReindexCommand, plan_reindex};
 use raftsearch_model::{CollectionId, get_epoch};
@@ -83,7 +84,14 @@ async fn find_lost_switch(member: &MemberContext, reindex: &Reindex) -> Option<O
         return Some(None);
     }
     let import_indexes = member.coordinator.get_all_read_indexes(&target.routes, deadline).await.ok()?;
-    Some(Some(ReindexCommand::RepeatSwitch { target: reindex.target, import_indexes }))
+    // The tokens of a shard that does not answer become invalid, since it may be lost for good.
+    let deadline = member.runtime.now() + MAX_FREEZE_TIMEOUT;
+    let fetch_history = |shard| async move {
+        Some((shard, member.coordinator.fetch_history(&source.routes, shard, 0, false, deadline).await.ok()?.history))
+    };
+    let source_histories =
+        join_all((0..source.routes.settings.shards).map(fetch_history)).await.into_iter().flatten().collect();
+    Some(Some(ReindexCommand::RepeatSwitch { target: reindex.target, import_indexes, source_histories }))
 }
 
 /// Returns whether each shard of `target` would begin with a majority. After a forced recovery, the metadata names the lost

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use raftsearch_context::{CollectionEntry, LocalReplica, MemberContext, PROPOSAL_TIMEOUT, create_document_probe};
 use raftsearch_metadata::{Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress};
 use raftsearch_model::{
-    ChangeQuery, CollectionId, DocumentChange, Error, ErrorCode, FeedPosition, FormatVersion, LogIndex, ShardChanges,
-    ShardId, get_epoch,
+    ChangeQuery, CollectionId, DocumentChange, Error, ErrorCode, FeedPosition, FormatVersion, History, LogIndex,
+    ShardChanges, ShardId, get_epoch,
 };
 use raftsearch_replica::Service;
 use raftsearch_runtime::{Instant, Pool};
@@ -137,7 +137,16 @@ impl<'a> Copier<'a> {
 
     fn report_progress(&self, progress: Option<ShardProgress>, is_urgent: bool) {
         let import_indexes = self.import_indexes.iter().map(|(&shard, &index)| (shard, index)).collect();
-        let report = ProgressReport { target: self.target, shard: self.shard, progress, import_indexes };
+        let (reader, mut history) = (&self.replica.reader, History::default());
+        if let Some(ShardProgress { finished_phase: Some(Phase::Freezing { .. }), .. }) = progress {
+            // The report would be encoded without the history.
+            if reader.get_view().get_format_version() > self.member.catalog.get_cluster_version() {
+                return;
+            }
+            history = reader.copy_history(0);
+            history.retain_last(History::MAX_INHERITED_LENGTH / reader.get_descriptor().settings.shards as usize);
+        }
+        let report = ProgressReport { target: self.target, shard: self.shard, progress, import_indexes, history };
         self.reports.submit_report(report, is_urgent);
     }
 

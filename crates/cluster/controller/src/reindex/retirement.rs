@@ -39,7 +39,13 @@ async fn retire_shards(member: &MemberContext, reports: &Reports, snapshot: &Sna
         member.coordinator.commit_command(&source.routes, shard, command, deadline).await.ok()?;
         let progress = Some(ShardProgress { finished_phase, ..progress });
         reports.submit_report(
-            ProgressReport { target: reindex.target, shard, progress, import_indexes: Vec::new() },
+            ProgressReport {
+                target: reindex.target,
+                shard,
+                progress,
+                import_indexes: Vec::new(),
+                history: Default::default(),
+            },
             true,
         );
         Some(())

@@ -115,7 +115,8 @@ impl Coordinator {
         }
         let undecided = request.text.is_some().then_some(scan.position.undecided);
         let deleted_count = progress.get_deleted_count().unwrap_or(0);
-        Ok(Deletion { deleted_count, preview, undecided, tokens: scan.tokens })
+        let tokens = self.issue_tokens(routes, scan.log_indexes, deadline).await?;
+        Ok(Deletion { deleted_count, preview, undecided, tokens })
     }
 
     /// Deletes each of `documents` at its version. Returns false if one has another version.
@@ -127,7 +128,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<bool> {
         let create_delete =
-            |Document { key, version, .. }| Operation { key, change: Change::Delete, if_version: Some(version) };
+            |Document { key, version, .. }| Operation { key, change: Change::Delete, if_version: Some(version.into()) };
         let deletes = Vec::from_iter(documents.into_iter().map(create_delete));
         progress.has_written.fetch_or(!deletes.is_empty(), Ordering::Relaxed);
         let results =

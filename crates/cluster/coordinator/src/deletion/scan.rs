@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use raftsearch_index::{TextScanPage, TextScanQuery};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
-    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, Result,
-    SearchRequest, ShardId, TextOptions, Token, UndecidedDocuments,
+    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, LogIndex, Result,
+    SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_textquery::{TextSelection, Verdict};
@@ -52,7 +52,7 @@ pub(super) struct Scan<'a> {
     text_query: Option<Arc<TextScanQuery>>,
     pub position: ScanPosition,
     /// The log positions at the start of the last page.
-    pub tokens: Vec<Token>,
+    pub log_indexes: Vec<(ShardId, LogIndex)>,
 }
 
 impl<'a> Selection<'a> {
@@ -70,7 +70,7 @@ impl<'a> Selection<'a> {
             ..self.request.clone()
         };
         let (verifier, position) = (Arc::new(|_: &Document| Verdict::Selected), ScanPosition::default());
-        Scan { selection: self, request, verifier, text_query: None, position, tokens: Vec::new() }
+        Scan { selection: self, request, verifier, text_query: None, position, log_indexes: Vec::new() }
     }
 
     /// Returns a scan of the selected documents.
@@ -138,8 +138,7 @@ impl Scan<'_> {
                 continue;
             }
             let response = response?;
-            let positions = response.positions.into_iter().flatten();
-            self.tokens = positions.map(|(shard, index)| Token { collection: routes.id, shard, index }).collect();
+            self.log_indexes = response.positions.unwrap_or_default();
             let Some(last_hit) = response.hits.last() else { return Ok(Vec::new()) };
             self.position.search_after = last_hit.cursor.clone();
             let (mut documents, verifier) =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::Query;
-use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Result, ShardId};
+use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, ShardId, Token};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -14,7 +14,7 @@ use super::resources::describe_execution_error;
 use super::{Part, Search};
 use crate::CallError;
 use crate::page_groupings::GROUPING_TIMEOUT;
-use crate::protocol::{AT_ONCE, CallTimes, Omission, Pin, Request, Response, SearchCall, SearchReply};
+use crate::protocol::{AT_ONCE, CallTimes, MinimumIndex, Omission, Pin, Request, Response, SearchCall, SearchReply};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
 const FIRST_INDEX_WAIT: Duration = Duration::from_millis(8);
@@ -165,8 +165,8 @@ impl Gathering<'_, '_> {
         let Search { coordinator, routes, request, deadline, ref minimum_indexes, .. } = *self.search;
         let minimum_indexes: Vec<_> = minimum_indexes
             .iter()
-            .filter(|(shard, _)| shards.binary_search(shard).is_ok())
-            .map(|(&shard, &index)| (shard, index))
+            .filter(|((shard, _), _)| shards.binary_search(shard).is_ok())
+            .map(|(&(shard, leadership), &index)| MinimumIndex(shard, Position { index, leadership }))
             .collect();
         let sent_at = coordinator.runtime.now();
         let wait = if minimum_indexes.is_empty() { Duration::ZERO } else { self.scale_by_retries(FIRST_INDEX_WAIT) };
@@ -280,6 +280,14 @@ impl Gathering<'_, '_> {
         let Call { node, ref work, .. } = self.calls.sent[call_index];
         match response {
             Ok(Response::Search(reply)) => {
+                for &(shard, omission) in &reply.omissions {
+                    if let Omission::OutsideHistory(leadership) = omission
+                        && let Some(&index) = self.search.minimum_indexes.get(&(shard, leadership))
+                    {
+                        let token = Token::new(self.search.routes.id, shard, Position { index, leadership });
+                        return Err(token.create_loss_error());
+                    }
+                }
                 self.search.resources.add_memory(reply.candidates.estimate_byte_count())?;
                 self.accept_reply(call_index, reply, now);
             }

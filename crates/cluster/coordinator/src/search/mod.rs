@@ -29,8 +29,8 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{
-    Consistency, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Result, SearchRequest, SearchResponse, ShardId,
-    get_epoch,
+    Consistency, EPOCH_SHIFT, Error, ErrorCode, History, LeadershipId, LogIndex, NO_LEADERSHIP, NodeId, Result,
+    SearchRequest, SearchResponse, ShardId, get_epoch,
 };
 use raftsearch_runtime::{Instant, Pool};
 use smallvec::SmallVec;
@@ -107,8 +107,8 @@ struct Search<'a> {
     queries: QueryBuilder,
     /// The accepted parts. No shard is in two of them.
     parts: Vec<Part>,
-    /// The lowest log index that a shard's view may have.
-    minimum_indexes: BTreeMap<ShardId, LogIndex>,
+    /// The log indexes that a shard's view must include, by the leadership that wrote them.
+    minimum_indexes: BTreeMap<(ShardId, LeadershipId), LogIndex>,
     /// Shards whose minimum index is a read index of this search, so that their hits need no validation.
     current_shards: BTreeSet<ShardId>,
     /// The shards that a partial search leaves out.
@@ -217,14 +217,15 @@ fn collect_minimum_indexes(
     routes: &CollectionRoutes,
     request: &SearchRequest,
     now: Instant,
-) -> Result<BTreeMap<ShardId, LogIndex>> {
+) -> Result<BTreeMap<(ShardId, LeadershipId), LogIndex>> {
     let epochs = &routes.get_cover(now).epochs;
-    let mut indexes: BTreeMap<_, _> = epochs.iter().map(|&(shard, epoch)| (shard, epoch << EPOCH_SHIFT)).collect();
+    let mut indexes: BTreeMap<_, _> =
+        epochs.iter().map(|&(shard, epoch)| ((shard, NO_LEADERSHIP), epoch << EPOCH_SHIFT)).collect();
     for token in &request.tokens {
-        if token.collection != routes.id || token.shard >= routes.settings.shards {
+        if !token.is_from(routes.id) || token.shard >= routes.settings.shards {
             return Err(routes.create_foreign_token_error(token));
         }
-        let index = indexes.entry(token.shard).or_default();
+        let index = indexes.entry((token.shard, token.get_position(routes.id).leadership)).or_default();
         *index = token.index.max(*index);
     }
     Ok(indexes)
@@ -247,7 +248,7 @@ impl Search<'_> {
         let (mut inexact_parts, mut pager, mut batch_size) = (Vec::new(), Pager::default(), usize::MAX);
         loop {
             self.gather_parts(std::mem::take(&mut inexact_parts), None).await?;
-            self.check_token_epochs()?;
+            self.check_tokens_without_leadership()?;
             let Some(exact_matches) = self.find_exact_matches().await? else {
                 self.repeat_count += 1;
                 continue;
@@ -335,7 +336,7 @@ impl Search<'_> {
 
     /// Raises a shard's minimum index, and discards its part if the view is older.
     fn require_index(&mut self, shard: ShardId, index: LogIndex) {
-        let minimum = self.minimum_indexes.entry(shard).or_default();
+        let minimum = self.minimum_indexes.entry((shard, NO_LEADERSHIP)).or_default();
         *minimum = index.max(*minimum);
         self.parts.retain(|part| part.get_position(shard).is_none_or(|position| position >= index));
     }
@@ -407,16 +408,12 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Refuses a token from before a forced recovery, whose write may be lost although the log is past its index.
-    fn check_token_epochs(&self) -> Result<()> {
-        for token in &self.request.tokens {
-            let position = self.parts.iter().find_map(|part| part.get_position(token.shard));
-            if position.is_some_and(|position| get_epoch(position) != get_epoch(token.index)) {
-                let message = format!(
-                    "`tokens` contains \"{token}\", which is from before a forced recovery of shard {}",
-                    token.shard
-                );
-                return Err(Error::new(ErrorCode::InvalidToken, message));
+    /// The searched nodes check the other tokens. They cannot tell these from a mere minimum index.
+    fn check_tokens_without_leadership(&self) -> Result<()> {
+        for token in self.request.tokens.iter().filter(|token| token.issuer == self.routes.id) {
+            let last_index = self.parts.iter().find_map(|part| part.get_position(token.shard));
+            if last_index.is_some_and(|last_index| !History::default().contains(token.index.into(), last_index)) {
+                return Err(token.create_loss_error());
             }
         }
         Ok(())

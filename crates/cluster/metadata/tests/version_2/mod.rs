@@ -34,6 +34,7 @@ pub fn create_version_2_log() -> Log {
         };
         let import_indexes = vec![(0, (2 << EPOCH_SHIFT) + 18)];
         Command::Reindex(ReindexCommand::Report(vec![ProgressReport {
+            history: Default::default(),
             target: 902,
             shard: 0,
             progress: Some(progress),

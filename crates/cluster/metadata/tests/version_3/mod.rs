@@ -53,7 +53,14 @@ fn create_version_3_log() -> Log {
         ("begin_failing_reindex", begin(911)),
         ("fail_reindex", Command::Reindex(ReindexCommand::Fail(911, "cause".into()))),
         ("begin_recovered_reindex", begin(912)),
-        ("repeat_switch", Command::Reindex(ReindexCommand::RepeatSwitch { target: 912, import_indexes: vec![602] })),
+        (
+            "repeat_switch",
+            Command::Reindex(ReindexCommand::RepeatSwitch {
+                target: 912,
+                import_indexes: vec![602],
+                source_histories: Default::default(),
+            }),
+        ),
         (
             "restore_generation",
             Command::Reindex(ReindexCommand::RestoreGeneration { source: 912, target: restored_generation }),

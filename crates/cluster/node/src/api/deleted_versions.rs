@@ -5,7 +5,8 @@ use std::sync::Arc;
 use raftsearch_context::CollectionEntry;
 use raftsearch_model::limits::check_limit;
 use raftsearch_model::{
-    ChangesRequest, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest, VersionPage,
+    ChangesRequest, CopyResponse, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest,
+    VersionPage,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -42,14 +43,15 @@ impl Node {
     }
 
     /// Returns the generation of a new copy into `tenant`, or into all tenants if that is empty.
-    pub async fn begin_copy(&self, collection: &str, tenant: &str) -> Result<u64> {
+    pub async fn begin_copy(&self, collection: &str, tenant: &str) -> Result<CopyResponse> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let _permit = member.admission.admit_bulk_request()?;
         let begin_copy = |entry: Arc<CollectionEntry>| async move {
             // A metadata index also exceeds the generations of the other collections that the name has stood for.
             let generation = context.advance_metadata_index().await?;
-            member.coordinator.begin_copy(&entry.routes, tenant, generation, deadline).await.map(|()| generation)
+            let token = member.coordinator.begin_copy(&entry.routes, tenant, generation, deadline).await?;
+            Ok(CopyResponse { copy_generation: generation, copy_token: token.map(|token| token.to_string()) })
         };
         context.run_on_collection(collection, |_| false, begin_copy).await
     }

@@ -85,11 +85,7 @@ impl Context<'_> {
         };
         let read_positions = |entry: Arc<CollectionEntry>| async move {
             let positions = self.member.coordinator.search(&entry.routes, request, self.deadline).await?.positions;
-            Ok(positions
-                .into_iter()
-                .flatten()
-                .map(|(shard, index)| Token { collection: entry.routes.id, shard, index })
-                .collect())
+            self.member.coordinator.issue_tokens(&entry.routes, positions.unwrap_or_default(), self.deadline).await
         };
         match self.run_on_collection(name, |_| false, read_positions).await {
             result if is_fenced(&result) => Ok(Vec::new()),

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
-    CollectionId, Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest, SearchResponse,
-    WriteOptions, WriteResult,
+    CollectionId, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result, SearchRequest,
+    SearchResponse, Token, WriteOptions, WriteResult,
 };
 use raftsearch_shard::WriteOrigin;
 
@@ -35,7 +35,7 @@ impl Node {
             let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
             let result = member.coordinator.write(&routes, operation.clone(), key, deadline).await;
             result.map_err(|error| {
-                check_operation(collection, &routes, operation)
+                check_operation(collection, &routes, operation, member.catalog.get_cluster_version())
                     .err()
                     .filter(|it| it.code == error.code)
                     .unwrap_or(error)
@@ -84,7 +84,7 @@ impl Node {
             let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
             let due_numbers = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let check = |operation: &Operation| {
-                check_operation(collection, &entry.routes, operation)
+                check_operation(collection, &entry.routes, operation, member.catalog.get_cluster_version())
                     .inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
             let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
@@ -132,6 +132,23 @@ impl Node {
         context.run_on_collection(collection, |_| false, read).await
     }
 
+    /// Like [`Node::get_document`], and also returns the position of the read.
+    pub async fn get_document_and_token(
+        &self,
+        collection: &str,
+        key: DocumentKey,
+        timeout: Duration,
+    ) -> Result<(Document, Token)> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
+        let _permit = context.admit_request(collection, &key.tenant).await?;
+        let key = &key;
+        let read = |entry: Entry| async move {
+            entry.routes.settings.check_key(key)?;
+            member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
+        };
+        context.run_on_collection(collection, |_| false, read).await
+    }
+
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
@@ -149,8 +166,8 @@ impl Node {
 }
 
 /// Checks `operation` against the settings of `routes`, which have the name or alias `name`.
-fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation) -> Result<()> {
-    routes.settings.check_operation(operation).map_err(|error| match name == routes.name {
+fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation, version: FormatVersion) -> Result<()> {
+    routes.check_operation(operation, version).map_err(|error| match name == routes.name {
         true => error,
         false => Error::new(error.code, error.message + Error::ALIAS_REJECTION_SUFFIX),
     })

@@ -1,6 +1,7 @@
 //! Changes a collection's settings while it serves.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_context::CollectionEntry;
@@ -8,8 +9,7 @@ use raftsearch_metadata::{
     ClusterState, Collection, Command, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
 use raftsearch_model::{
-    CollectionSettings, Error, ErrorCode, HashedToken, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
-    get_epoch,
+    CollectionSettings, Error, ErrorCode, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
 };
 
 use super::capacity::{check_copy_space, check_replica_memory};
@@ -113,33 +113,20 @@ impl Node {
         context.sync_catalog().await?;
         let resolve = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
-            if let Some(token) = tokens.iter().find(|token| routes.name == name && !routes.has_issued(token)) {
-                return Err(routes.create_foreign_token_error(token));
-            }
-            let issued_tokens = Vec::from_iter(tokens.iter().copied().filter(|token| routes.has_issued(token)));
-            let mut tokens = routes.translate_tokens(&issued_tokens)?;
-            // No token stands for one from before a forced recovery, whose write may be lost.
-            tokens.sort_unstable_by_key(|token| (token.shard, get_epoch(token.index), std::cmp::Reverse(token.index)));
-            tokens.dedup_by_key(|token| token.shard);
-            context.member.coordinator.check_epochs(routes, &tokens, context.deadline).await?;
-            Ok(tokens)
+            let tokens =
+                Vec::from_iter(tokens.iter().copied().filter(|it| routes.name == name || routes.has_issued(it)));
+            context.member.coordinator.resolve_tokens(routes, &tokens, context.deadline).await
         };
         context.run_on_collection(name, |_| false, resolve).await
     }
 
-    /// Checks and returns hashes, as [`raftsearch_coordinator::Coordinator::hash_tokens`] describes.
-    pub async fn hash_tokens(
-        &self,
-        name: &str,
-        tokens: &[Token],
-        expected: &[HashedToken],
-    ) -> Result<Vec<HashedToken>> {
-        let context @ Context { member, deadline, .. } =
-            self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
-        let hash = |entry: Arc<CollectionEntry>| async move {
-            member.coordinator.hash_tokens(&entry.routes, tokens, expected, deadline).await
+    /// Fails with `invalid_token` unless the collection with the name or alias `name` has the position of `token`.
+    pub async fn check_token(&self, name: &str, token: Token, timeout: Duration) -> Result<()> {
+        let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
+        let check = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.resolve_tokens(&entry.routes, &[token], deadline).await.map(drop)
         };
-        context.run_on_collection(name, |_| false, hash).await
+        context.run_on_collection(name, |_| false, check).await
     }
 
     /// Returns a token that stands for no write, and that only the collection with the name or alias `name` accepts.

@@ -149,7 +149,7 @@ fn create_content(text: Option<&str>, vector: Option<f32>, metadata: &str) -> Co
 }
 
 fn create_operation(id: &str, change: Change, if_version: Option<LogIndex>) -> Operation {
-    Operation { key: DocumentKey::new("acme", id), change, if_version }
+    Operation { key: DocumentKey::new("acme", id), change, if_version: if_version.map(Into::into) }
 }
 
 fn create_put(id: &str, text: &str) -> Operation {
@@ -168,7 +168,8 @@ fn set_external_version(operation: Operation, version: u64) -> Operation {
 fn if_version_is_compare_and_set() {
     let simulation = Simulation::new(1);
     let mut replica = Replica::new(&simulation, "a");
-    let mut write = |operation, version| replica.write_one(None, Operation { if_version: Some(version), ..operation });
+    let mut write =
+        |operation, version: u64| replica.write_one(None, Operation { if_version: Some(version.into()), ..operation });
     assert_eq!(write(create_put("1", "a"), 0), Ok((WriteEffect::Created, 1)));
     assert_eq!(write(create_put("1", "b"), 0), Err(ErrorCode::VersionConflict));
     assert_eq!(write(create_put("1", "c"), 1), Ok((WriteEffect::Updated, 3)));
@@ -235,7 +236,14 @@ fn operations_in_one_entry_have_the_results_of_separate_entries() {
         };
         let expected: Vec<_> = operations.iter().map(write_as_version_2).collect();
         separate.machine.publish(2);
-        assert_eq!(together.apply_command(&create_write(1, 0, None, operations)), Ok(expected), "seed {seed}");
+        let actual = together.apply_command(&create_write(1, 0, None, operations)).unwrap();
+        // Each repetition of an index begins a leadership.
+        let remove_issuer = |result: Result<WriteResult>| {
+            result.map(|it| (it.token.index, it.effect)).map_err(|error| (error.code, error.message))
+        };
+        let [actual, expected] =
+            [actual, expected].map(|results| Vec::from_iter(results.into_iter().map(remove_issuer)));
+        assert_eq!(actual, expected, "seed {seed}");
         let digests = [together, separate].map(|replica| replica.get_reader().get_view().compute_digest().unwrap());
         assert_eq!(digests[0], digests[1], "seed {seed}");
     }

@@ -160,7 +160,8 @@ impl Fixture {
                     self.send_as_admin("GET", &path, Value::Null)["changes"].take()
                 });
                 assert_eq!(changes, recorded_changes);
-                actual["cursor"] = FeedCursor { histories: Vec::new(), ..cursor }.to_string().into();
+                actual["cursor"] =
+                    FeedCursor { last_entries: Vec::new(), version_3_hashes: Vec::new(), ..cursor }.to_string().into();
             }
             // A cursor is opaque, so the recorded one and the new one must both continue the recorded page.
             for (index, hit) in actual.get_mut("hits").and_then(Value::as_array_mut).into_iter().flatten().enumerate() {

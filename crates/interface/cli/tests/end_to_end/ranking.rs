@@ -83,7 +83,7 @@ impl Fixture {
     }
 
     fn apply(&mut self, Operation { key, change, .. }: Operation, token: Token) {
-        self.tokens.insert((token.collection, token.shard), token);
+        self.tokens.insert((token.get_collection_tag(), token.shard), token);
         let content = match (change, self.documents.remove(&key)) {
             (Change::Put(content), _) => content,
             (Change::Patch(patch), Some(Document { mut content, .. })) => {

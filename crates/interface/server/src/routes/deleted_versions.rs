@@ -63,5 +63,5 @@ pub(super) async fn begin_copy(
     let CopyRequest { tenant } = body.parse(&state.bodies, |body| json::decode(body)).await?;
     let tenant = tenant.unwrap_or_default();
     caller.authorize_tenant(&tenant)?;
-    Ok(JsonBody::encode(CopyResponse { copy_generation: state.node.begin_copy(&collection, &tenant).await? }))
+    Ok(JsonBody::encode(state.node.begin_copy(&collection, &tenant).await?))
 }

@@ -11,7 +11,8 @@ use raftsearch_model::json::{
     self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, PatchJson, WriteResultJson,
 };
 use raftsearch_model::{
-    Action, Change, DocumentKey, Error, ErrorCode, FeedCursor, Operation, Result, WriteOptions, WriteResult,
+    Action, Change, DocumentKey, Error, ErrorCode, ExpectedVersion, FeedCursor, Operation, Result, WriteOptions,
+    WriteResult,
 };
 use raftsearch_node::Access;
 use serde::Deserialize;
@@ -45,6 +46,8 @@ pub(super) struct ReadQuery {
     tenant: Option<String>,
     /// The deadline in milliseconds; by default 5000.
     timeout_ms: Option<u64>,
+    /// Whether the document has a `token`; by default false.
+    include_token: Option<bool>,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -55,8 +58,9 @@ struct WriteQuery {
     tenant: Option<String>,
     /// How long to wait for the commit, in milliseconds; by default 5000.
     timeout_ms: Option<u64>,
-    /// The version that the document must have; 0 means that it must not exist.
-    if_version: Option<u64>,
+    /// The version that the document must have; 0 means that it must not exist. Or the token of a write or a read, since which it must be unchanged.
+    #[param(value_type = Option<ExpectedVersion>)]
+    if_version: Option<String>,
     /// A put or a delete applies only if this is above the document's external version, also for 7 days after its deletion. A patch refuses it.
     external_version: Option<u64>,
 }
@@ -73,13 +77,15 @@ pub(super) struct BulkQuery {
     empty_at: Option<String>,
     /// A result of `begin_copy` from before the documents were read. Lines with `source_version` conflict with a later one, unless they delete an absent document.
     copy_generation: Option<u64>,
+    /// The token that came with `copy_generation`. Generations start over after a restore or a rollback, and the request is then an `invalid_token`.
+    copy_token: Option<String>,
 }
 
 /// Everything about a single write except its change. Extracting it authorizes the write.
 pub(super) struct WriteTarget {
     collection: String,
     key: DocumentKey,
-    if_version: Option<u64>,
+    if_version: Option<ExpectedVersion>,
     external_version: Option<u64>,
     options: WriteOptions,
 }
@@ -144,7 +150,8 @@ impl WriteTarget {
         caller.authorize_collection(&[Action::Write], &collection)?;
         caller.authorize_tenant(&key.tenant)?;
         let options = parse_write_options(query.timeout_ms, headers)?;
-        Ok(Self { collection, key, if_version: query.if_version, external_version: query.external_version, options })
+        let if_version = query.if_version.as_deref().map(str::parse).transpose()?;
+        Ok(Self { collection, key, if_version, external_version: query.external_version, options })
     }
 
     async fn write_content(
@@ -215,9 +222,12 @@ pub(super) async fn get_document(
     // A document that the key's filter hides looks exactly like an absent one.
     let not_found =
         Error::new(ErrorCode::NotFound, format!("the document with `id` \"{:.64}\" does not exist", key.id));
-    let result = state.node.get_document(&collection, key, timeout).await;
-    match result.map(|mut document| restrict_document(&mut document).then_some(document)) {
-        Ok(Some(document)) => Ok(json::split_document(document).into()),
+    let result = match query.include_token {
+        Some(true) => state.node.get_document_and_token(&collection, key, timeout).await.map(|it| (it.0, Some(it.1))),
+        _ => state.node.get_document(&collection, key, timeout).await.map(|document| (document, None)),
+    };
+    match result.map(|(mut document, token)| restrict_document(&mut document).then_some((document, token))) {
+        Ok(Some((document, token))) => Ok(json::split_document(document, token).into()),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
         _ => Err(not_found.into()),
     }
@@ -270,6 +280,9 @@ pub(super) async fn write_bulk(
     // The operations reuse the memory of the lines.
     let operations: Vec<_> = lines.into_iter().filter_map(take_operation).collect();
     state.suspension.check_write()?;
+    if let Some(token) = &query.copy_token {
+        Box::pin(state.node.check_token(&collection, token.parse()?, options.timeout)).await?;
+    }
     let outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());

@@ -26,8 +26,8 @@ pub(super) struct ShardPath {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ExportQuery {
-    /// The `position` of an earlier export, on every page. Documents that have not changed since are only fingerprinted.
-    /// A position of another collection, shard or recovery epoch is ignored.
+    /// The `token` of an earlier export, on every page. Documents that have not changed since are only fingerprinted.
+    /// A token outside the shard's history is ignored.
     since: Option<String>,
     /// The `next` of the previous page. It is valid for at most 2 minutes; after that the response is a 404.
     cursor: Option<String>,

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use raftsearch_model::{Change, Content, Document, ErrorCode, LogIndex, Operation, Text, WriteEffect};
+use raftsearch_model::{Change, Content, Document, ErrorCode, ExpectedVersion, LogIndex, Operation, Text, WriteEffect};
 
 /// A document, or `None` if it does not exist.
 pub(super) type State = Option<Rc<Document>>;
@@ -16,9 +16,9 @@ pub(super) const UNKNOWN_VERSION: LogIndex = 0;
 /// Applies `operation` as `version`. An error leaves `state` unchanged.
 pub(super) fn apply_operation(state: &mut State, operation: &Operation, version: LogIndex) -> LineResult {
     let is_expected_version = match (operation.if_version, &state) {
-        (None, _) | (Some(0), None) => true,
-        (Some(0), Some(_)) | (Some(_), None) => false,
-        (Some(expected), Some(document)) => document.version == expected,
+        (None, _) | (Some(ExpectedVersion::Number(0)), None) => true,
+        (Some(ExpectedVersion::Number(0)), Some(_)) | (Some(_), None) => false,
+        (Some(expected), Some(document)) => expected.matches(document.version),
     };
     let (content, effect) = match (&operation.change, &state) {
         (Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. }, _) => {

@@ -32,7 +32,7 @@ async fn list_tickets(member: &SimulatedNode) -> Vec<usize> {
 
 /// Returns each line's version or error. A line fails if it is applied twice.
 async fn insert_tickets(member: &SimulatedNode, first_id: usize, status: &str) -> Vec<Result<u64, ErrorCode>> {
-    let create_insert = |id| Operation { if_version: Some(0), ..create_put(id, status) };
+    let create_insert = |id| Operation { if_version: Some(0.into()), ..create_put(id, status) };
     let operations = (first_id..first_id + LINE_COUNT).map(create_insert).collect();
     let options = WriteOptions { idempotency_key: Some(first_id.to_string()), timeout: Duration::from_secs(5) };
     let results = member

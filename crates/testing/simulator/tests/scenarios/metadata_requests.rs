@@ -203,7 +203,10 @@ fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() 
         call_node(harness, move_alias).await.unwrap();
         assert_eq!(call_node(harness, write_ticket).await, Ok(first_result));
         harness.cluster.simulation.sleep(2 * TIMEOUT).await;
-        assert_ne!(call_node(harness, write_ticket).await.unwrap().token.collection, first_result.token.collection);
+        assert_ne!(
+            call_node(harness, write_ticket).await.unwrap().token.get_collection_tag(),
+            first_result.token.get_collection_tag()
+        );
     });
 }
 

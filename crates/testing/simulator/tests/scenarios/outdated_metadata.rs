@@ -113,7 +113,7 @@ async fn write_across_drop(
 #[test]
 fn keyed_bulk_request_reports_the_lines_that_it_applied_after_a_drop() {
     run_scenario(0..2, (1, 3), async |harness| {
-        let lines = (0..20).map(|id| Operation { if_version: Some(0), ..create_put(id, "open") }).collect();
+        let lines = (0..20).map(|id| Operation { if_version: Some(0.into()), ..create_put(id, "open") }).collect();
         for (result, is_stored) in write_across_drop(harness, 2, lines, Some("key".into())).await {
             assert_eq!(is_stored, result.is_ok(), "{result:?}");
         }

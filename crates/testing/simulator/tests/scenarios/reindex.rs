@@ -129,7 +129,7 @@ fn tokens_versions_and_idempotency_keys_keep_their_meaning_through_two_reindexes
                 Vec::from_iter([0].into_iter().chain(2..20))
             );
         }
-        let conditional = Operation { if_version: Some(single.unwrap().token.index), ..create_put(0, "closed") };
+        let conditional = Operation { if_version: Some(single.unwrap().token.index.into()), ..create_put(0, "closed") };
         harness.commit(&member, [conditional.clone()]).await;
         let repetition = harness.write(&member, conditional, WriteOptions::default()).await.unwrap();
         assert_eq!(repetition.unwrap_err().code, ErrorCode::VersionConflict);

@@ -58,7 +58,7 @@ fn exactly_one_of_two_writes_with_the_same_expected_version_succeeds_across_a_le
             let [leader, first, second] = harness.list_roles().await;
             let version = harness.commit(&leader, [create_put(0, "open")]).await.index;
             let write = async |member, status: &str| {
-                let operation = Operation { if_version: Some(version), ..create_put(0, status) };
+                let operation = Operation { if_version: Some(version.into()), ..create_put(0, status) };
                 harness.write(member, operation, WriteOptions::default()).await.unwrap().map_err(|error| error.code)
             };
             let crash = async {

@@ -1,6 +1,4 @@
-//! Identifies a shard's log up to any recent index, so that a feed cursor notices a return of all replicas to a copy.
-//!
-//! After such a return, indexes and terms repeat, but the random clock ids of the processes that stamp the entries do not.
+//! What the feed cursors of cluster version 3 are checked against. It ends with the shard's switch to version 4.
 
 use std::collections::VecDeque;
 
@@ -21,9 +19,9 @@ struct Run {
 
 /// The runs since the shard's switch to version 3.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct History(VecDeque<Run>);
+pub(crate) struct Version3History(VecDeque<Run>);
 
-impl History {
+impl Version3History {
     pub fn record_entry(&mut self, log_index: LogIndex, clock_id: u64) {
         match self.0.back_mut() {
             Some(run) if run.clock_id == clock_id && run.last_index + 1 == log_index => run.last_index = log_index,
@@ -52,7 +50,7 @@ mod tests {
 
     #[test]
     fn later_entries_never_contradict_a_hash_but_a_lost_entry_does() {
-        let (mut history, mut hashes) = (History::default(), Vec::new());
+        let (mut history, mut hashes) = (Version3History::default(), Vec::new());
         for index in 0..5 * MAX_RUN_COUNT as u64 {
             let copy = history.clone();
             if index % 5 != 0 {

@@ -1,7 +1,9 @@
-"""Feed cursors, import checkpoints and re-embeddings after all data directories have returned to a copy."""
+"""Tokens, cursors, checkpoints and backups after all data directories have returned to a copy."""
+
+import json
 
 import pytest
-from raftsearch import Client, CursorExpiredError, reembed_documents
+from raftsearch import ApiError, Client, CursorExpiredError, VersionConflictError, reembed_documents
 
 from support.cluster import Cluster
 from support.disks import copy_stopped_directory
@@ -64,7 +66,6 @@ def test_import_does_not_resume_past_rows_that_a_return_to_a_copy_has_lost(tmp_p
         assert "rollback; delete it to start over" in run_command(*command).stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a skipped row has no token")
 def test_import_does_not_resume_past_skipped_rows_whose_documents_are_lost(tmp_path):
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
@@ -115,7 +116,6 @@ def test_only_later_hashed_tokens_are_refused_after_a_return_to_a_copy(tmp_path)
         assert [resolve_tokens([], tokens).code for tokens in (later, ["malformed"])] == ["invalid_token"] * 2
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a reindex discards the hashes of the old shards")
 def test_hashed_token_is_refused_after_a_return_to_a_copy_and_a_reindex(tmp_path):
     with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
         collection = cluster.create_collection()
@@ -136,3 +136,114 @@ def test_hashed_token_is_refused_after_a_reindex_and_a_return_to_an_earlier_copy
         body["hashed_tokens"] = cluster.send_checked(1, "POST", path, body)["hashed_tokens"]
         return_to_copy(cluster, tmp_path / "copy", 30)
         assert cluster.send(1, "POST", path, body).code == "invalid_token"
+
+
+def repeat_version(cluster, collection, directory, use_lost_write=lambda: None):
+    """Lose a write of id 1 by a return to a copy, and give another write its version. Return both results."""
+    data_directory = cluster.get_data_directory(1)
+    copy_stopped_directory(cluster, data_directory, directory)
+    lost = [collection.put("1", text="lost") for _ in range(5)][-1]
+    use_lost_write()
+    copy_stopped_directory(cluster, directory, data_directory)
+    while (current := collection.put("1", text="current")).version < lost.version:
+        pass
+    assert current.version == lost.version
+    return lost, current
+
+
+@pytest.mark.parametrize("shard_counts", [[], [2, 3]], ids=["same shards", "two reindexes"])
+def test_search_refuses_only_the_token_of_a_lost_write(tmp_path, shard_counts):
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        path, collection = cluster.create_collection(), client.open_collection("tickets")
+        earlier = collection.put("0")
+        lost, current = repeat_version(cluster, collection, tmp_path / "copy")
+        for shard_count in shard_counts:
+            client.reindex("tickets", shards=shard_count)
+        for route in ("count", "resolve_tokens"):
+            assert cluster.send(1, "POST", f"{path}/{route}", {"tokens": [earlier.token, current.token]}).status == 200
+            for tokens in ([lost.token], [lost.token, current.token]):
+                assert cluster.send(1, "POST", f"{path}/{route}", {"tokens": tokens}).code == "invalid_token"
+        session = collection.start_session([lost.token])
+        session.put("1")
+        with pytest.raises(ApiError, match="rollback"):
+            session.count()
+
+
+@pytest.mark.parametrize("shard_counts", [[], [2]], ids=["same shards", "reindex"])
+def test_conditional_write_tells_writes_of_one_version_apart(tmp_path, shard_counts):
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        path, collection, lost_reads = cluster.create_collection(), client.open_collection("tickets"), []
+        lost, current = repeat_version(
+            cluster, collection, tmp_path / "copy", lambda: lost_reads.append(collection.get("1", include_token=True))
+        )
+        for shard_count in shard_counts:
+            client.reindex("tickets", shards=shard_count)
+        for token in (lost.token, lost_reads[0].token):
+            assert cluster.send(1, "DELETE", f"{path}/documents/1?if_version={token}").code == "invalid_token"
+            body = encode_lines([{"op": "delete", "id": "1", "if_version": token}])
+            assert cluster.send_checked(1, "POST", f"{path}/bulk", body)["items"][0]["error"]["code"] == "invalid_token"
+        read = collection.get("1", include_token=True)
+        collection.put("1", text="first", if_version=current.token)
+        for token in (current.token, read.token):
+            with pytest.raises(VersionConflictError):
+                collection.put("1", text="second", if_version=token)
+        read = collection.get("1", include_token=True)
+        collection.put("other")
+        deletion = collection.delete("1", if_version=read.token)
+        with pytest.raises(VersionConflictError):
+            collection.put("1", if_version=deletion.token)
+
+
+def test_conditional_write_refuses_tokens_of_other_shards():
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        cluster.create_collection("other")
+        path, collection = cluster.create_collection(shards=2), client.open_collection("tickets")
+        first, *later = [collection.put(str(index)) for index in range(20)]
+        other_shard = [result for result in later if result.shard != first.shard][-1]
+        for token in (other_shard.token, client.open_collection("other").put("0").token):
+            assert cluster.send(1, "DELETE", f"{path}/documents/0?if_version={token}").code == "invalid_token"
+        assert cluster.send(1, "DELETE", f"{path}/documents/0?if_version=latest").code == "invalid_request"
+
+
+def test_incremental_export_does_not_take_a_lost_write_for_unchanged(tmp_path):
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        path, pages = f"{cluster.create_collection()}/shards/0/export", []
+        collection = client.open_collection("tickets")
+        repeat_version(cluster, collection, tmp_path / "copy", lambda: pages.append(cluster.read_json(path)))
+        page = cluster.read_json(f"{path}?since={pages[0]['token']}")
+        assert [document["text"] for document in page["documents"]] == ["current"]
+        assert cluster.read_json(f"{path}?since={page['token']}")["documents"] == []
+
+
+def test_cursor_of_deleted_versions_expires_after_a_return_to_a_copy(tmp_path):
+    with Cluster(1) as cluster, Client(cluster.list_urls()) as client:
+        path, pages = f"{cluster.create_collection()}/export_deleted_versions", []
+        collection = client.open_collection("tickets")
+        repeat_version(cluster, collection, tmp_path / "copy", lambda: pages.append(cluster.send(1, "POST", path, {})))
+        assert cluster.send(1, "POST", path, {"cursor": pages[0].body["cursor"]}).code == "cursor_expired"
+
+
+def test_delayed_reembedding_write_does_not_revive_a_document_in_a_restored_cluster(tmp_path):
+    def embed_documents(documents):
+        return [None] * len(documents)
+
+    def record_request(request, forward):
+        requests.append(request)
+        return forward(request)
+
+    with Cluster(1) as cluster, Cluster(1) as restored_cluster, Client(restored_cluster.list_urls()) as restored_client:
+        requests, names = [], ["source", "target"]
+        source_path, _ = map(cluster.create_collection, names)
+        cluster.write_bulk(source_path, [{"id": "1", "text": "deleted"}])
+        with Proxy(cluster.get_port(1), record_request) as proxy, Client([proxy.url]) as client:
+            assert run_command("backup", tmp_path, "--url", cluster.get_url(1)).returncode == 0
+            for _ in range(20):
+                reembed_documents(*map(client.open_collection, names), embed_documents)
+        assert run_command("restore", tmp_path, "--url", restored_cluster.get_url(1)).returncode == 0
+        source, target = map(restored_client.open_collection, names)
+        source.delete("1")
+        reembed_documents(source, target, embed_documents)
+        delayed = [request for request in requests if b'"deleted"' in request.body][-1]
+        assert json.loads(delayed.body)["op"] == "put"
+        restored_cluster.send(1, delayed.method, delayed.path, delayed.body)
+        assert target.get("1") is None

@@ -1,0 +1,173 @@
+//! Gives clients positions with the ids of their leaderships, and checks those against the shards' histories.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use raftsearch_model::{
+    ErrorCode, FeedCursor, FeedPosition, FormatVersion, History, LogIndex, NO_LEADERSHIP, Position, Result, ShardId,
+    Token, get_epoch,
+};
+use raftsearch_runtime::Instant;
+
+use crate::changes::create_expiry_error;
+use crate::protocol::LeaderAction;
+use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const LOST_CURSOR_CAUSE: &str = "a forced recovery or a rollback may have lost changes that it has returned";
+
+/// What a shard's leader knows of its log.
+pub struct LogSummary {
+    /// A log index that covers every write acknowledged so far.
+    pub read_index: LogIndex,
+    /// The history, from the requested position on.
+    pub history: History,
+}
+
+impl LogSummary {
+    pub(crate) fn contains(&self, position: Position) -> bool {
+        self.history.contains(position, self.read_index)
+    }
+}
+
+impl Coordinator {
+    /// Returns the history of `shard` from `first_index` on, or `shards_unreachable` if it has no leader with a majority.
+    /// `has_leadership` says that the request has the id of one, which proves that the cluster is at version 4.
+    pub async fn fetch_history(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        first_index: LogIndex,
+        has_leadership: bool,
+        deadline: Instant,
+    ) -> Result<LogSummary> {
+        let action = match has_leadership || self.get_cluster_version() >= FormatVersion::V4 {
+            true => LeaderAction::ReadHistory(first_index),
+            false => LeaderAction::ReadIndex,
+        };
+        match Box::pin(self.call_leader_across_pause(routes.get_group(shard), action, deadline)).await {
+            Ok(reply) => {
+                let history = postcard::from_bytes(&reply.output).unwrap_or_default();
+                Ok(LogSummary { read_index: reply.index, history })
+            }
+            Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
+            Err(_) => Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard])),
+        }
+    }
+
+    /// Returns the token of each of `indexes`, which their shards have committed.
+    pub async fn issue_tokens(
+        &self,
+        routes: &CollectionRoutes,
+        indexes: Vec<(ShardId, LogIndex)>,
+        deadline: Instant,
+    ) -> Result<Vec<Token>> {
+        let issue_token = |(shard, index): (ShardId, LogIndex)| async move {
+            let history = match self.get_cluster_version() >= FormatVersion::V4 {
+                true => self.fetch_history(routes, shard, index, false, deadline).await?.history,
+                false => History::default(),
+            };
+            Ok(Token::new(routes.id, shard, history.find_position(index)))
+        };
+        try_join_all(indexes.into_iter().map(issue_token)).await
+    }
+
+    /// Returns at most one token for each shard of `routes`, which together stand for `tokens`. It fails unless the
+    /// collection has the position of each, and waits until `deadline` for the leaders that decide this.
+    pub async fn resolve_tokens(
+        &self,
+        routes: &CollectionRoutes,
+        tokens: &[Token],
+        deadline: Instant,
+    ) -> Result<Vec<Token>> {
+        let mut translated = routes.translate_tokens(tokens)?;
+        translated.sort_unstable_by_key(|token| (token.shard, Reverse(token.index)));
+        let resolve = async |shard_tokens: &[Token]| {
+            let summary = self.wait_for_history(routes, shard_tokens, deadline).await?;
+            let find_position = |token: &Token| summary.history.find_position(token.index);
+            // The metadata has decided on the tokens of replaced shards, whose translations have no leadership.
+            let is_valid = |token: &&Token| {
+                summary.contains(token.get_position(routes.id))
+                    || (summary.contains(find_position(token)) && !tokens.contains(token))
+            };
+            match shard_tokens.iter().find(|token| !is_valid(token)) {
+                Some(lost) => Err(lost.create_loss_error()),
+                None => Ok(Token::new(routes.id, shard_tokens[0].shard, find_position(&shard_tokens[0]))),
+            }
+        };
+        let mut resolutions = Vec::new();
+        for shard_tokens in translated.chunk_by(|left, right| left.shard == right.shard) {
+            resolutions.push(resolve(shard_tokens));
+        }
+        try_join_all(resolutions).await
+    }
+
+    /// Returns the history that decides on `tokens`, which are of one shard, by descending index.
+    async fn wait_for_history(
+        &self,
+        routes: &CollectionRoutes,
+        tokens: &[Token],
+        deadline: Instant,
+    ) -> Result<LogSummary> {
+        let oldest = &tokens[tokens.len() - 1];
+        let has_leadership = tokens.iter().any(|token| token.get_position(routes.id).leadership != NO_LEADERSHIP);
+        loop {
+            if routes.get_group(oldest.shard).get_placement().epoch > get_epoch(oldest.index) {
+                return Err(oldest.create_loss_error());
+            }
+            match self.fetch_history(routes, oldest.shard, oldest.index, has_leadership, deadline).await {
+                // A call fails at once while a recovered shard's placement names only lost nodes.
+                Err(error)
+                    if error.code == ErrorCode::ShardsUnreachable && self.runtime.now() + RETRY_INTERVAL < deadline =>
+                {
+                    self.runtime.sleep(RETRY_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns whether `cursor` has or gets [`FeedCursor::last_entries`].
+    pub(crate) fn tracks_last_entries(&self, cursor: &FeedCursor) -> bool {
+        !cursor.last_entries.is_empty() || self.get_cluster_version() >= FormatVersion::V4
+    }
+
+    /// Ends a page that began at `previous_positions` and `read_indexes`. It checks the last entries of `cursor`, and
+    /// replaces them by some that cover the page. A shard that the page has not reached is left to a later one.
+    pub(crate) async fn advance_last_entries(
+        &self,
+        routes: &CollectionRoutes,
+        cursor: &mut FeedCursor,
+        previous_positions: &[FeedPosition],
+        read_indexes: &[LogIndex],
+        deadline: Instant,
+    ) -> Result<()> {
+        let FeedCursor { positions, last_entries, .. } = &*cursor;
+        let advance_entry = |shard: usize| async move {
+            let (previous, position, entry) =
+                (previous_positions[shard], positions[shard], last_entries.get(shard).copied().flatten());
+            if position == previous && position.is_behind(read_indexes[shard]) {
+                return Ok(entry);
+            }
+            let cache = &routes.shards[shard].last_entry;
+            if let Some((read_index, cached_entry)) = *cache.lock()
+                && position == FeedPosition::after_version(read_index)
+                && entry.is_none_or(|entry| entry == cached_entry)
+            {
+                return Ok(Some(cached_entry));
+            }
+            // The reader may also have passed entries of Raft's own, whose indexes a rollback can give to writes.
+            let passed_index = entry.map_or(read_indexes[shard], |it| it.index.max(previous.get_minimum_index()));
+            let summary = self.fetch_history(routes, shard as ShardId, passed_index, true, deadline).await?;
+            if entry.is_some_and(|it| !summary.contains(it) || summary.history.find_position(passed_index) != it) {
+                return Err(create_expiry_error(LOST_CURSOR_CAUSE));
+            }
+            let last_entry = summary.history.find_position(summary.read_index);
+            *cache.lock() = Some((summary.read_index, last_entry));
+            Ok(Some(last_entry))
+        };
+        cursor.last_entries = try_join_all((0..positions.len()).map(advance_entry)).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! The feed cursors of cluster version 3, which identify each shard's log by a hash.
+
+use futures::future::try_join_all;
+use raftsearch_model::{FeedCursor, FeedHistory, FeedPosition, Result, ShardId};
+use raftsearch_runtime::Instant;
+
+use crate::changes::{MAX_CONCURRENT_CALLS, create_empty_query, create_expiry_error};
+use crate::history::LOST_CURSOR_CAUSE;
+use crate::protocol::{ChangesCall, Request, Response};
+use crate::{CollectionRoutes, Coordinator};
+
+impl Coordinator {
+    /// Checks the hashes that `cursor` had at `previous_positions`, and returns those of the shards' current logs.
+    pub(crate) async fn advance_hashes(
+        &self,
+        routes: &CollectionRoutes,
+        cursor: &FeedCursor,
+        previous_positions: &[FeedPosition],
+        deadline: Instant,
+    ) -> Result<Vec<FeedHistory>> {
+        let read_indexes = &self.get_all_read_indexes(routes, deadline).await?;
+        let advance_hash = |shard: ShardId| async move {
+            let previous = cursor.version_3_hashes.get(shard as usize).copied().unwrap_or_default();
+            let index = previous_positions[shard as usize].get_minimum_index().saturating_add(previous.index_offset);
+            let minimum_index = read_indexes[shard as usize];
+            let query = create_empty_query(FeedPosition::after_version(minimum_index));
+            let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
+            let select = |response| if let Response::ChangesWithHistory(reply) = response { reply } else { None };
+            let reply =
+                self.call_any_replica(routes, shard, Request::ChangesWithHistory(call, index), select, deadline);
+            let (changes, hash, mut next) = reply.await?.map_err(create_expiry_error)?;
+            if index > minimum_index || previous.hash.contradicts(hash) {
+                return Err(create_expiry_error(LOST_CURSOR_CAUSE));
+            }
+            next.index_offset +=
+                changes.next.get_minimum_index() - cursor.positions[shard as usize].get_minimum_index();
+            Ok(next)
+        };
+        let mut hashes = Vec::new();
+        for shards in Vec::from_iter(0..routes.settings.shards).chunks(MAX_CONCURRENT_CALLS) {
+            hashes.extend(try_join_all(shards.iter().copied().map(advance_hash)).await?);
+        }
+        Ok(hashes)
+    }
+}

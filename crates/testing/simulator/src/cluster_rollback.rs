@@ -1,0 +1,120 @@
+//! The return of all disks to a copy, after which log indexes repeat.
+
+use raftsearch_model::{
+    Change, ChangesRequest, DocumentKey, ErrorCode, ExpectedVersion, FeedCursor, FeedStart, Operation, ReindexRequest,
+    SearchRequest, Token, WriteOptions,
+};
+use raftsearch_node::Node;
+use raftsearch_simulation::Host;
+
+use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME};
+use crate::convergence::PROGRESS_TIMEOUT;
+use crate::scenario::choose;
+use crate::workload::Workload;
+
+/// What a client holds after a write to every shard.
+struct Positions {
+    tokens: Vec<(DocumentKey, Token)>,
+    cursor: FeedCursor,
+}
+
+impl Workload<'_> {
+    /// Copies all disks during a write, returns them to that copy after further writes, and writes until the logs are as
+    /// long as before. Checks that exactly the positions from after the copy are refused, also by a reindex's new shards.
+    pub async fn check_cluster_rollback(&self) -> Result<(), String> {
+        let (client, cluster) = (self.client, self.client.cluster);
+        let kept = self.collect_positions().await?;
+        client.wait_until_converged().await?;
+        if cluster.has_damaged_member() {
+            return Ok(());
+        }
+        let copy_disks = async {
+            cluster.sleep_millis(0..=3).await;
+            Vec::from_iter(cluster.list_hosts().iter().map(|host| host.get_disk().create_image()))
+        };
+        let member = cluster.choose_member();
+        let (images, _) = futures::join!(copy_disks, self.write_to_shard(&member, 0));
+        // Without a restart, the lost writes continue leaderships that the copy has.
+        if cluster.sample_event(0.5) {
+            cluster.list_hosts().iter().for_each(Host::kill);
+        }
+        let lost = self.collect_positions().await?;
+        cluster.list_members().iter().zip(&images).for_each(|(member, image)| member.restore_disk(image, true));
+        for (_, token) in &lost.tokens {
+            while self.write_until_acknowledged(&member, token.shard).await?.index < token.index {}
+        }
+        let later = self.collect_positions().await?;
+
+        let expectations = [(kept, true), (lost, false), (later, true)];
+        for (Positions { tokens, cursor }, is_valid) in &expectations {
+            if self.read_cursor(FeedStart::Cursor(cursor.clone())).await?.is_some() != *is_valid {
+                cluster.report_violation("rollback", format!("{cursor:?} has expired: {is_valid}"));
+            }
+            self.check_tokens(tokens, *is_valid).await?;
+        }
+        let settings = client.get_settings();
+        if cluster.sample_event(0.5) && settings.replicas as usize <= cluster.list_members().len() {
+            let request = ReindexRequest { shards: Some(settings.shards % 4 + 1), ..ReindexRequest::default() };
+            client.begin_reindex(&request).await?;
+            client.finish_reindex(&request, PROGRESS_TIMEOUT).await?;
+            for (Positions { tokens, .. }, is_valid) in &expectations {
+                self.check_tokens(tokens, *is_valid).await?;
+            }
+        }
+        metrics::counter!("simulator_cluster_rollbacks_total").increment(1);
+        Ok(())
+    }
+
+    async fn collect_positions(&self) -> Result<Positions, String> {
+        let tokens = self.write_to_every_shard(&self.client.cluster.choose_member()).await?;
+        let tokens = tokens.into_iter().map(|token| (self.find_key(token.shard), token)).collect();
+        Ok(Positions { tokens, cursor: self.read_cursor(FeedStart::Now).await?.ok_or("a new cursor has expired")? })
+    }
+
+    /// Returns the cursor after the page at `start`, unless that has expired.
+    async fn read_cursor(&self, start: FeedStart) -> Result<Option<FeedCursor>, String> {
+        let request = ChangesRequest { start, ..ChangesRequest::default() };
+        self.call_until_decided(|node| async move { Ok(node.read_changes(COLLECTION_NAME, request).await?.cursor) })
+            .await
+    }
+
+    /// Sends one of `tokens` in each kind of request that takes one.
+    async fn check_tokens(&self, tokens: &[(DocumentKey, Token)], is_valid: bool) -> Result<(), String> {
+        let (key, token) = choose(&mut self.client.cluster.get_generator(), tokens);
+        let request = SearchRequest { tokens: vec![token], ..self.create_search() };
+        let search = |node: Node| async move { node.search(COLLECTION_NAME, request).await };
+        let resolve = move |node: Node| async move { node.resolve_tokens(COLLECTION_NAME, vec![token]).await };
+        let change = Change::Put(self.create_content());
+        let operation = Operation { key, change, if_version: Some(ExpectedVersion::Token(token)) };
+        let write = |node: Node| async move {
+            match node.write(COLLECTION_NAME, operation, WriteOptions::default()).await {
+                Err(error) if error.code != ErrorCode::VersionConflict => Err(error),
+                _ => Ok(()),
+            }
+        };
+        let results = [
+            self.call_until_decided(search).await?.is_some(),
+            self.call_until_decided(resolve).await?.is_some(),
+            self.call_until_decided(write).await?.is_some(),
+        ];
+        if results != [is_valid; 3] {
+            let message = format!("search, resolution and write accept {token:?}: {results:?}, expected {is_valid}");
+            self.client.cluster.report_violation("rollback", message);
+        }
+        Ok(())
+    }
+
+    /// Repeats `call` through random nodes until it succeeds, or refuses its position and so yields `None`.
+    async fn call_until_decided<T, F>(&self, call: impl FnOnce(Node) -> F + Clone) -> Result<Option<T>, String>
+    where
+        T: Send + 'static,
+        F: Future<Output = raftsearch_model::Result<T>> + Send + 'static,
+    {
+        let cluster = self.client.cluster;
+        let attempt = async || match cluster.choose_member().call(ADMINISTRATION_TIMEOUT, call.clone()).await {
+            Some(Err(error)) if matches!(error.code, ErrorCode::InvalidToken | ErrorCode::CursorExpired) => Ok(None),
+            result => crate::client::require_success(result).map(Some),
+        };
+        cluster.wait_until(PROGRESS_TIMEOUT, attempt).await
+    }
+}

@@ -1,0 +1,51 @@
+# HISTORY: every position names the leadership that wrote it
+
+## The problem
+
+After all data directories return to a copy, log indexes repeat. Five checks each caught a part of that: a token's epoch in a search, its epoch and the log's length
+in `resolve_tokens`, the epochs of a reindex's lineage, a 24-bit hash in feed cursors, and that hash again as `hashed_tokens`.
+`tests/test_history.py` shows what they missed in release 0.3.0:
+
+| Item | Test |
+|---|---|
+| A search accepted a lost write's token, also after reindexes | `test_search_refuses_only_the_token_of_a_lost_write` |
+| `if_version` matched another write | `test_conditional_write_tells_writes_of_one_version_apart` |
+| An import or re-embedding resumed past lost writes if a reindex followed | `test_hashed_token_is_refused_after_a_return_to_a_copy_and_a_reindex` |
+| An import resumed past rows that `--no-overwrite` had skipped | `test_import_does_not_resume_past_skipped_rows_whose_documents_are_lost` |
+| A delayed re-embedding write revived a document in a restored cluster, whose copy generations start over | `test_delayed_reembedding_write_does_not_revive_a_document_in_a_restored_cluster` |
+| Found while listing all positions: an export with `since` called a changed document unchanged | `test_incremental_export_does_not_take_a_lost_write_for_unchanged` |
+| Likewise: the cursor of deleted versions was never checked | `test_cursor_of_deleted_versions_expires_after_a_return_to_a_copy` |
+
+Feed cursors also went unchecked after 256 elections. That has only a unit test, `only_lost_positions_are_refused_after_thousands_of_elections`.
+
+## The rule
+
+A position is a log index and a 32-bit leadership id. A leadership is a run of consecutive entries. Every leader begins with an entry of Raft's own, which the state
+machine does not see, so a gap in the indexes begins a new one. Its id is a hash of its first entry's index and stamp, which already had the random id and the time of the
+leader's process. Entries thus need no new field, and every replica derives the same history.
+
+`History::contains` accepts a position if the history has exactly that position at its index, in the shard's current epoch. A token of version 3 has the id 0, which is
+the id of the log before the first leadership, so it needs no case of its own. A truncated history yields 0 too, so it refuses old positions instead of passing them.
+
+A reindex stores each old shard's history in the lineage. A frozen shard records no entry, or else a read during the switch could get a token beyond the reported history.
+A split can copy the parent's history into both children, as any other state: they continue its log, so `contains` holds for the parent's tokens.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a token holds the id | A fourth number adds about 7 characters, and both clients of 0.3.0 refuse it. XOR with the collection id adds none | XOR. Stored outputs and forwarded searches keep their types. Old clients keep one token for each collection id and shard, and so now one for each leadership, which is right. Two collections are told apart by 32 bits instead of 64 |
+| What the id names | One id per process would need only its last index, and would not grow with elections | That was the first design, and it is wrong. A live copy can hold a process's uncommitted entries, which were later overwritten while the same process led again. After the return they commit, and vouch for lost writes |
+| Versions that never repeat | A random jump at each election would make even a bare `if_version` safe | Not built: a version has 40 bits within its epoch, and Raft's indexes are consecutive |
+| Where a reindex keeps the histories | In each new shard, which is quadratic if the shard counts are coprime. Or once in the metadata | The metadata, with a bound, since its checkpoint is limited to 32 MiB |
+| Where a conditional write is checked | On the coordinator, with one more round trip. Or during the apply | The apply, so a keyed retry gets its first result |
+| Rows that an import skips | Fetch the shards' positions after each batch, which a rollback can precede. Or a token in the conflict | `error.token`. The import now sends no request besides its batches, where it sent one more for each |
+| Copy generations | Requiring the shard's own generation fails when two clusters reach the same metadata index, and makes clients of 0.3.0 loop | `begin_copy` returns a token, which each bulk request carries |
+| How a feed page is checked | In each call to a replica, as the hashes were. Or once for each shard after the page | After the page, by the leader's history. The loop that fills a page knows nothing of it, and the deleted versions use the same function |
+
+## What stays
+
+- While the cluster version is 3, nodes must store the runs of 0.3.0 and exchange its cursors. `version_3_history.rs` and `version_3_cursors.rs` do that, and check such a cursor
+  once at version 4. Hashed tokens are gone at once, so during an upgrade only the epoch and the log's length check an import or re-embedding.
+- A number in `if_version` can still match another write. The request is the same, byte for byte, as a right one.
+- A lost token beyond the end of the log makes a search time out instead of failing at once, because a replica cannot tell it from its own lag.
