@@ -10,6 +10,15 @@ import time
 
 import pytest
 
+from support.backups import (
+    KEEP_ONLY_NEWEST,
+    back_up,
+    create_tickets,
+    drop_collections,
+    restore_backup,
+    run_refused_restore,
+    write_tickets,
+)
 from support.cluster import Cluster
 from support.disks import MemoryVolume, copy_directory, flip_byte
 from support.proxy import Proxy, ProxyResponse
@@ -25,7 +34,6 @@ from support.system import (
     wait_until,
 )
 
-HELD_AT_VERSION_1 = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}
 UNPRIVILEGED_USER = 65534
 SYNONYMS = {"rules": [{"terms": ["refund", "money back"], "also_finds": []}]}
 
@@ -40,33 +48,18 @@ def create_error(status, code):
     return ProxyResponse(status, json.dumps({"error": {"code": code, "message": "scripted"}}).encode())
 
 
-def write_tickets(cluster, collection, text="refund", count=20, **fields):
-    cluster.write_bulk(collection, [{"id": str(index), "text": text, **fields} for index in range(count)])
-
-
-def create_tickets(cluster, name="tickets", **settings):
-    collection = cluster.create_collection(name, **settings)
-    write_tickets(cluster, collection)
-    return collection
-
-
 def read_contents(cluster, collection):
     return {id: document | {"version": 0} for id, document in cluster.scroll_documents(collection).items()}
 
 
-def back_up(cluster, location, *options, **keywords):
-    run_checked_command("backup", location, "--url", cluster.get_url(), *options, **keywords)
-
-
 def drop_and_restore(cluster, location, *options, **keywords):
-    for name in cluster.read_json("/v1/collections")["collections"]:
-        cluster.send_checked(1, "DELETE", f"/v1/collections/{name}")
-    run_checked_command("restore", location, "--url", cluster.get_url(), *options, **keywords)
+    drop_collections(cluster)
+    restore_backup(cluster, location, *options, **keywords)
 
 
 def check_round_trip(cluster, collection, location):
     expected = read_contents(cluster, collection)
-    back_up(cluster, location, "--keep=1")
+    back_up(cluster, location, *KEEP_ONLY_NEWEST)
     drop_and_restore(cluster, location)
     assert read_contents(cluster, collection) == expected
 
@@ -113,9 +106,9 @@ def test_chunks_of_documents_with_long_field_names_stay_small(cluster, tmp_path)
 
 
 def test_synonym_without_a_word_for_the_new_analyzer_stops_no_restore(tmp_path):
-    with Cluster(1, environment=HELD_AT_VERSION_1) as cluster:
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
         collection = create_tickets(cluster)
-        run_checked_command("upgrade", "--finish", "--url", cluster.get_url())
+        cluster.upgrade_all_nodes()
         rules = [{"terms": ["&amp;", "and"]}, {"terms": ["refund", "<br>", "money back"]}]
         cluster.send_checked(1, "PUT", f"{collection}/synonyms", {"rules": rules})
         check_round_trip(cluster, collection, tmp_path)
@@ -166,21 +159,11 @@ def test_incomplete_restore_does_not_replace_its_backup(cluster, tmp_path):
     with Proxy(cluster.get_port(1), refuse_second_bulk) as proxy:
         assert run_command("restore", tmp_path, "--url", proxy.url, "--concurrency=1").returncode == 1
     create_tickets(cluster, "other")
-    assert run_command("backup", tmp_path, "--url", cluster.get_url(), "--keep=1").returncode == 1
+    assert run_command("backup", tmp_path, "--url", cluster.get_url(), *KEEP_ONLY_NEWEST).returncode == 1
     assert "other" in run_checked_command("list-backups", tmp_path).stdout
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
     assert len(cluster.scroll_documents(collection)) == 20
     check_round_trip(cluster, collection, tmp_path)
-
-
-def run_refused_restore(cluster, location, *options):
-    """Leave an unfinished restore behind."""
-
-    def refuse_bulk(request, forward):
-        return ProxyResponse(403) if "/bulk" in request.path else forward(request)
-
-    with Proxy(cluster.get_port(1), refuse_bulk) as proxy:
-        assert run_command("restore", location, "--url", proxy.url, *options).returncode == 1
 
 
 def test_unfinished_restore_of_one_collection_selects_no_backup_for_others(cluster, tmp_path):
@@ -190,7 +173,9 @@ def test_unfinished_restore_of_one_collection_selects_no_backup_for_others(clust
     back_up(cluster, tmp_path)
     cluster.send_checked(1, "DELETE", dropped)
     run_refused_restore(cluster, tmp_path, "--collection=tickets", "--backup=1")
-    run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+    assert "has not finished" in run_command("restore", tmp_path, "--url", cluster.get_url(), "--merge").stderr
+    cluster.send_checked(1, "DELETE", dropped)
+    restore_backup(cluster, tmp_path, "--merge")
     assert cluster.scroll_documents(other)["0"]["text"] == "new"
 
 
@@ -200,7 +185,7 @@ def test_abandoned_merge_selects_no_backup_for_a_narrower_restore(cluster, tmp_p
     back_up(cluster, tmp_path)
     run_refused_restore(cluster, tmp_path, "--merge")
     write_tickets(cluster, collection, "new", tenant="acme")
-    assert "unfinished restore" in run_command("backup", tmp_path, "--url", cluster.get_url()).stdout
+    back_up(cluster, tmp_path)
     command = ("restore", tmp_path, "--url", cluster.get_url(), "--collection=tickets", "--tenant=acme", "--merge")
     assert "--backup" in run_command(*command).stderr
     assert "--backup" in run_command(*command[:4], "--exclude-tenant=other", "--merge").stderr
@@ -214,7 +199,7 @@ def test_retention_ignores_an_unfinished_restore_to_a_replaced_collection(cluste
     run_refused_restore(cluster, tmp_path, "--collection=tickets", "--as=old")
     cluster.send_checked(1, "DELETE", "/v1/collections/old")
     create_tickets(cluster, "old")
-    options = ("--url", cluster.get_url(), "--keep=1", "--collection=tickets")
+    options = ("--url", cluster.get_url(), *KEEP_ONLY_NEWEST, "--collection=tickets")
     assert "Deleted 1 older" in run_checked_command("backup", tmp_path, *options).stdout
 
 
@@ -227,7 +212,7 @@ def test_retention_spares_the_backup_of_an_unfinished_restore(cluster, tmp_path)
     back_up(cluster, tmp_path, "--keep=1", "--collection=tickets")
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), *options, "--merge")
     assert cluster.scroll_documents("/v1/collections/old")["0"]["text"] == "refund"
-    back_up(cluster, tmp_path, "--keep=1")
+    back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
     assert len(list(tmp_path.glob("manifests/*"))) == 1
 
 
@@ -248,7 +233,7 @@ def test_restore_by_another_user_does_not_stop_retention(cluster):
         options = {"user": UNPRIVILEGED_USER, "binary": f"./{BINARY.name}", "cwd": BINARY.parent}
         back_up(cluster, location, **options)
         drop_and_restore(cluster, location)
-        back_up(cluster, location, "--keep=1", **options)
+        back_up(cluster, location, *KEEP_ONLY_NEWEST, **options)
 
 
 def create_stat_fault(path):
@@ -345,16 +330,16 @@ def test_retention_spares_a_dropped_collection_whose_name_is_reused(cluster, tmp
     back_up(cluster, tmp_path)
     cluster.send_checked(1, "DELETE", collection)
     cluster.create_collection()
-    back_up(cluster, tmp_path, "--keep=1")
+    back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
     run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
-    back_up(cluster, tmp_path, "--keep=1", "--full")
+    back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST, "--full")
     assert sorted(path.name[:6] for path in tmp_path.glob("manifests/*")) == ["000001", "000003"]
 
 
 def test_retention_tells_a_reindexed_restore_from_a_reindexed_new_collection(cluster, tmp_path):
     def reindex_and_back_up():
         run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
-        back_up(cluster, tmp_path, "--keep=1")
+        back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
         return sorted(path.name[:6] for path in tmp_path.glob("manifests/*"))
 
     collection = create_tickets(cluster)
@@ -370,7 +355,7 @@ def test_retention_deletes_the_temporary_object_of_an_interrupted_backup(cluster
     create_tickets(cluster)
     back_up(cluster, tmp_path)
     (temporary := tmp_path / "objects" / f"{'0' * 64}#1").write_text("erased")
-    back_up(cluster, tmp_path, "--keep=1")
+    back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
     assert not temporary.exists()
 
 
@@ -414,13 +399,14 @@ def test_series_under_the_encoded_prefix_hides_no_exclusion(cluster):
 
 
 def test_both_releases_restore_a_backup_of_a_mixed_cluster(tmp_path):
-    first_release = get_release_binary(1)
-    with Cluster(binary=first_release, environment=HELD_AT_VERSION_1) as cluster:
+    last_release = get_release_binary(3)
+    with Cluster(binary=last_release) as cluster:
         collection = cluster.create_collection(shards=6)
-        cluster.write_bulk(collection, [{"id": f"./{index}.md"} for index in range(60)])
+        lines = encode_lines({"id": f"./{index}.md"} for index in range(60))
+        cluster.send_checked(1, "POST", f"{collection}/bulk?allow_dot_segments=true&timeout_ms=30000", lines)
         cluster.replace_binary(3)
         back_up(cluster, tmp_path)
-        drop_and_restore(cluster, tmp_path, binary=first_release)
+        drop_and_restore(cluster, tmp_path, binary=last_release)
         for urls in (cluster.list_urls(), cluster.list_urls()[::-1]):
             cluster.send_checked(1, "DELETE", collection)
             run_checked_command("restore", tmp_path, "--url", ",".join(urls))
@@ -456,7 +442,7 @@ def test_retention_spares_a_dropped_collection_whose_name_another_restore_takes(
         run_command("backup", *arguments).check_returncode()
         cluster.send_checked(1, "DELETE", dropped)
         run_command("restore", *arguments, "--collection=other", "--as=dropped").check_returncode()
-        run_command("backup", *arguments, "--keep=1").check_returncode()
+        run_command("backup", *arguments, *KEEP_ONLY_NEWEST).check_returncode()
         assert run_command("check-backup", tmp_path, "--backup=1").returncode == 0
 
 
@@ -470,7 +456,7 @@ def test_backup_to_another_location_reports_an_unfinished_restore(tmp_path):
         run_checked_command("backup", tmp_path / "first", "--url", cluster.get_url())
         cluster.send_checked(1, "DELETE", collection)
         run_command("restore", tmp_path / "first", "--url", proxy.url)
-        cluster.send_checked(1, "GET", collection)
+        assert cluster.read_json("/v1/restores")["restores"]
         assert run_command("backup", tmp_path / "second", "--url", cluster.get_url()).returncode == 1
         run_checked_command("restore", tmp_path / "first", "--merge", "--url", cluster.get_url())
         run_checked_command("backup", tmp_path / "second", "--url", cluster.get_url())
@@ -492,7 +478,7 @@ def test_interrupted_merge_keeps_and_continues_its_backup(tmp_path, target):
         assert run_command("backup", tmp_path, "--keep=1", "--url", url).returncode == (target == "empty")
         run_checked_command("restore", tmp_path, "--merge", "--url", url)
         assert "1" in cluster.scroll_documents(collection)
-        run_checked_command("backup", tmp_path, "--keep=1", "--url", url)
+        run_checked_command("backup", tmp_path, *KEEP_ONLY_NEWEST, "--url", url)
         assert run_command("check-backup", tmp_path, "--backup=1").returncode == 1
 
 
@@ -519,7 +505,7 @@ def test_restore_succeeds_from_a_full_s3_server(cluster):
     assert len(read_contents(cluster, collection)) == 20
 
 
-def test_restore_clears_a_record_whose_upload_is_stored_late_and_fails(cluster):
+def test_lease_whose_upload_is_stored_late_and_fails_selects_no_backup(cluster):
     collection, delays = create_tickets(cluster), []
 
     def delay_upload(request, forward):
@@ -534,7 +520,7 @@ def test_restore_clears_a_record_whose_upload_is_stored_late_and_fails(cluster):
         back_up(cluster, location, **options)
         delays.append(21)
         drop_and_restore(cluster, location, **options)
-        wait_until(lambda: any("unfinished-restores" in key for key in list(s3.objects)))
+        wait_until(lambda: any("leases" in key for key in list(s3.objects)))
         write_tickets(cluster, collection, count=30)
         back_up(cluster, location, **options)
         cluster.send_checked(1, "DELETE", collection)
@@ -579,7 +565,7 @@ def test_retention_spares_the_tenants_that_a_restore_left_out(cluster, tmp_path,
     back_up(cluster, tmp_path)
     drop_and_restore(cluster, tmp_path, "--collection=tickets", selection)
     for _ in range(2):
-        back_up(cluster, tmp_path, "--keep=1")
+        back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
     assert len(list((tmp_path / "manifests").iterdir())) == 2
     drop_and_restore(cluster, tmp_path, "--backup=1")
     assert cluster.read_json(collection)["document_count"] == 40
@@ -605,9 +591,9 @@ def test_restore_without_a_tenant_finishes_no_restore_of_that_tenant(cluster, tm
     cluster.send_checked(1, "DELETE", collection)
     run_refused_restore(cluster, location, *options)
     command = ("restore", location, "--url", cluster.get_url(), "--merge")
-    output = run_checked_command(*command, "--exclude-tenant=acme").stdout
+    output = run_command(*command, "--exclude-tenant=acme", "--backup=1").stderr
     for target in (location, tmp_path / "second"):
-        assert run_command("backup", target, "--url", cluster.get_url(), "--keep=1").returncode == 1
+        assert run_command("backup", target, "--url", cluster.get_url(), *KEEP_ONLY_NEWEST).returncode == 1
     assert "has not finished" in output
     run_checked_command(*command, *options)
     assert len(cluster.scroll_documents(collection, tenant="acme")) == 20
@@ -622,7 +608,7 @@ def test_retention_spares_a_dropped_collection_whose_successor_has_a_first_epoch
     cluster.create_collection(first_epoch=1)
     if is_reindexed:
         run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url())
-    back_up(cluster, tmp_path, "--keep=1")
+    back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
     assert "holds 20 documents" in run_command("check-backup", tmp_path, "--backup=1").stdout
 
 
@@ -633,7 +619,7 @@ def test_restore_without_a_record_in_the_location_continues_with_its_backup(clus
         back_up(source, tmp_path)
         run_refused_restore(cluster, tmp_path, *options)
         # A read-only location has no record.
-        shutil.rmtree(tmp_path / "unfinished-restores")
+        shutil.rmtree(tmp_path / "leases")
         write_tickets(source, collection, "new")
         back_up(source, tmp_path)
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", *options)
@@ -652,14 +638,14 @@ def test_retention_spares_the_backup_of_an_unfinished_restore_to_another_cluster
         back_up(source, tmp_path, "--keep=1")
         run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", *options)
         assert len(cluster.scroll_documents(f"/v1/collections/{name}")) == 20
-        back_up(source, tmp_path, "--keep=1")
+        back_up(source, tmp_path, *KEEP_ONLY_NEWEST)
     assert len(list(tmp_path.glob("manifests/*"))) == 1
 
 
 @pytest.mark.parametrize("names", [["tickets"], ["articles", "tickets"]], ids=str)
 def test_continued_restore_omits_no_refused_collection(cluster, tmp_path, names):
-    def refuse_creation(request, forward):
-        is_refused = request.method == "PUT" and "/tickets" in request.path
+    def refuse_writes(request, forward):
+        is_refused = request.method != "GET" and "/tickets" in request.path
         return create_error(413, "too_large") if is_refused else forward(request)
 
     collections = [create_tickets(cluster, name) for name in names]
@@ -667,12 +653,11 @@ def test_continued_restore_omits_no_refused_collection(cluster, tmp_path, names)
     for collection in collections:
         cluster.send_checked(1, "DELETE", collection)
     create_tickets(cluster, "other")
-    with Proxy(cluster.get_port(1), refuse_creation) as proxy:
+    with Proxy(cluster.get_port(1), refuse_writes) as proxy:
         assert run_command("restore", tmp_path, "--url", proxy.url).returncode == 1
-    back_up(cluster, tmp_path, "--keep=1")
+    assert "left out" in run_command("backup", tmp_path, "--url", cluster.get_url(), *KEEP_ONLY_NEWEST).stderr
     command = ("restore", tmp_path, "--url", cluster.get_url(), "--merge")
-    assert 'has not created the collections ["tickets"]' in run_command(*command).stderr
-    run_checked_command(*command, "--backup=1")
+    run_checked_command(*command)
     assert len(cluster.scroll_documents(collections[-1])) == 20
     cluster.send_checked(1, "DELETE", collections[-1])
     run_checked_command(*command)
@@ -697,7 +682,7 @@ def test_restore_without_a_record_in_the_location_continues_after_a_backup_has_l
     for collection in collections:
         cluster.send_checked(1, "DELETE", collection)
     run_refused_restore(cluster, tmp_path)
-    shutil.rmtree(tmp_path / "unfinished-restores")
+    shutil.rmtree(tmp_path / "leases")
     assert "left out" in run_command("backup", tmp_path, "--url", cluster.get_url()).stderr
     run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
     assert len(cluster.scroll_documents(collections[1])) == 20

@@ -237,16 +237,14 @@ def test_restore_notices_the_loss_of_its_writes(tmp_path):
         run_checked_command("backup", tmp_path, "--url", url)
         command = ("restore", tmp_path, "--collection=tickets", "--as=copy", "--shards=6", "--replicas=1")
         with Proxy(cluster.get_port(1), recover_after_bulk) as proxy:
-            result = run_command(*command, "--url", proxy.url)
-        assert result.returncode == 1 and "forced recovery" in result.stderr
-        assert "has not finished" in run_command("backup", tmp_path, "--url", url, "--keep=1").stderr
-        run_checked_command(*command, "--url", url, "--merge")
+            run_checked_command(*command, "--url", proxy.url)
+        assert is_recovered
         assert len(cluster.scroll_documents("/v1/collections/copy")) == 100
 
 
 def test_restore_notices_the_loss_of_an_earlier_collection(tmp_path):
-    def recover_before_creation(request, forward):
-        if request.method == "PUT" and "/tickets" in request.path and 3 in cluster.processes:
+    def recover_before_write(request, forward):
+        if request.method != "GET" and "/tickets" in request.path and 3 in cluster.processes:
             cluster.stop_node(3, signal.SIGTERM)
             cluster.force_recovery(1, [3])
         return forward(request)
@@ -254,12 +252,11 @@ def test_restore_notices_the_loss_of_an_earlier_collection(tmp_path):
     with Cluster(1) as source, Cluster() as cluster:
         collection = source.create_collection("articles", shards=6)
         source.write_bulk(collection, [{"id": str(index)} for index in range(100)])
-        source.create_collection()
+        source.write_bulk(source.create_collection(), [{"id": "1"}])
         run_checked_command("backup", tmp_path, "--url", source.get_url())
-        with Proxy(cluster.get_port(1), recover_before_creation) as proxy:
-            result = run_command("restore", tmp_path, "--url", proxy.url)
-        assert result.returncode == 1 and '"articles" may be incomplete' in result.stderr
-        run_checked_command("restore", tmp_path, "--url", cluster.get_url(), "--merge", "--backup=1")
+        with Proxy(cluster.get_port(1), recover_before_write) as proxy:
+            run_checked_command("restore", tmp_path, "--url", proxy.url)
+        assert 3 not in cluster.processes
         assert len(cluster.scroll_documents(collection)) == 100
 
 

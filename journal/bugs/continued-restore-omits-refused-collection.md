@@ -1,4 +1,4 @@
-# A continued restore succeeded without a collection that its first attempt could not create (partly open)
+# A continued restore succeeded without a collection that its first attempt could not create
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -16,3 +16,5 @@ so an abandoned restore would write an old backup over another cluster's documen
 
 **Independent test.** A model that wrote none of the fix saw no refusal of an ordinary restore, and both earlier releases' `backup` and `check-backup`
 accept the location. It found that [commands on the source end the protection](whole-restore-record-is-lost.md).
+
+**Ended by** [the restore job](rule-restore.md). Its tests are in `tests/test_restore_jobs.py`.

@@ -1,4 +1,4 @@
-# A restore to another cluster that starts over leaves a record, which retains its backup (open)
+# A restore to another cluster that starts over leaves a record, which retains its backup
 
 **Found by** a model that tested the fixes of interrupted restores, and wrote none of them.
 
@@ -8,3 +8,5 @@
 because it looks like the record of a running restore to a third cluster.
 
 **Test.** `test_retention_resumes_after_a_restore_to_another_cluster_has_started_over`, an expected failure.
+
+**Ended by** [the restore job](rule-restore.md). Its tests are in `tests/test_restore_jobs.py`.

@@ -1,4 +1,4 @@
-# `--keep` deletes the backup of an unfinished `restore --as` from a read-only location (open)
+# `--keep` deletes the backup of an unfinished `restore --as` from a read-only location
 
 **Found by** a model that tested the fixes of interrupted restores, and wrote none of them.
 
@@ -7,3 +7,5 @@
 **Cause.** Retention reads only the location's records, although the cluster's record names the backup too.
 
 **Test.** `test_retention_spares_the_backup_of_a_read_only_restore_under_another_name`, an expected failure.
+
+**Ended by** [the restore job](rule-restore.md). Its tests are in `tests/test_restore_jobs.py`.

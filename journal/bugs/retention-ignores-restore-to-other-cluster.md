@@ -1,4 +1,4 @@
-# `--keep` deleted the backup of an unfinished restore to another cluster (partly open)
+# `--keep` deleted the backup of an unfinished restore to another cluster
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -18,3 +18,5 @@ of the original name is an expected failure in `test_interrupted_restores.py`.
 **Independent test.** A model that wrote none of the fix continued restores after the source's `--keep 1`, between all pairs of both earlier releases and
 cluster versions 1 to 3. All succeeded. Two records outlived a complete restore, and so kept its backup: that of a command
 [killed during creation](creation-record-outlives-restore.md), and that of a [dropped first attempt](restarted-restore-retains-backup.md).
+
+**Ended by** [the restore job](rule-restore.md). Its tests are in `tests/test_restore_jobs.py`.

@@ -112,6 +112,8 @@ pub enum HealthCode {
     WalGrowing,
     /// Requests fail until the upgrade from a cluster version below 3 has finished.
     UpgradeRequired,
+    /// A restore job is running, or its command has stopped.
+    RestoreUnfinished,
 }
 
 /// One cause of a cluster's status, or of a refusal to stop a node.

@@ -44,7 +44,7 @@ pub struct CollectionRequest {
     /// The recovery epoch in which the shards begin; by default 0. A restore raises it, so that no version is reused.
     #[serde(default)]
     pub first_epoch: u64,
-    /// The restore that creates the collection. A cluster below version 3 does not record it.
+    /// The restore that creates the collection at cluster version 3, which has no restore jobs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<RestoreStatus>,
 }

@@ -2,6 +2,7 @@
 
 use crate::limits::*;
 use crate::reindex::check_positive_counts;
+use crate::restore::{MAX_BACKUP_ID_BYTES, MAX_EXCLUSIONS};
 use crate::validation_options::{check_field_weights, check_search_options};
 use crate::{
     Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
@@ -32,11 +33,6 @@ impl DocumentKey {
             .find(|(_, value)| has_dot_segment(value))
     }
 }
-
-/// Bounds the metadata of an unfinished restore.
-const MAX_EXCLUSIONS: usize = 16_384;
-/// A backup's id is part of a file name.
-const MAX_BACKUP_ID_BYTES: usize = 255;
 
 impl CollectionRequest {
     /// Checks the settings that depend on neither the cluster's size nor the available analyzers.

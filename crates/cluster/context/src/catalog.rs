@@ -196,10 +196,11 @@ impl Catalog {
         self.snapshot.load().find_entry(name)
     }
 
-    /// Like [`Catalog::find_by_name`], but `name` may be an alias.
+    /// Like [`Catalog::find_by_name`], but `name` may be an alias, or the name that a restore job writes to.
     pub fn find_by_name_or_alias(&self, name: &str) -> Option<Arc<CollectionEntry>> {
         let snapshot = self.snapshot.load();
-        snapshot.find_entry(snapshot.state.aliases.get(name).map_or(name, String::as_str))
+        let entry = snapshot.find_entry(snapshot.state.aliases.get(name).map_or(name, String::as_str));
+        entry.or_else(|| snapshot.entries.get(&snapshot.state.find_by_write_name(name)?.first_group).cloned())
     }
 
     /// Returns the local replicas of all collections.

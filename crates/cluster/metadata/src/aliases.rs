@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex};
 
-use crate::reindex::format_hidden_key;
+use crate::job::format_hidden_key;
 use crate::{ClusterState, Collection, Outcome};
 
 impl ClusterState {
@@ -37,6 +37,7 @@ impl ClusterState {
         let target = self.collections.values().find(|collection| Some(collection.id) == id && !collection.is_dropping);
         if base_index < self.alias_indexes.get_index(&alias, self.last_alias_index)
             || self.collections.contains_key(&alias)
+            || self.find_hidden_collection(&alias).is_some()
             || target.is_some() != id.is_some()
         {
             return Outcome::Outdated;

@@ -39,6 +39,7 @@ impl ClusterState {
             Command::BeginDrop(id) => self.drop_alias_target(id, index),
             Command::FinishDrop(id) => self.finish_drop(id, index),
             Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),
+            Command::Restore(command) => return self.apply_restore_command(index, command),
             Command::UpdateSettings { collection, update, base_index } => {
                 return self.update_settings(collection, &update, base_index, index);
             }
@@ -153,6 +154,7 @@ impl ClusterState {
         if base_index < self.last_drop_index
             || self.collections.contains_key(&collection.name)
             || self.aliases.contains_key(&collection.name)
+            || self.find_hidden_collection(&collection.name).is_some()
             || !self.can_place(&collection)
         {
             return Outcome::Outdated;

@@ -136,7 +136,7 @@ pub enum Command {
     },
     /// Adds a generation to [`crate::ClusterState::read_feeds`]. It needs version 3.
     RecordFeedReader(CollectionId),
-    /// Like [`Command::CreateCollection`], for a restore.
+    /// Like [`Command::CreateCollection`], for a restore at version 3.
     BeginRestore {
         /// The planned collection.
         collection: Collection,
@@ -150,6 +150,8 @@ pub enum Command {
     /// Removes the [`crate::ClusterState::alias_moves`] and the results of [`crate::ClusterState::request_log`] through
     /// this log index. It needs version 3.
     ExpireRecords(LogIndex),
+    /// Begins, publishes or cancels a restore job. It needs version 4.
+    Restore(crate::RestoreCommand),
 }
 
 /// The output of a command that was not an error.
@@ -186,6 +188,7 @@ impl Command {
             }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
+            Self::Restore(_) => FormatVersion::V4,
             _ => FormatVersion::V1,
         }
     }

@@ -36,6 +36,7 @@ pub fn plan_collection(
     if state.aliases.contains_key(name) {
         return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{name}\" is the name of an alias")));
     }
+    state.check_name_unreserved(name)?;
     let node_count = state.count_active_nodes();
     let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
     let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);

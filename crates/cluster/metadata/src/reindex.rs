@@ -13,6 +13,7 @@ use raftsearch_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::job::Job;
 use crate::placement::place_shards;
 use crate::{ClusterState, Collection, Outcome, ShardPlacement};
 
@@ -81,6 +82,17 @@ impl Reindex {
     pub fn is_phase_finished(&self) -> bool {
         !self.needs_restart
             && self.shards.iter().all(|shard| shard.as_ref().is_some_and(|it| it.finished_phase == Some(self.phase)))
+    }
+}
+
+impl Job for Reindex {
+    fn list_hidden_generations(&self) -> Vec<CollectionId> {
+        Vec::from_iter((self.phase != Phase::Retiring).then_some(self.target))
+    }
+
+    fn list_expected_epochs(&self, state: &ClusterState) -> Vec<(CollectionId, Vec<u64>)> {
+        let target = state.find_generation(self.target).map(|it| (it.id, vec![it.first_epoch; it.shards.len()]));
+        target.into_iter().chain([(self.source, self.source_epochs.clone())]).collect()
     }
 }
 
@@ -180,11 +192,6 @@ pub fn plan_reindex(
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     Ok(Collection { id, name: source.name.clone(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
-}
-
-/// Returns a key of [`ClusterState::collections`] that is no valid name. Reports of health and recovery show it.
-pub(crate) fn format_hidden_key(generation: &Collection) -> String {
-    format!("{} (generation {:016x})", generation.name, generation.id)
 }
 
 impl ClusterState {
@@ -313,6 +320,8 @@ impl ClusterState {
 
     /// Marks every generation of the collection that has or had the generation `id` as dropping.
     pub(crate) fn begin_drop(&mut self, id: CollectionId) {
+        let current_id = self.find_successor(id).map_or(id, |collection| collection.id);
+        self.cancel_restore_targets(|_, target| target.generation == current_id);
         let Some(name) = self.find_successor(id).map(|collection| collection.name.clone()) else { return };
         self.aliases.retain(|_, target| *target != name);
         self.retain_alias_moves(|_, target| target != name);
@@ -326,15 +335,7 @@ impl ClusterState {
 
     /// A forced recovery loses entries that the other generation's state may depend on.
     pub(crate) fn detect_recovered_reindexes(&mut self) {
-        let has_recovered = |reindex: &&Arc<Reindex>| {
-            let (Some(source), Some(target)) =
-                (self.find_generation(reindex.source), self.find_generation(reindex.target))
-            else {
-                return false;
-            };
-            !source.shards.iter().map(ShardPlacement::get_epoch).eq(reindex.source_epochs.iter().copied())
-                || target.shards.iter().any(|placement| placement.get_epoch() != target.first_epoch)
-        };
+        let has_recovered = |reindex: &&Arc<Reindex>| self.is_job_invalidated(reindex.as_ref());
         let targets = Vec::from_iter(self.reindexes.values().filter(has_recovered).map(|it| it.target));
         targets.into_iter().for_each(|target| self.require_restart(target));
     }
@@ -360,9 +361,9 @@ impl ClusterState {
     }
 
     fn cancel_reindex(&mut self, target: CollectionId) {
-        if self.find_reindex(target).is_some_and(|reindex| reindex.phase != Phase::Retiring) {
+        if let Some(reindex) = self.find_reindex(target).filter(|reindex| reindex.phase != Phase::Retiring).cloned() {
             self.reindexes.retain(|_, reindex| reindex.target != target);
-            self.mark_dropping(|generation| generation.id == target);
+            self.cancel_job(&reindex);
         }
     }
 
@@ -380,8 +381,7 @@ impl ClusterState {
         else {
             return Outcome::Outdated;
         };
-        let last_change_index = self.last_settings_index.max(self.last_drop_index);
-        if base_index < last_change_index || running.is_some_and(|it| !it.needs_restart) || !self.can_place(&target) {
+        if running.is_some_and(|it| !it.needs_restart) {
             return Outcome::Outdated;
         }
         let reindex = Reindex {
@@ -390,19 +390,19 @@ impl ClusterState {
             phase: Phase::Copying { round: index },
             max_documents_per_second,
             shards: vec![None; source.shards.len()],
-            source_epochs: source.shards.iter().map(ShardPlacement::get_epoch).collect(),
+            source_epochs: source.list_epochs(),
             import_indexes: vec![target.first_epoch << EPOCH_SHIFT; target.shards.len()],
             aborted_count: 0,
             needs_restart: false,
             source_histories: BTreeMap::new(),
         };
-        if let Some(failed_target) = running.map(|reindex| reindex.target) {
-            self.cancel_reindex(failed_target);
+        let (name, failed_target) = (target.name.clone(), running.map(|reindex| reindex.target));
+        if !self.begin_job(vec![target], base_index, index) {
+            return Outcome::Outdated;
         }
-        self.reindex_errors.remove(&target.name);
-        self.last_settings_index = index;
-        self.reindexes.insert(target.name.clone(), Arc::new(reindex));
-        self.insert_collection(format_hidden_key(&target), target, index);
+        failed_target.into_iter().for_each(|target| self.cancel_reindex(target));
+        self.reindex_errors.remove(&name);
+        self.reindexes.insert(name, Arc::new(reindex));
         Outcome::Done
     }
 
@@ -460,20 +460,14 @@ impl ClusterState {
     }
 
     fn switch_generations(&mut self, target: CollectionId) {
-        let hidden_key = self.find_generation(target).map(format_hidden_key);
-        let Some(target) = hidden_key.and_then(|key| self.collections.remove(&key)) else { return };
-        let Some(reindex) = self.reindexes.get_mut(&target.name).map(Arc::make_mut) else { return };
+        let Some(name) = self.find_generation(target).map(|target| target.name.clone()) else { return };
+        let Some(mut reindex) = self.reindexes.remove(&name).map(Arc::unwrap_or_clone) else { return };
+        self.publish_job(&reindex);
         reindex.phase = Phase::Retiring;
-        let lineage = Arc::make_mut(self.lineages.entry(target.name.clone()).or_default());
+        let lineage = Arc::make_mut(self.lineages.entry(name.clone()).or_default());
         let (epochs, histories) = (reindex.source_epochs.clone(), std::mem::take(&mut reindex.source_histories));
         lineage.add_ancestor(ReplacedGeneration { id: reindex.source, epochs, histories });
         lineage.import_indexes = reindex.import_indexes.clone();
-        self.replace_generation(target);
-    }
-
-    fn replace_generation(&mut self, target: Arc<Collection>) {
-        if let Some(source) = self.collections.insert(target.name.clone(), target) {
-            self.collections.insert(format_hidden_key(&source), source);
-        }
+        self.reindexes.insert(name, Arc::new(reindex));
     }
 }

@@ -145,6 +145,8 @@ pub struct ClusterState {
     pub first_version_4_group: u64,
     /// The generations whose change feed has ever been read.
     pub read_feeds: BTreeSet<CollectionId>,
+    /// The unfinished restore jobs, by id.
+    pub restore_jobs: BTreeMap<String, Arc<crate::RestoreJob>>,
     /// The restores that created collections, by the collection's name.
     pub restores: BTreeMap<String, raftsearch_model::RestoreStatus>,
     /// The results of the latest client requests below version 4, and the number of forgotten results.

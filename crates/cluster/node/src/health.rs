@@ -165,6 +165,9 @@ impl HealthSnapshot {
         if let Some(cause) = self.upgrade_cause {
             reasons.push(HealthReason { code: HealthCode::UpgradeRequired, message: cause.into() });
         }
+        for job in self.state.list_restore_jobs() {
+            reasons.push(HealthReason { code: HealthCode::RestoreUnfinished, message: job.describe() });
+        }
         let statuses = reasons.iter().map(|reason| match reason.code {
             HealthCode::Halted
             | HealthCode::NoLeader

@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
-use raftsearch_client::model::{CollectionId, ErrorCode, get_epoch};
+use raftsearch_client::model::{CollectionId, ErrorCode, RestoreTargetState, get_epoch};
 
 use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::ShardBackup;
-use crate::repository::{OBJECTS, create_backup_id};
+use crate::repository::create_backup_id;
+use crate::restore::list_jobs;
 use crate::shard_writer::{MAX_EXPORT_ATTEMPTS, Writer};
 use crate::synonyms::export_synonyms;
-use crate::{CollectionBackup, Manifest, Progress, Repository, UnfinishedRestore, get_error_code, list_aliases};
+use crate::{CollectionBackup, Manifest, Progress, Repository, get_error_code, list_aliases};
 
 /// What to back up.
 #[derive(Clone, Debug)]
@@ -31,8 +32,6 @@ pub struct BackupResult {
     pub manifest: Option<Manifest>,
     /// The collections that were left out, because their restore has not finished.
     pub omitted_collections: Vec<String>,
-    /// The unfinished restores from this repository, whose backups must stay.
-    pub unfinished_restores: Vec<UnfinishedRestore>,
 }
 
 /// Adds a backup to `repository`. Each shard is a prefix of its log with every write acknowledged before the call.
@@ -44,23 +43,27 @@ pub async fn create_backup(
 ) -> Result<BackupResult> {
     let ids = repository.list_backups().await?;
     let id = create_backup_id(&ids);
-    let names =
+    // The jobs are read first, so that a collection which is published meanwhile is in one of the two lists.
+    let targets = list_jobs(client).await?.into_iter().flatten().flat_map(|job| job.collections);
+    let mut omitted_collections =
+        Vec::from_iter(targets.filter(|(_, state)| *state == RestoreTargetState::Hidden).map(|(name, _)| name));
+    omitted_collections.retain(|name| options.collections.is_empty() || options.collections.contains(name));
+    let mut names =
         if options.collections.is_empty() { client.list_collections().await? } else { options.collections.clone() };
+    names.retain(|name| !omitted_collections.contains(name));
     // One listing serves all collections, because an alias can move between them.
     let aliases = list_aliases(client).await?;
     ensure!(
-        !names.is_empty() || aliases.is_some(),
+        !names.is_empty() || !omitted_collections.is_empty() || aliases.is_some(),
         "the API key allows no existing collection; name an alias with --collection"
     );
     let bases = find_bases(repository, &ids, &names, options.is_full).await?;
-    let existing_objects = if options.is_full { Vec::new() } else { repository.list_directory(OBJECTS).await? };
+    let existing_objects = if options.is_full { Vec::new() } else { repository.list_objects().await? };
     let existing_objects = existing_objects.into_iter().collect();
     let writer =
         Writer { client, repository, existing_objects, added_bytes: 0.into(), progress, export_lock: ().into() };
-    let (mut collections, mut omitted_collections, mut unfinished_restores) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let mut collections = BTreeMap::new();
     for name in names {
-        // A restore can finish while its collection is read, and can begin just before.
-        let mut restores = repository.read_restores().await?.0;
         let base = bases.get(&name);
         let backup = match back_up_collection(&writer, &name, base.filter(|_| !options.is_full), options.concurrency)
             .await
@@ -72,24 +75,10 @@ pub async fn create_backup(
             }
             result => result.with_context(|| format!("cannot back up collection \"{name}\""))?,
         };
-        restores.extend(repository.read_restores().await?.0);
         let Some(mut backup) = backup else {
-            unfinished_restores.extend(restores.into_iter().filter(|restore| restore.name == name));
             omitted_collections.push(name);
             continue;
         };
-        let (collection_id, document_count) = (backup.get_collection_id(), backup.get_document_count());
-        let mut is_incomplete = false;
-        for restore in restores {
-            if restore.matches_collection(client, &name, Some(collection_id), document_count).await? {
-                is_incomplete |= !restore.had_documents;
-                unfinished_restores.push(restore);
-            }
-        }
-        if is_incomplete {
-            omitted_collections.push(name);
-            continue;
-        }
         let own_aliases = aliases.iter().flatten().filter(|(_, target)| **target == name);
         backup.aliases = own_aliases.map(|(alias, _)| alias.clone()).collect();
         if let Some(base) = base {
@@ -103,29 +92,12 @@ pub async fn create_backup(
         }
         collections.insert(name, backup);
     }
-    // A restore to another cluster or under another name can need a backup of these collections.
-    for restore in repository.read_restores().await?.0 {
-        let source_id = restore.source.as_ref().map(|(_, token)| token.issuer);
-        if collections.values().any(|backup| Some(backup.get_collection_id()) == source_id)
-            || restore.is_from_cluster(client).await
-        {
-            unfinished_restores.push(restore);
-        } else if !collections.contains_key(&restore.name) && !omitted_collections.contains(&restore.name) {
-            let may_continue = match client.get_collection(&restore.name).await {
-                Ok(info) => {
-                    restore.matches_collection(client, &restore.name, None, info.document_count).await.unwrap_or(true)
-                }
-                Err(error) => error.get_code() != Some(ErrorCode::CollectionNotFound),
-            };
-            unfinished_restores.extend(may_continue.then_some(restore));
-        }
-    }
     if collections.is_empty() && !omitted_collections.is_empty() {
-        return Ok(BackupResult { manifest: None, omitted_collections, unfinished_restores });
+        return Ok(BackupResult { manifest: None, omitted_collections });
     }
     let manifest = Manifest { id, added_bytes: writer.added_bytes.into_inner(), collections };
-    repository.write_manifest(&manifest).await?;
-    Ok(BackupResult { manifest: Some(manifest), omitted_collections, unfinished_restores })
+    repository.add_manifest(&manifest).await?;
+    Ok(BackupResult { manifest: Some(manifest), omitted_collections })
 }
 
 /// Returns whether the collection of `backup` is that of `earlier`, or can have replaced it by a reindex or a restore.

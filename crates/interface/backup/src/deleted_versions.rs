@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result};
 use raftsearch_client::Client;
-use raftsearch_client::model::{DocumentKey, ErrorCode, ExportedVersion};
+use raftsearch_client::model::{DocumentKey, ExportedVersion};
 
 use crate::chunk::{compress_lines, decompress_lines};
 use crate::manifest::{ObjectReference, ShardBackup};
+use crate::restore::TenantFilter;
 use crate::shard_writer::Writer;
-use crate::{CollectionBackup, Repository, RestoreOptions, call_if_supported, run_blocking};
+use crate::{CollectionBackup, Repository, call_if_supported, run_blocking};
 
 /// An object is closed at this size before compression.
 const OBJECT_BYTES: usize = 8 << 20;
@@ -21,7 +22,7 @@ pub(crate) async fn back_up_deleted_versions(
     let read_page = async |cursor: Option<String>| {
         let export = async |node: &Client| node.open_collection(name).export_deleted_versions(cursor.clone()).await;
         // A node of an earlier release lacks the route, and the others refuse it before cluster version 3.
-        call_if_supported(writer.client, name, &[ErrorCode::NotFound, ErrorCode::InvalidRequest], export).await
+        call_if_supported(writer.client, export).await
     };
     let Some(mut page) = read_page(None).await? else { return Ok(Vec::new()) };
     let (mut objects, mut lines) = (Vec::new(), Vec::new());
@@ -58,13 +59,13 @@ pub(crate) async fn restore_deleted_versions(
     name: &str,
     repository: &Repository,
     backup: &CollectionBackup,
-    options: &RestoreOptions,
+    filter: &TenantFilter,
 ) -> Result<()> {
-    let excluded_digests = options.excluded_tenants.list_digests();
+    let excluded_digests = filter.excluded_tenants.list_digests();
     for object in &backup.deleted_versions {
         let mut versions = read_deleted_versions(repository, object).await?;
         versions.retain(|version| {
-            version.may_belong_to(options.tenant.as_deref())
+            version.may_belong_to(filter.tenant.as_deref())
                 && version.tenant_digest.is_none_or(|digest| !excluded_digests.contains(&digest))
         });
         client.open_collection(name).import_deleted_versions(&versions).await?;

@@ -28,7 +28,7 @@ impl ExcludedTenants {
     }
 
     /// Returns the [`raftsearch_client::model::compute_tenant_digest`] of each tenant.
-    pub(crate) fn list_digests(&self) -> HashSet<u64> {
+    pub(crate) fn list_digests(&self) -> BTreeSet<u64> {
         self.0.iter().filter_map(|checksum| u64::from_str_radix(checksum.get(..16)?, 16).ok()).collect()
     }
 
@@ -41,15 +41,15 @@ impl ExcludedTenants {
 impl Repository {
     /// Makes every later restore leave out `tenant`, from all collections and backups.
     pub async fn exclude_tenant(&self, tenant: &str) -> Result<()> {
-        Ok(self.store.put(&get_exclusion_path(tenant), Vec::new().into()).await.map(drop)?)
+        self.write_file(&get_exclusion_path(tenant), Vec::new()).await
     }
 
     /// Undoes [`Repository::exclude_tenant`]. Returns whether `tenant` was excluded.
     pub async fn include_tenant(&self, tenant: &str) -> Result<bool> {
-        let mut was_excluded = false;
+        let (path, mut was_excluded) = (get_exclusion_path(tenant), false);
         for series in self.iterate_series() {
             if series.list_directory(EXCLUSIONS).await?.contains(&compute_checksum(tenant.as_bytes())) {
-                series.store.delete(&get_exclusion_path(tenant)).await?;
+                series.retry_request(|| series.store.delete(&path)).await?;
                 was_excluded = true;
             }
         }

@@ -9,8 +9,8 @@
 //! manifests/<id>.json       one backup
 //! objects/<SHA-256>         gzipped JSON Lines of documents or deleted versions, sorted fingerprints, or synonyms
 //! excluded-tenants/<SHA-256> a tenant that restores leave out
-//! unfinished-restores/<SHA-256> a collection that a restore is filling
-//! unfinished-restores/backup-<id> a backup whose restore has not created every collection
+//! surplus.json              when retention first found each backup surplus
+//! leases/<id>               when a restore last used a backup
 //! lock                      held by the running backup
 //! ```
 //!
@@ -32,14 +32,14 @@ mod manifest;
 mod read;
 mod repository;
 mod restore;
+mod retention;
+mod retry;
 mod shard_writer;
 mod synonyms;
-mod unfinished;
-mod whole_restores;
 
 use std::collections::BTreeMap;
 
-use raftsearch_client::model::ErrorCode;
+use raftsearch_client::model::{CollectionInfo, ErrorCode};
 use raftsearch_client::{Client, ClientError};
 
 pub use create::{BackupOptions, BackupResult, create_backup};
@@ -47,8 +47,8 @@ pub use exclusions::ExcludedTenants;
 pub use manifest::{CollectionBackup, Manifest};
 pub use read::check_backup;
 pub use repository::Repository;
-pub use restore::{RestoreOptions, RestoreResult, confirm_writes, restore_aliases, restore_collection};
-pub use unfinished::UnfinishedRestore;
+pub use restore::{RestoreOptions, RestoreResult, RestoredCollection, restore_backup};
+pub use retention::RetentionResult;
 
 /// Receives the number of documents that have just been processed.
 pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);
@@ -68,16 +68,22 @@ async fn list_aliases(client: &Client) -> anyhow::Result<Option<BTreeMap<String,
     }
 }
 
+/// Returns `None` if no collection or alias has the name `name`.
+async fn find_collection(client: &Client, name: &str) -> anyhow::Result<Option<CollectionInfo>> {
+    match client.get_collection(name).await {
+        Err(error) if error.get_code() == Some(ErrorCode::CollectionNotFound) => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
 fn get_error_code(error: &anyhow::Error) -> Option<ErrorCode> {
     error.downcast_ref::<raftsearch_client::ClientError>()?.get_code()
 }
 
-/// Returns the result of `call` on any node, or `None` if the cluster's version lacks it. One of `unsupported_codes` shows
-/// that only on a node that serves the collection `name`: the cluster may have refused another for its old release.
+/// Returns the result of `call` on any node, or `None` if the cluster's version lacks it. A refusal shows that only on
+/// a node that serves requests: the cluster may have refused another for its old release.
 async fn call_if_supported<T>(
     client: &Client,
-    name: &str,
-    unsupported_codes: &[ErrorCode],
     call: impl AsyncFn(&Client) -> Result<T, ClientError>,
 ) -> Result<Option<T>, ClientError> {
     // `client` comes first, because it avoids the nodes that have not responded.
@@ -87,9 +93,9 @@ async fn call_if_supported<T>(
         }
     }
     let call_member = async |node: &Client| {
-        node.get_collection(name).await?;
+        node.list_collections().await?;
         match call(node).await {
-            Err(error) if error.get_code().is_some_and(|code| unsupported_codes.contains(&code)) => Ok(None),
+            Err(error) if matches!(error.get_code(), Some(ErrorCode::NotFound | ErrorCode::InvalidRequest)) => Ok(None),
             result => result.map(Some),
         }
     };

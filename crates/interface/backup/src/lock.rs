@@ -1,13 +1,14 @@
 //! Lets one process at a time add or delete the backups of a repository.
 //!
 //! A directory has a file lock. S3 has an object that its holder keeps rewriting, and that another process takes over
-//! once it stays unchanged. So the holder checks it again before it writes a manifest or deletes anything.
+//! once it stays unchanged. Every put of that object is conditional on the content that its sender has read, so a delayed
+//! put cannot take the lock back. A process that finds its own id there has therefore held the lock without a gap.
 
 use std::fs::{File, TryLockError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use object_store::ObjectStoreExt;
+use object_store::{Error, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 
 use crate::Repository;
 
@@ -15,7 +16,13 @@ const LOCK_NAME: &str = "lock";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// The intervals without a renewal after which a holder counts as ended.
 const TAKEOVER_INTERVAL_COUNT: u32 = 12;
+/// A put's condition can also fail because a delayed put of the same process has just been stored.
+const MAX_PUT_ATTEMPTS: u32 = 5;
 const CONFLICT_MESSAGE: &str = "another backup is running in this location";
+const TAKEOVER_MESSAGE: &str = "another backup has taken over the lock of this location";
+
+/// The random id of the process that holds the lock and a number that each renewal changes, or `None` for a free lock.
+type Holder = Option<(u64, u64)>;
 
 impl Repository {
     /// Runs `task` under the repository's lock.
@@ -29,44 +36,75 @@ impl Repository {
                 Err(error) => Err(error).with_context(|| format!("cannot lock {}", path.display())),
             };
         }
-        if let Some(holder) = self.read_lock().await?.flatten() {
-            for _ in 0..TAKEOVER_INTERVAL_COUNT {
+        self.acquire_lock().await?;
+        let renew_periodically = async {
+            loop {
                 tokio::time::sleep(RENEWAL_INTERVAL).await;
-                ensure!(self.read_lock().await?.flatten() == Some(holder), CONFLICT_MESSAGE);
+                // `task` notices a takeover itself, and is not cancelled, because it may have to delete its manifest.
+                self.retry_request(|| self.renew_lock()).await.ok();
             }
-        }
-        self.write_lock(Some((self.lock_owner, 0))).await?;
-        let renew_lock = async {
-            for renewal_count in 1.. {
-                tokio::time::sleep(RENEWAL_INTERVAL).await;
-                self.check_lock().await?;
-                self.write_lock(Some((self.lock_owner, renewal_count))).await?;
-            }
-            unreachable!("the range has no end")
         };
-        let result = tokio::select! { result = task => result, result = renew_lock => result };
+        let result = tokio::select! { result = task => result, result = renew_periodically => result };
         // A lock that stays behind only delays the next backup.
-        if self.check_lock().await.is_ok() {
-            self.write_lock(None).await.ok();
-        }
+        self.replace_holder(|holder| self.is_own(holder), None).await.ok();
         result
     }
 
-    /// Fails if another process has taken the lock over.
-    pub(crate) async fn check_lock(&self) -> Result<()> {
-        let is_own = |holder: Option<(u64, u64)>| holder.is_some_and(|(owner, _)| owner == self.lock_owner);
-        let is_held = self.directory.is_some() || self.read_lock().await?.is_none_or(is_own);
-        ensure!(is_held, "another backup has taken over the lock of this location");
+    /// Fails if another process has taken the lock over since this one acquired it. After a success, none does for a
+    /// minute. The caller retries a failed request.
+    pub(crate) async fn renew_lock(&self) -> Result<()> {
+        let is_held =
+            self.directory.is_some() || self.replace_holder(|holder| self.is_own(holder), self.create_holder()).await?;
+        ensure!(is_held, TAKEOVER_MESSAGE);
         Ok(())
     }
 
-    /// Returns what a backup last wrote: its random id and its count of renewals, or `None` after its end.
-    async fn read_lock(&self) -> Result<Option<Option<(u64, u64)>>> {
-        let content = self.read_file(&LOCK_NAME.into()).await?;
-        Ok(content.and_then(|content| serde_json::from_slice(&content).ok()))
+    async fn acquire_lock(&self) -> Result<()> {
+        let (first_holder, _) = self.retry_request(|| self.read_lock()).await?;
+        for _ in 0..first_holder.map_or(0, |_| TAKEOVER_INTERVAL_COUNT) {
+            tokio::time::sleep(RENEWAL_INTERVAL).await;
+            ensure!(self.retry_request(|| self.read_lock()).await?.0 == first_holder, CONFLICT_MESSAGE);
+        }
+        let is_expected = |holder| holder == first_holder || self.is_own(holder);
+        ensure!(self.retry_request(|| self.replace_holder(is_expected, self.create_holder())).await?, CONFLICT_MESSAGE);
+        Ok(())
     }
 
-    async fn write_lock(&self, holder: Option<(u64, u64)>) -> Result<()> {
-        Ok(self.store.put(&LOCK_NAME.into(), serde_json::to_vec(&holder)?.into()).await.map(drop)?)
+    fn is_own(&self, holder: Holder) -> bool {
+        holder.is_some_and(|(owner, _)| owner == self.lock_owner)
+    }
+
+    fn create_holder(&self) -> Holder {
+        Some((self.lock_owner, rand::random()))
+    }
+
+    /// Atomically replaces a holder that `is_expected`. Returns `false` if the lock has another one.
+    async fn replace_holder(&self, is_expected: impl Fn(Holder) -> bool, new_holder: Holder) -> Result<bool> {
+        let _guard = self.lock_update_mutex.lock().await;
+        let (path, content) = (LOCK_NAME.into(), PutPayload::from(serde_json::to_vec(&new_holder)?));
+        for _ in 0..MAX_PUT_ATTEMPTS {
+            let (holder, condition) = self.read_lock().await?;
+            if !is_expected(holder) {
+                return Ok(false);
+            }
+            match self.store.put_opts(&path, content.clone(), condition.into()).await {
+                Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => continue,
+                // The operator has set `AWS_CONDITIONAL_PUT=disabled`.
+                Err(Error::NotImplemented { .. }) => self.store.put(&path, content).await?,
+                result => result.context("cannot write the lock of this location with a conditional put")?,
+            };
+            return Ok(true);
+        }
+        bail!("the S3 server refused {MAX_PUT_ATTEMPTS} conditional puts of the lock, although each named its ETag")
+    }
+
+    /// Returns the holder, and the mode of a put that succeeds only while the lock is unchanged.
+    async fn read_lock(&self) -> Result<(Holder, PutMode)> {
+        let object = match self.store.get(&LOCK_NAME.into()).await {
+            Err(Error::NotFound { .. }) => return Ok((None, PutMode::Create)),
+            result => result?,
+        };
+        let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
+        Ok((serde_json::from_slice(&object.bytes().await?).unwrap_or(None), PutMode::Update(version)))
     }
 }

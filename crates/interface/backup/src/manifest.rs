@@ -83,7 +83,7 @@ impl CollectionBackup {
         self.iter_objects().map(|object| object.byte_count).sum()
     }
 
-    fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
+    pub(crate) fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
         self.shards.iter().flat_map(ShardBackup::iter_objects).chain(&self.synonyms).chain(&self.deleted_versions)
     }
 }
@@ -111,17 +111,7 @@ impl Manifest {
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
         let backup = serde_json::value::to_raw_value(self)?;
         let checksum = compute_checksum(backup.get().as_bytes());
-        // A cluster at version 1 can return to the first release, whose command must then read the location.
-        let is_version_1 =
-            |backup: &CollectionBackup| backup.settings.analyzer_version == 1 && backup.synonyms.is_none();
-        let format_version = if self.collections.values().any(|backup| !backup.deleted_versions.is_empty()) {
-            FORMAT_VERSION
-        } else if self.collections.values().all(is_version_1) {
-            1
-        } else {
-            2
-        };
-        Ok(serde_json::to_vec(&ManifestFile { format_version, checksum, backup })?)
+        Ok(serde_json::to_vec(&ManifestFile { format_version: FORMAT_VERSION, checksum, backup })?)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {

@@ -46,15 +46,22 @@ pub(crate) async fn read_collection(
     counts.buffer_unordered(concurrency).try_fold(0, async |total, count| Ok(total + count)).await
 }
 
-/// Returns whether a chunk of `collection` has a document of `tenant`, live or not.
+/// Returns whether `collection` has a live document of `tenant`.
 pub(crate) async fn stores_tenant(
     repository: &Repository,
     collection: &CollectionBackup,
     tenant: &str,
 ) -> Result<bool> {
-    for chunk in collection.shards.iter().flat_map(|shard| &shard.chunks) {
-        if read_chunk(repository, chunk).await?.iter().any(|document| document.key.tenant == tenant) {
-            return Ok(true);
+    for shard in &collection.shards {
+        let content = repository.read_object(&shard.fingerprints).await?;
+        let fingerprints: &[Fingerprint] = content.as_chunks().0;
+        let is_match = |document: &Document| {
+            document.key.tenant == tenant && fingerprints.binary_search(&get_fingerprint(document)).is_ok()
+        };
+        for chunk in &shard.chunks {
+            if read_chunk(repository, chunk).await?.iter().any(is_match) {
+                return Ok(true);
+            }
         }
     }
     Ok(false)

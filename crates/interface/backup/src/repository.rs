@@ -1,6 +1,6 @@
 //! The directory or S3 prefix that holds backups.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,13 +13,13 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 
+use crate::Manifest;
 use crate::manifest::ObjectReference;
-use crate::{Manifest, UnfinishedRestore};
 
 const MANIFESTS: &str = "manifests";
-pub(crate) const OBJECTS: &str = "objects";
+const OBJECTS: &str = "objects";
 const MANIFEST_SUFFIX: &str = ".json";
 /// `LocalFileSystem` writes a file as `NAME#N` before it renames it.
 const TEMPORARY_MARK: char = '#';
@@ -28,10 +28,10 @@ const CHECKSUM_LENGTH: usize = 64;
 const S3_REQUEST_TIMEOUT: &str = "30m";
 /// The time after a request's first attempt within which it is retried.
 const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(3600);
-/// The same for a file that a command can do without. A full server fails uploads with a status that is retried.
-const S3_OPTIONAL_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
-/// Short, so that the lock is renewed soon after an outage.
-const S3_MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The same for the first listing, so that a wrong endpoint fails soon.
+const S3_INITIAL_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The number of objects that S3 deletes with one request.
+const MAX_DELETION_BATCH: usize = 1000;
 
 /// Returns the SHA-256 of `bytes` in hexadecimal.
 pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
@@ -41,25 +41,27 @@ pub(crate) fn compute_checksum(bytes: &[u8]) -> String {
 /// The place of a series of backups. Backups are added and deleted only within [`Repository::run_exclusively`].
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
-    /// `store` with [`S3_OPTIONAL_RETRY_TIMEOUT`].
-    pub(crate) short_retry_store: Arc<dyn ObjectStore>,
+    pub(crate) retry_timeout: Duration,
     location: String,
     /// Absent for S3.
     pub(crate) directory: Option<PathBuf>,
     /// The other spelling of an S3 prefix, whose exclusions count too.
     pub(crate) other_series: Option<Box<Self>>,
     pub(crate) lock_owner: u64,
+    /// Keeps the conditional puts of this process from failing each other.
+    pub(crate) lock_update_mutex: tokio::sync::Mutex<()>,
 }
 
 impl Repository {
     fn new(store: Arc<dyn ObjectStore>, location: &str, directory: Option<PathBuf>) -> Self {
         Self {
-            short_retry_store: store.clone(),
             store,
+            retry_timeout: S3_RETRY_TIMEOUT,
             location: location.to_owned(),
             directory,
             other_series: None,
             lock_owner: rand::random(),
+            lock_update_mutex: ().into(),
         }
     }
 
@@ -89,14 +91,15 @@ impl Repository {
         let timeout = std::env::var("AWS_TIMEOUT").unwrap_or_else(|_| S3_REQUEST_TIMEOUT.to_owned());
         let builder = AmazonS3Builder::from_env()
             .with_bucket_name(bucket)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout);
-        let open_prefix = |prefix: &Path, retry: RetryConfig| -> Result<Self> {
-            let store = PrefixStore::new(builder.clone().with_retry(retry).build()?, prefix.clone());
-            Ok(Self::new(Arc::new(store), location, None))
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let open_prefix = |prefix: &Path| -> Result<Self> {
+            Ok(Self::new(Arc::new(PrefixStore::new(builder.clone().build()?, prefix.clone())), location, None))
         };
-        // The first requests have few retries, so that a wrong endpoint fails soon.
-        let has_backups =
-            async |prefix| anyhow::Ok(!open_prefix(prefix, RetryConfig::default())?.list_backups().await?.is_empty());
+        let has_backups = async |prefix| {
+            let series = Self { retry_timeout: S3_INITIAL_RETRY_TIMEOUT, ..open_prefix(prefix)? };
+            anyhow::Ok(!series.list_backups().await?.is_empty())
+        };
         // Format version 1 percent-encoded the prefix. A series that it began continues there.
         let (encoded, literal) = (Path::from(prefix), Path::parse(prefix));
         let is_encoded = has_backups(&encoded).await?;
@@ -105,12 +108,8 @@ impl Repository {
             Err(_) if is_encoded => (encoded.clone(), encoded.clone()),
             ref literal => (literal.as_ref().map_err(|error| anyhow::anyhow!("{error}"))?.clone(), encoded.clone()),
         };
-        let backoff = BackoffConfig { max_backoff: S3_MAX_BACKOFF, ..BackoffConfig::default() };
-        let retry = RetryConfig { retry_timeout: S3_RETRY_TIMEOUT, max_retries: usize::MAX, backoff };
-        let other_series = (other_prefix != prefix).then(|| open_prefix(&other_prefix, retry.clone())).transpose()?;
-        let short_retry = RetryConfig { retry_timeout: S3_OPTIONAL_RETRY_TIMEOUT, ..retry.clone() };
-        let short_retry_store = open_prefix(&prefix, short_retry)?.store;
-        Ok(Self { short_retry_store, other_series: other_series.map(Box::new), ..open_prefix(&prefix, retry)? })
+        let other_series = (other_prefix != prefix).then(|| open_prefix(&other_prefix)).transpose()?;
+        Ok(Self { other_series: other_series.map(Box::new), ..open_prefix(&prefix)? })
     }
 
     /// Returns the ids of the backups, oldest first.
@@ -145,62 +144,48 @@ impl Repository {
 
     /// Returns the backup `id`.
     pub async fn read_manifest(&self, id: &str) -> Result<Manifest> {
-        let read = async { Manifest::decode(&self.store.get(&get_manifest_path(id)).await?.bytes().await?) };
+        let read = async { Manifest::decode(&self.read_file(&get_manifest_path(id)).await?.context("it is missing")?) };
         read.await.with_context(|| format!("cannot read the manifest of backup {id}"))
     }
 
-    /// Removes each collection of `newest` from all but the newest `kept_count` backups that hold it. Then deletes the
-    /// backups that hold nothing and the objects that no backup needs. It spares the backups that `restores` need to
-    /// continue. Returns how many backups it deleted.
-    pub async fn delete_old_backups(
-        &self,
-        newest: &Manifest,
-        kept_count: usize,
-        restores: &[UnfinishedRestore],
-    ) -> Result<usize> {
-        let mut unused_names = BTreeSet::from_iter(self.list_directory(OBJECTS).await?);
-        unused_names.retain(|name| name.len() == CHECKSUM_LENGTH && name.bytes().all(|byte| byte.is_ascii_hexdigit()));
-        let mut backup_counts: HashMap<&String, usize> = newest.collections.keys().map(|name| (name, 0)).collect();
-        let (mut reduced_manifests, mut empty_paths) = (Vec::new(), Vec::new());
-        for (age, id) in self.list_backups().await?.iter().rev().enumerate() {
-            let mut manifest = self.read_manifest(id).await?;
-            let collection_count = manifest.collections.len();
-            manifest.collections.retain(|name, _| {
-                backup_counts.get_mut(name).is_none_or(|count| {
-                    *count += 1;
-                    *count <= kept_count
-                        || Some(id) < newest.collections[name].first_backup.as_ref()
-                        || restores.iter().any(|restore| restore.backup == *id)
-                })
-            });
-            manifest.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
-            if manifest.collections.is_empty() && age > 0 {
-                empty_paths.push(get_manifest_path(id));
-            } else if manifest.collections.len() < collection_count {
-                reduced_manifests.push(manifest);
-            }
-        }
-        for manifest in &reduced_manifests {
+    /// Adds the manifest of a new backup. Fails if another process took the lock over before it was stored, because
+    /// the retention of that process may have deleted its objects.
+    pub(crate) async fn add_manifest(&self, manifest: &Manifest) -> Result<()> {
+        let add = async {
             self.write_manifest(manifest).await?;
+            self.retry_request(|| self.renew_lock()).await
+        };
+        let result = add.await;
+        if result.is_err() {
+            self.store.delete(&get_manifest_path(&manifest.id)).await.ok();
         }
-        let deleted_count = empty_paths.len();
-        self.delete_paths(empty_paths).await?;
-        // These files are empty, and their directory belongs to the user who ran the first restore.
-        self.delete_paths(self.read_restores().await?.1).await.ok();
-        self.delete_temporary_files()?;
-        self.delete_paths(unused_names.iter().map(|name| get_object_path(name)).collect()).await?;
-        Ok(deleted_count)
+        result
     }
 
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        self.check_lock().await?;
-        self.store.put(&get_manifest_path(&manifest.id), manifest.encode()?.into()).await?;
-        Ok(())
+        let (path, content) = (get_manifest_path(&manifest.id), PutPayload::from(manifest.encode()?));
+        self.retry_under_lock(|| self.store.put(&path, content.clone())).await.map(drop)
     }
 
     pub(crate) async fn write_object(&self, name: &str, content: Vec<u8>) -> Result<()> {
-        self.store.put(&get_object_path(name), content.into()).await?;
-        Ok(())
+        self.write_file(&get_object_path(name), content).await
+    }
+
+    pub(crate) async fn write_file(&self, path: &Path, content: Vec<u8>) -> Result<()> {
+        let content = PutPayload::from(content);
+        self.retry_request(|| self.store.put(path, content.clone())).await.map(drop)
+    }
+
+    /// Like [`Repository::retry_request`], but renews the lock before each attempt.
+    async fn retry_under_lock<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        send_request: impl Fn() -> F,
+    ) -> Result<T> {
+        let attempt = || async {
+            self.renew_lock().await?;
+            anyhow::Ok(send_request().await?)
+        };
+        self.retry_request(attempt).await
     }
 
     /// Returns the verified content of `object`.
@@ -219,10 +204,20 @@ impl Repository {
     }
 
     pub(crate) async fn read_file(&self, path: &Path) -> Result<Option<Bytes>> {
-        match self.store.get(path).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result?.bytes().await?)),
-        }
+        let read = || async {
+            match self.store.get(path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result?.bytes().await.map(Some),
+            }
+        };
+        self.retry_request(read).await
+    }
+
+    /// Returns the names of the objects.
+    pub(crate) async fn list_objects(&self) -> Result<Vec<String>> {
+        let mut names = self.list_directory(OBJECTS).await?;
+        names.retain(|name| name.len() == CHECKSUM_LENGTH && name.bytes().all(|byte| byte.is_ascii_hexdigit()));
+        Ok(names)
     }
 
     /// Returns the names of the complete files in the directory `name`.
@@ -232,13 +227,14 @@ impl Repository {
             let names = list_local_files(&directory.join(name))?;
             return Ok(names.into_iter().filter(|name| !name.contains(TEMPORARY_MARK)).collect());
         }
-        let listing = self.store.list_with_delimiter(Some(&name.into())).await;
+        let prefix = name.into();
+        let listing = self.retry_request(|| self.store.list_with_delimiter(Some(&prefix))).await;
         let objects = listing.with_context(|| format!("cannot list {}", self.location))?.objects;
         Ok(objects.iter().filter_map(|object| Some(object.location.filename()?.to_owned())).collect())
     }
 
     /// Deletes the objects that interrupted backups were writing.
-    fn delete_temporary_files(&self) -> Result<()> {
+    pub(crate) fn delete_temporary_files(&self) -> Result<()> {
         let Some(directory) = self.directory.as_ref().map(|directory| directory.join(OBJECTS)) else { return Ok(()) };
         for name in
             list_local_files(&directory)?.iter().filter(|name| name.find(TEMPORARY_MARK) == Some(CHECKSUM_LENGTH))
@@ -248,9 +244,17 @@ impl Repository {
         Ok(())
     }
 
-    async fn delete_paths(&self, paths: Vec<Path>) -> Result<()> {
-        self.check_lock().await?;
-        Ok(self.store.delete_stream(stream::iter(paths).map(Ok).boxed()).try_for_each(async |_| Ok(())).await?)
+    /// Deletes those of `paths` that exist.
+    pub(crate) async fn delete_paths(&self, paths: Vec<Path>) -> Result<()> {
+        let ignore_missing = |result| match result {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error),
+        };
+        for batch in paths.chunks(MAX_DELETION_BATCH) {
+            let delete = || self.store.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
+            self.retry_under_lock(|| delete().map(ignore_missing).try_collect::<()>()).await?;
+        }
+        Ok(())
     }
 }
 
@@ -274,10 +278,10 @@ fn parse_sequence_number(id: &str) -> Option<u32> {
     id.split_once('-')?.0.parse().ok()
 }
 
-fn get_manifest_path(id: &str) -> Path {
+pub(crate) fn get_manifest_path(id: &str) -> Path {
     Path::from_iter([MANIFESTS, &format!("{id}{MANIFEST_SUFFIX}")])
 }
 
-fn get_object_path(name: &str) -> Path {
+pub(crate) fn get_object_path(name: &str) -> Path {
     Path::from_iter([OBJECTS, name])
 }

@@ -7,12 +7,13 @@ use raftsearch_client::model::{ErrorCode, SynonymRule, SynonymSet, TenantSynonym
 use raftsearch_textquery::SynonymMap;
 
 use crate::chunk::EncodedObject;
-use crate::{CollectionBackup, Repository, RestoreOptions, call_if_supported};
+use crate::restore::TenantFilter;
+use crate::{CollectionBackup, Repository, call_if_supported};
 
 /// Returns `None` if no tenant has synonyms.
 pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Option<EncodedObject>> {
     let export = async |node: &Client| node.open_collection(name).export_synonyms().await;
-    let synonyms = call_if_supported(client, name, &[ErrorCode::NotFound], export).await?.unwrap_or_default();
+    let synonyms = call_if_supported(client, export).await?.unwrap_or_default();
     Ok((!synonyms.is_empty()).then(|| serde_json::to_vec(&synonyms)).transpose()?.map(EncodedObject::new))
 }
 
@@ -28,11 +29,11 @@ pub(crate) async fn restore_synonyms(
     name: &str,
     repository: &Repository,
     backup: &CollectionBackup,
-    options: &RestoreOptions,
+    filter: &TenantFilter,
 ) -> Result<usize> {
     let mut synonyms = read_synonyms(repository, backup).await?;
     synonyms.retain(|tenant, _| {
-        options.tenant.as_ref().is_none_or(|only| only == tenant) && !options.excluded_tenants.contains_tenant(tenant)
+        filter.tenant.as_ref().is_none_or(|only| only == tenant) && !filter.excluded_tenants.contains_tenant(tenant)
     });
     let settings = client.get_collection(name).await?.settings;
     let analyzer = Analyzer::new(&settings.analyzer, settings.analyzer_version)?;

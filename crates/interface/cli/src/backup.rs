@@ -1,18 +1,15 @@
-//! `raftsearch backup`, `list-backups`, `check-backup`, `restore` and `exclude-tenant`.
+//! `raftsearch backup`, `list-backups`, `check-backup`, `restore`, `cancel-restore` and `exclude-tenant`.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use raftsearch_backup::{
-    BackupOptions, BackupResult, CollectionBackup, Manifest, Repository, RestoreOptions, UnfinishedRestore,
-    check_backup, confirm_writes, create_backup, restore_aliases, restore_collection,
+    BackupOptions, BackupResult, Manifest, Repository, RestoreOptions, RestoreResult, RestoredCollection,
+    RetentionResult, check_backup, create_backup, restore_backup,
 };
-use raftsearch_client::Client;
-use raftsearch_client::model::{Token, compute_tenant_digest};
 
 use crate::connection::ConnectionArguments;
 use crate::output::{format_table, print_line};
@@ -45,9 +42,13 @@ pub struct BackupArguments {
     /// Store every document again instead of relying on earlier backups.
     #[arg(long)]
     full: bool,
-    /// Afterwards, keep only this many of the newest backups of each collection that was backed up.
+    /// Afterwards, keep only this many of the newest backups of each collection that was backed up. The others
+    /// are surplus, and are deleted after --grace-hours.
     #[arg(long, value_name = "COUNT")]
     keep: Option<NonZeroUsize>,
+    /// How long a backup stays after it has become surplus, and after a restore has last used it.
+    #[arg(long, value_name = "HOURS", default_value = "24", requires = "keep")]
+    grace_hours: u32,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -91,6 +92,14 @@ pub struct RestoreArguments {
 }
 
 #[derive(clap::Args)]
+pub struct CancellationArguments {
+    /// The id of the restore job, which `raftsearch status` shows.
+    id: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
 pub struct ExclusionArguments {
     #[command(flatten)]
     repository: ListArguments,
@@ -103,31 +112,30 @@ pub struct ExclusionArguments {
 }
 
 pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
-    let BackupArguments { transfer, collection: collections, full: is_full, keep, connection } = arguments;
+    let BackupArguments { transfer, collection: collections, full: is_full, keep, grace_hours, connection } = arguments;
     let client = connection.create_client(RETRY_TIMEOUT)?;
     let repository = Repository::open(&transfer.repository.location, true).await?;
     let options = BackupOptions { collections, is_full, concurrency: transfer.concurrency.get() };
     let back_up = async {
         let progress_bar = create_progress_bar()?;
-        let BackupResult { manifest, omitted_collections: names, unfinished_restores } =
+        let BackupResult { manifest, omitted_collections: names } =
             create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
         drop(progress_bar);
         print_line(format_backups(&manifest))?;
-        let mut reported_paths = BTreeSet::new();
-        for restore @ UnfinishedRestore { name, backup: id, .. } in &unfinished_restores {
-            let path = restore.get_path()?;
-            if reported_paths.insert(path.clone()) {
-                print_line(format_args!("Backup {id} is retained for an unfinished restore to \"{name}\" ({path})."))?;
-            }
-        }
         if let Some((manifest, kept_count)) = manifest.zip(keep) {
-            let deleted_count =
-                repository.delete_old_backups(&manifest, kept_count.get(), &unfinished_restores).await?;
+            let grace_period = Duration::from_secs(3600) * grace_hours;
+            let RetentionResult { deleted_count, surplus_count } =
+                repository.delete_old_backups(&manifest, kept_count.get(), grace_period).await?;
             print_line(format_args!("Deleted {deleted_count} older backups."))?;
+            if surplus_count > 0 {
+                print_line(format_args!(
+                    "{surplus_count} surplus backups are within their {grace_hours} grace hours."
+                ))?;
+            }
         }
         ensure!(
             names.is_empty(),
-            "left out the collections {names:?}, whose restore has not finished; repeat its command with --merge, or drop them"
+            "left out the collections {names:?}, whose restore has not finished; wait for it, repeat its command with --merge, or drop them"
         );
         Ok(())
     };
@@ -159,168 +167,61 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
 }
 
 pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
-    let RestoreArguments {
-        source,
-        collection,
-        new_name,
-        tenant,
-        exclude_tenant,
-        shards,
-        replicas,
-        merge: may_merge,
-        connection,
-    } = arguments;
-    let repository = Repository::open(&source.transfer.repository.location, false).await?;
-    let client = connection.create_client(RETRY_TIMEOUT)?;
-    let target_name = new_name.as_deref().or(collection.as_deref());
-    let excluded_digests = BTreeSet::from_iter(exclude_tenant.iter().map(|tenant| compute_tenant_digest(tenant)));
-    let (mut selection, excluded_digests) = (source.backup, Vec::from_iter(excluded_digests));
-    if may_merge && selection.is_none() {
-        let mut restores = repository.find_restores(&client, target_name).await?;
-        let names = match target_name {
-            Some(name) => vec![name.to_owned()],
-            None if restores.iter().any(|restore| !restore.is_single_collection) => Vec::new(),
-            None => {
-                let newest = repository.find_backup(None, None).await?;
-                restores.extend(repository.fetch_omitted_restores(&client, &newest).await?);
-                newest.collections.into_keys().collect()
-            }
-        };
-        for name in names {
-            if restores.iter().all(|restore| restore.name != name) {
-                restores.extend(UnfinishedRestore::fetch_record(&client, &name).await?);
-            }
-        }
-        // An interrupted restore continues with its own backup, whichever were added since. A wider one is no continuation.
-        for restore in restores {
-            if (target_name.is_some() || !restore.is_single_collection)
-                && (restore.tenant.is_none() || restore.tenant == tenant)
-            {
-                // A merge into a collection in use may have been abandoned long ago.
-                let has_same_scope = restore.tenant == tenant
-                    && restore.is_single_collection == collection.is_some()
-                    && restore.excluded_digests == excluded_digests;
-                ensure!(
-                    has_same_scope || !restore.had_documents,
-                    "a wider or narrower restore of backup {} to \"{}\" has not finished; select that or another backup with --backup",
-                    restore.backup,
-                    restore.name
-                );
-                selection = selection.max(Some(restore.backup));
-            }
-        }
-    }
-    let mut manifest = repository.find_backup(selection.as_deref(), collection.as_deref()).await?;
-    ensure!(
-        !manifest.collections.is_empty(),
-        "backup {} holds no collection; select another with --backup",
-        manifest.id
-    );
-    let is_whole = collection.is_none();
-    if is_whole && may_merge && selection.is_none() {
-        repository.check_whole_restores(&client, &manifest).await?;
-    }
-    manifest.collections.retain(|name, _| collection.as_ref().is_none_or(|selected| selected == name));
-    let erased_tenants = repository.read_excluded_tenants().await?;
-    let mut excluded_tenants = erased_tenants.clone();
-    exclude_tenant.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
+    let CheckArguments { transfer, backup } = arguments.source;
+    let repository = Repository::open(&transfer.repository.location, false).await?;
+    let client = arguments.connection.create_client(RETRY_TIMEOUT)?;
     let options = RestoreOptions {
-        backup_id: manifest.id.clone(),
-        is_single_collection: collection.is_some(),
-        excluded_digests,
-        tenant,
-        excluded_tenants,
-        erased_tenants,
-        shards,
-        replicas,
-        may_merge,
-        concurrency: source.transfer.concurrency.get(),
+        backup,
+        collection: arguments.collection,
+        new_name: arguments.new_name,
+        tenant: arguments.tenant,
+        excluded_tenants: arguments.exclude_tenant,
+        shards: arguments.shards,
+        replicas: arguments.replicas,
+        may_merge: arguments.merge,
+        concurrency: transfer.concurrency.get(),
     };
-    // Between two collections, neither has a record.
-    if manifest.collections.len() > 1 {
-        repository.record_whole_restore(&manifest).await;
-    }
-    let (mut errors, mut restored_collections) = (Vec::new(), Vec::new());
-    for (source_name, backup) in &manifest.collections {
-        let (name, has_own_name) = (new_name.as_ref().unwrap_or(source_name), new_name.is_none());
-        let result =
-            restore_and_report(&client, &repository, (source_name, backup), name, has_own_name, &options).await;
+    let progress_bar = create_progress_bar()?;
+    let RestoreResult { backup_id, collections } =
+        restore_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
+    drop(progress_bar);
+    let mut errors = Vec::new();
+    for (name, result) in collections {
         match result {
-            Ok(tokens) => restored_collections.push((name, tokens)),
-            Err(error) => errors.push(error.context(format!("cannot restore collection \"{name}\""))),
+            Ok(restored) => report_collection(&backup_id, &name, &restored)?,
+            Err(error) => {
+                errors.push(crate::describe_error(&error.context(format!("cannot restore collection \"{name}\""))))
+            }
         }
     }
-    if is_whole && manifest.collections.len() == 1 && !errors.is_empty() {
-        repository.record_whole_restore(&manifest).await;
+    ensure!(
+        errors.is_empty(),
+        "{}\nThe restore has not finished. Repeat the command to continue it; `raftsearch status` shows how to cancel it.",
+        errors.join("\n")
+    );
+    Ok(())
+}
+
+fn report_collection(backup_id: &str, name: &str, restored: &RestoredCollection) -> Result<()> {
+    let RestoredCollection { document_count, excluded_count, omitted_synonym_count, .. } = *restored;
+    print_line(format_args!("Restored {document_count} documents of backup {backup_id} to \"{name}\"."))?;
+    if excluded_count > 0 {
+        print_line(format_args!("Left out {excluded_count} documents of excluded tenants."))?;
     }
-    // The location may be read-only. A record that stays only makes a later `--merge` ask for `--backup`.
-    repository.finish_whole_restores(&client, is_whole && errors.is_empty()).await.ok();
-    if !errors.is_empty() {
-        bail!(Vec::from_iter(errors.iter().map(crate::describe_error)).join("\n"));
+    if omitted_synonym_count > 0 {
+        print_line(format_args!("Left out {omitted_synonym_count} synonym entries without a searchable word."))?;
     }
-    // A forced recovery during one collection's restore can lose documents of the earlier ones, which have no record now.
-    restored_collections.pop();
-    for (name, tokens) in restored_collections {
-        confirm_writes(&client, name, &tokens).await.with_context(|| {
-            format!("collection \"{name}\" may be incomplete; repeat the command with --merge --backup {}", manifest.id)
-        })?;
+    for alias in &restored.omitted_aliases {
+        print_line(format_args!(
+            "Alias \"{alias}\" was not restored: it names another collection, or the API key may not manage aliases."
+        ))?;
     }
     Ok(())
 }
 
-async fn restore_and_report(
-    client: &Client,
-    repository: &Repository,
-    (source_name, backup): (&str, &CollectionBackup),
-    name: &str,
-    has_own_name: bool,
-    options: &RestoreOptions,
-) -> Result<Vec<Token>> {
-    let progress_bar = create_progress_bar()?;
-    let result =
-        restore_collection(client, repository, (source_name, backup), name, options, &|count| progress_bar.inc(count))
-            .await?;
-    drop(progress_bar);
-    print_line(format_args!("Restored {} documents of backup {} to \"{name}\".", result.restored, options.backup_id))?;
-    if result.excluded > 0 {
-        print_line(format_args!("Left out {} documents of excluded tenants.", result.excluded))?;
-    }
-    if result.omitted_synonym_count > 0 {
-        print_line(format_args!(
-            "Left out {} synonym entries without a searchable word.",
-            result.omitted_synonym_count
-        ))?;
-    }
-    if has_own_name && options.tenant.is_none() {
-        for alias in restore_aliases(client, backup, name).await? {
-            print_line(format_args!(
-                "Alias \"{alias}\" was not restored: it names another collection, or the API key may not manage aliases."
-            ))?;
-        }
-    }
-    let status = client.get_collection(name).await?.restore;
-    if let Some(error) = result.record_error.filter(|_| status.is_none()) {
-        print_line(format_args!(
-            "A backup that ran meanwhile may be incomplete, since the location is not writable: {error}"
-        ))?;
-    }
-    let mut has_wider_restore = false;
-    if let Some(status) = status.filter(|status| !status.is_finished) {
-        match options.covers_tenants(backup, status.tenant.as_deref(), &status.excluded_digests) {
-            true => client.finish_restore(name).await?,
-            false => has_wider_restore = true,
-        }
-    }
-    for restore in repository.find_restores(client, Some(name)).await? {
-        match options.covers_tenants(backup, restore.tenant.as_deref(), &restore.excluded_digests) {
-            true => repository.finish_restore(&restore).await?,
-            false => has_wider_restore = true,
-        }
-    }
-    if has_wider_restore {
-        print_line(format_args!("An earlier restore of other tenants to \"{name}\" has not finished."))?;
-    }
-    Ok(result.tokens)
+pub async fn run_cancellation(arguments: CancellationArguments) -> Result<()> {
+    arguments.connection.create_client(RETRY_TIMEOUT)?.cancel_restore(&arguments.id).await?;
+    Ok(print_line("Cancelled the restore, and dropped its hidden collections. Other collections keep what it wrote.")?)
 }
 
 pub async fn run_exclusion(arguments: ExclusionArguments) -> Result<()> {

@@ -72,6 +72,8 @@ enum Command {
     CheckBackup(backup::CheckArguments),
     /// Restore collections, or one tenant, from a backup.
     Restore(backup::RestoreArguments),
+    /// End an unfinished restore, and drop the collections that it has not published.
+    CancelRestore(backup::CancellationArguments),
     /// Make every later restore from a directory or S3 leave out a tenant.
     ExcludeTenant(backup::ExclusionArguments),
     /// Write a collection's documents as JSON Lines, which `import` reads.
@@ -114,6 +116,7 @@ fn run_command() -> Result<()> {
         Command::ListBackups(arguments) => run_async(backup::run_list(arguments)),
         Command::CheckBackup(arguments) => run_async(backup::run_check(arguments)),
         Command::Restore(arguments) => run_async(backup::run_restore(arguments)),
+        Command::CancelRestore(arguments) => run_async(backup::run_cancellation(arguments)),
         Command::Import(arguments) => run_async(import::run(arguments)),
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use raftsearch_client::Client;
-use raftsearch_model::{NodeStatus, ReplicaState, ShardStatus};
+use raftsearch_model::{ErrorCode, NodeStatus, ReplicaState, ShardStatus};
 use serde_json::json;
 
 use crate::connection::{ConnectionArguments, INTERACTIVE_RETRY_TIMEOUT};
@@ -31,14 +31,21 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     for name in client.list_collections().await? {
         collections.push(fetch_collection(&client, name).await?);
     }
+    let restores = match client.list_restores().await {
+        // Cluster version 3 has no restore jobs.
+        Err(error) if matches!(error.get_code(), Some(ErrorCode::NotFound | ErrorCode::InvalidRequest)) => Vec::new(),
+        result => result?,
+    };
     if arguments.json {
         let collections = collections.iter().map(|CollectionStatus { name, document_count, shards }| {
             json!({"name": name, "document_count": document_count, "shards": shards})
         });
-        return Ok(print_line(json!({"nodes": nodes, "collections": collections.collect::<Vec<_>>()}))?);
+        let status = json!({"nodes": nodes, "collections": collections.collect::<Vec<_>>(), "restores": restores});
+        return Ok(print_line(status)?);
     }
     print_line(format_nodes(&nodes, &collections))?;
-    Ok(print_line(format_args!("\n{}", format_collections(&collections)))?)
+    print_line(format_args!("\n{}", format_collections(&collections)))?;
+    Ok(restores.iter().try_for_each(|job| print_line(format_args!("\nNote: {}.", job.describe())))?)
 }
 
 async fn fetch_collection(client: &Client, name: String) -> Result<CollectionStatus> {

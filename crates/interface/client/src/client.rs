@@ -12,7 +12,8 @@ use raftsearch_model::json::{
 };
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
-    ReindexRequest, ReindexStatus, SettingsUpdate, ShardStatus, Token, UpgradeStatus,
+    ReindexRequest, ReindexStatus, RestoreJobList, RestoreJobStatus, RestorePublication, RestoreRequest,
+    SettingsUpdate, ShardStatus, Token, UpgradeStatus,
 };
 use serde::de::DeserializeOwned;
 
@@ -111,7 +112,32 @@ impl Client {
         Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex, reindex_error, restore })
     }
 
-    /// Records that the restore of a collection has finished.
+    /// Returns the unfinished restore jobs.
+    pub async fn list_restores(&self) -> Result<Vec<RestoreJobStatus>> {
+        Ok(self.get::<RestoreJobList>("/v1/restores".to_owned()).await?.restores)
+    }
+
+    /// Begins the restore job `id`, which writes to the names of [`raftsearch_model::format_write_name`].
+    pub async fn begin_restore(&self, id: &str, request: &RestoreRequest) -> Result<()> {
+        let target = format!("/v1/restores/{}", escape(id));
+        self.call::<SuccessJson>(Method::PUT, target, json::encode(request)).await.map(drop)
+    }
+
+    /// Publishes `collections` of the restore job `id`. It fails with `version_conflict` after a forced recovery.
+    pub async fn publish_restore(&self, id: &str, collections: Vec<String>) -> Result<()> {
+        let target = format!("/v1/restores/{}/publish", escape(id));
+        self.call::<SuccessJson>(Method::POST, target, json::encode(&RestorePublication { collections }))
+            .await
+            .map(drop)
+    }
+
+    /// Ends the restore job `id`, and drops its hidden collections.
+    pub async fn cancel_restore(&self, id: &str) -> Result<()> {
+        let target = format!("/v1/restores/{}/cancel", escape(id));
+        self.call::<SuccessJson>(Method::POST, target, Vec::new()).await.map(drop)
+    }
+
+    /// Accepts a collection as its unfinished restore has left it.
     pub async fn finish_restore(&self, name: &str) -> Result<()> {
         let target = format!("{}/finish_restore", format_collection_path(name));
         self.call::<SuccessJson>(Method::POST, target, Vec::new()).await.map(drop)

@@ -68,7 +68,8 @@ impl Caller {
     }
 
     fn may_access_collection(&self, collection: &str) -> bool {
-        is_in_scope(self.get_collections(), collection)
+        let get_name = || raftsearch_model::parse_write_name(collection).map_or(collection, |(name, _)| name);
+        self.get_collections().is_none_or(|names| is_in_scope(Some(names), get_name()))
     }
 
     /// Returns whether the caller may learn of `collection`. A key with `collections` knows these names already.
@@ -79,7 +80,8 @@ impl Caller {
             && self.get_grant().is_none_or(|grant| grant.collections.is_some() || can_read_all(grant))
     }
 
-    fn check_actions(&self, actions: &[Action]) -> Result<()> {
+    /// Checks for one of `actions`, on any collection.
+    pub fn check_actions(&self, actions: &[Action]) -> Result<()> {
         let is_allowed =
             self.get_grant().is_none_or(|grant| actions.iter().any(|action| grant.actions.contains(action)));
         check_permission(is_allowed, format_args!("the action `{}`", actions[0]))

@@ -27,6 +27,7 @@ mod majority_loss;
 mod member;
 mod purging;
 mod reindexing;
+mod restoring;
 mod run;
 mod scenario;
 mod sequences;
@@ -41,6 +42,7 @@ pub use client::Client;
 pub use cluster::Cluster;
 pub use counters::Counters;
 pub use member::SimulatedNode;
+pub use restoring::RestoreClient;
 pub use run::{Report, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed};
 pub use scenario::Scenario;
 

@@ -9,7 +9,7 @@ use raftsearch_simulation::Simulation;
 use crate::collections::CollectionChurn;
 use crate::faults::{Fault, FaultInjector};
 use crate::workload::Workload;
-use crate::{Client, Cluster, Scenario, Violation};
+use crate::{Client, Cluster, RestoreClient, Scenario, Violation};
 
 const BOOTSTRAP_FAULT_DURATION: Duration = Duration::from_secs(2);
 /// The probability that a client disconnects right after sending a request.
@@ -139,6 +139,11 @@ async fn run_workload(
         }
         Ok(())
     };
+    let run_restores = async {
+        let mut client = RestoreClient::new(cluster, scenario.collection.replicas);
+        if scenario.has_collection_churn { client.run_restores(end).await } else { Ok(()) }
+    };
+    let run_churn = async { futures::try_join!(run_churn, run_restores).map(drop) };
     let run_upgrade = async {
         if cluster.held_version.is_some() {
             cluster.sleep_millis(0..=scenario.duration.as_millis() as u64 * 2 / 3).await;

@@ -40,7 +40,7 @@ pub struct Scenario {
     pub(crate) link_conditions: LinkConditions,
     /// Whether faults also strike while the cluster is founded and the collection is created.
     pub(crate) has_bootstrap_faults: bool,
-    /// Whether another collection is created and dropped meanwhile.
+    /// Whether other collections are created, restored and dropped meanwhile.
     pub(crate) has_collection_churn: bool,
     /// Whether all nodes lose power after the final checks, which are then repeated.
     pub(crate) has_final_power_loss: bool,

@@ -46,6 +46,7 @@ impl Node {
             if state.collections.contains_key(alias) {
                 return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{alias}\" is the name of a collection")));
             }
+            state.check_name_unreserved(alias)?;
             let find_id = |name| {
                 state.find_live_collection(name).map(|found| found.id).ok_or_else(|| create_not_found_error(name))
             };
@@ -66,7 +67,8 @@ impl Context<'_> {
         routes: &Arc<CollectionRoutes>,
         idempotency_key: Option<RequestKey<'_>>,
     ) -> Result<(Arc<CollectionRoutes>, Option<WriteOrigin>)> {
-        let Some(key) = idempotency_key.filter(|_| name != routes.name) else { return Ok((routes.clone(), None)) };
+        let is_alias = name != routes.name && raftsearch_model::parse_write_name(name).is_none();
+        let Some(key) = idempotency_key.filter(|_| is_alias) else { return Ok((routes.clone(), None)) };
         let snapshot = self.member.catalog.snapshot.load();
         if snapshot.state.aliases.get(name) != Some(&routes.name) {
             return Err(create_not_found_error(name));

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_context::CollectionEntry;
-use raftsearch_metadata::{ClusterState, Command, check_equal_settings, plan_collection};
+use raftsearch_metadata::{ClusterState, Collection, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result, ShardStatus,
-    check_collection_name,
+    CollectionId, CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result,
+    ShardStatus, check_collection_name,
 };
 
 use super::requests::create_committed_error;
@@ -50,26 +50,15 @@ impl Node {
             context.sync_catalog().await?;
             let state = member.catalog.get_state();
             // The settings of the old shards without a reindex would look like a cancellation.
-            let current =
-                state.find_live_collection(&entry.routes.name).filter(|current| current.id == entry.routes.id);
+            let current = state.find_by_write_name(name).or_else(|| state.find_live_collection(&entry.routes.name));
+            let current = current.filter(|current| current.id == entry.routes.id);
             let current = current.ok_or_else(|| create_not_found_error(name))?;
             let reindex = state.get_reindex_status(&current.name);
-            let restore = state.restores.get(&current.name).cloned();
+            let restore = state.get_restore_status(current);
             let reindex_error = state.reindex_errors.get(&current.name).cloned();
             Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex, reindex_error, restore })
         };
         context.run_on_collection(name, |_| false, count).await
-    }
-
-    /// Records that the restore which created a collection, if any, has finished.
-    pub async fn finish_restore(&self, name: &str) -> Result<()> {
-        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        let plan = |state: &ClusterState| {
-            let collection = state.find_live_collection(name).ok_or_else(|| create_not_found_error(name))?;
-            let restore = state.restores.get(name).filter(|restore| !restore.is_finished);
-            Ok(restore.map(|_| Command::FinishRestore(collection.id)))
-        };
-        context.commit_request(plan).await
     }
 
     /// Returns the names of all collections, in ascending order.
@@ -84,9 +73,10 @@ impl Node {
     pub async fn drop_collection(&self, name: &str) -> Result<()> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        let plan = |state: &ClusterState| match state.collections.get(name).filter(|found| found.name == name) {
-            Some(found) => Ok(Some(Command::BeginDrop(found.id))),
-            None => Err(create_not_found_error(name)),
+        let plan = |state: &ClusterState| {
+            let visible = state.collections.get(name).map(Arc::as_ref).filter(|found| found.name == name);
+            let found = state.find_hidden_collection(name).or(visible).ok_or_else(|| create_not_found_error(name))?;
+            Ok(Some(Command::BeginDrop(found.id)))
         };
         context.commit_request(plan).await?;
         member.finish_drops(name, deadline).await.map_err(|error| Error {
@@ -135,11 +125,7 @@ impl Context<'_> {
                     check_equal_settings(existing, &request).map(|()| None)
                 }
                 None => {
-                    let is_alive = |node| member.multiraft.is_node_alive(node);
-                    let analyzer_version = Analyzer::select_version(state.version);
-                    Analyzer::new(&request.analyzer, analyzer_version)?;
-                    let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
-                    super::capacity::check_replica_memory(&member.runtime.memory, state, &collection)?;
+                    let collection = self.plan_generation(state, id, name, &request)?;
                     settings = Some(collection.settings.clone());
                     Ok(Some(match request.restore.clone() {
                         Some(restore) => Command::BeginRestore { collection, base_index: state.index, restore },
@@ -156,7 +142,23 @@ impl Context<'_> {
         }
     }
 
-    async fn wait_for_leaders(&self, entry: &CollectionEntry) -> Result<()> {
+    /// Places the new collection `name`, and checks that the nodes have memory for it.
+    pub(super) fn plan_generation(
+        &self,
+        state: &ClusterState,
+        id: CollectionId,
+        name: &str,
+        request: &CollectionRequest,
+    ) -> Result<Collection> {
+        let is_alive = |node| self.member.multiraft.is_node_alive(node);
+        let analyzer_version = Analyzer::select_version(state.version);
+        Analyzer::new(&request.analyzer, analyzer_version)?;
+        let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
+        super::capacity::check_replica_memory(&self.member.runtime.memory, state, &collection)?;
+        Ok(collection)
+    }
+
+    pub(super) async fn wait_for_leaders(&self, entry: &CollectionEntry) -> Result<()> {
         let Self { member, deadline, .. } = *self;
         let mut follower_deadline = None;
         loop {

@@ -12,6 +12,7 @@ mod keys;
 mod progress;
 mod reindex;
 mod requests;
+mod restores;
 mod synonyms;
 mod upgrade;
 

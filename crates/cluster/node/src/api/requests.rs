@@ -32,6 +32,11 @@ impl Node {
     pub fn find_request_result(&self, id: &RequestId) -> Option<Result<u64>> {
         self.0.member.get()?.catalog.get_state().find_request_result(id)
     }
+
+    /// Returns whether an attempt has finished the request of this handle's scope.
+    pub fn is_request_finished(&self) -> bool {
+        self.1.request_id.is_some_and(|id| self.find_request_result(&id).is_some())
+    }
 }
 
 impl Context<'_> {

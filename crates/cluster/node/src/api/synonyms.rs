@@ -65,7 +65,8 @@ pub(super) fn plan_synonyms(
     tenant: &str,
     set: &Arc<SynonymSet>,
 ) -> Option<Command> {
-    let current = state.find_successor(id)?;
+    let find_hidden = || state.find_hidden_collection(&state.find_generation(id)?.name).filter(|it| it.id == id);
+    let current = state.find_successor(id).or_else(find_hidden)?;
     let old_set = state.synonyms.find_set(&current.name, tenant).cloned().unwrap_or_default();
     let change =
         SynonymChange { collection: current.id, tenant: tenant.to_owned(), set: set.clone(), base_index: state.index };
@@ -74,10 +75,7 @@ pub(super) fn plan_synonyms(
 
 impl Context<'_> {
     fn find_tenant_collection(&self, name: &str, tenant: &str) -> Result<Arc<CollectionEntry>> {
-        let catalog = &self.member.catalog;
-        let is_live =
-            |entry: &Arc<CollectionEntry>| catalog.get_state().find_live_collection(&entry.routes.name).is_some();
-        let entry = catalog.find_by_name_or_alias(name).filter(is_live).ok_or_else(|| create_not_found_error(name))?;
+        let entry = self.member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
         entry.routes.settings.check_tenant(tenant).map(|()| entry)
     }
 }

@@ -106,6 +106,9 @@ fn every_route_needs_tls_and_a_key_that_allows_it() {
     let cluster = SecureCluster::start(1);
     let other_collection = json!({"actions": ["search", "write", "monitor", "admin"], "collections": ["articles"]});
     let foreign_key = cluster.create_key(other_collection);
+    let target = json!({"settings": {"dimensions": 2}, "source": 1, "content_hash": ""});
+    let restore_request =
+        json!({"backup": "1", "selection": {}, "collections": {"tickets": target}, "may_merge": true});
     let wrong_secret = format!("{}x", &foreign_key[..foreign_key.len() - 1]);
     for (method, path) in cluster.list_routes("acme") {
         for key in ["", "rsk_unknown_key", &wrong_secret] {
@@ -113,8 +116,11 @@ fn every_route_needs_tls_and_a_key_that_allows_it() {
         }
         let plain_request = cluster.cluster.connect(1).build_request(method.clone(), &path);
         send(plain_request.bearer_auth(&cluster.admin_key)).expect_error(401, "unauthenticated");
-        let reply = cluster.send(&foreign_key, method, &path, "{}");
-        assert!(reply.status == 403 || reply.body == json!({"collections": []}), "{path} gave {reply:?}");
+        // That request names its collections in the body.
+        let body = if path == "/v1/restores/3" { restore_request.clone() } else { json!({}) };
+        let reply = cluster.send(&foreign_key, method, &path, body);
+        let is_empty_list = [json!({"collections": []}), json!({"restores": []})].contains(&reply.body);
+        assert!(reply.status == 403 || is_empty_list, "{path} gave {reply:?}");
     }
 
     let directory = cluster.credentials.path().join("node").display().to_string();
@@ -255,7 +261,8 @@ fn backup_key_takes_a_whole_backup_and_changes_nothing() {
     cluster.send_as_admin(Method::PUT, "/v1/aliases/current", json!({"collection": "tickets"}));
     for (method, path) in cluster.list_routes("acme") {
         let is_allowed = method == Method::GET
-            && (["/v1/collections", "/v1/aliases", TICKETS].contains(&path.as_str()) || path.ends_with("/export"))
+            && (["/v1/collections", "/v1/aliases", "/v1/restores", TICKETS].contains(&path.as_str())
+                || path.ends_with("/export"))
             || path.ends_with("/export_deleted_versions")
             || path.ends_with("/resolve_tokens");
         assert_eq!(cluster.send(&key, method, &path, "{}").status != 403, is_allowed, "{path}");

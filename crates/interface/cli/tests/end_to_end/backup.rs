@@ -66,7 +66,7 @@ fn check_incremental_round_trip(location: &str, after_backup: impl Fn()) {
     let collection = create_tickets(&source, 4, 3_000);
     let name = collection.get_name();
     let back_up = || {
-        run_on(&source, &["backup", location, "--collection", name, "--keep=2"]).unwrap();
+        run_on(&source, &["backup", location, "--collection", name, "--keep=2", "--grace-hours=0"]).unwrap();
         after_backup();
         read_documents(&collection)
     };
@@ -146,7 +146,7 @@ fn restore_keeps_the_deleted_versions_of_its_tenants() {
         collection.load(create_lines("delete", tenant, 5).chain([json!({"tenant": tenant, "id": "live"})]));
     }
     run_on(&cluster, &["reindex", collection.get_name(), "--shards=2"]).unwrap();
-    run_on(&cluster, &["backup", location, "--keep=1"]).unwrap();
+    run_on(&cluster, &["backup", location, "--keep=1", "--grace-hours=0"]).unwrap();
     run_command(&["exclude-tenant", location, "initech"]).unwrap();
     for (name, option, expected) in
         [("all", "--shards=5", [ID_COUNT, ID_COUNT, 0]), ("one", "--tenant=acme", [ID_COUNT, 0, 0])]
@@ -243,11 +243,11 @@ fn retention_applies_to_each_collection_that_was_backed_up() {
     };
     run_on(&cluster, &["backup", location]).unwrap();
     run_on(&cluster, &["backup", location, "--collection", first.get_name()]).unwrap();
-    run_on(&cluster, &["backup", location, "--collection", second.get_name(), "--keep=1"]).unwrap();
+    run_on(&cluster, &["backup", location, "--collection", second.get_name(), "--keep=1", "--grace-hours=0"]).unwrap();
     assert_eq!(count_backups(), [2, 1]);
     let expected = read_documents(&first);
     first.delete("").expect_success();
-    run_on(&cluster, &["backup", location, "--keep=1"]).unwrap();
+    run_on(&cluster, &["backup", location, "--keep=1", "--grace-hours=0"]).unwrap();
     assert_eq!(count_backups(), [2, 1]);
     assert!(run_command(&["check-backup", location, "--backup=1"]).unwrap().contains("20 documents"));
     run_on(&cluster, &["restore", location, "--collection", first.get_name()]).unwrap();
@@ -336,7 +336,8 @@ fn one_tenant_is_restored_beside_the_others() {
 
 #[test]
 fn damage_to_any_file_is_detected_and_a_new_backup_does_not_inherit_a_missing_one() {
-    let (cluster, directory) = (TestCluster::get_shared(), tempfile::tempdir().unwrap());
+    // The failed restores would leave the shared cluster yellow.
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
     let location = directory.path().to_str().unwrap();
     let collection = create_tickets(&cluster, 2, 30);
     let backup = ["backup", location, "--collection", collection.get_name()];
@@ -386,7 +387,7 @@ fn a_restore_leaves_out_excluded_tenants() {
     assert!(run_command(&["exclude-tenant", location, "acme"]).unwrap_err().contains("has no backup"));
     run_on(&cluster, &["backup", location, "--collection", name]).unwrap();
     run_command(&["exclude-tenant", location, "acme"]).unwrap();
-    run_on(&cluster, &["backup", location, "--collection", name, "--keep=1"]).unwrap();
+    run_on(&cluster, &["backup", location, "--collection", name, "--keep=1", "--grace-hours=0"]).unwrap();
     let restore_tenants = |options: &[&str]| {
         let new_name = generate_name();
         let output =
@@ -424,7 +425,7 @@ fn synonyms_of_all_restored_tenants_come_back_after_a_prune() {
     tenants.iter().for_each(|tenant| drop(collection.put(&format_path(tenant), create_rules(tenant)).expect_success()));
     assert!(collection.get("/synonyms/export").expect_success()["next"].is_string());
     for _ in 0..2 {
-        run_on(&cluster, &["backup", location, "--keep=1"]).unwrap();
+        run_on(&cluster, &["backup", location, "--keep=1", "--grace-hours=0"]).unwrap();
     }
     run_command(&["check-backup", location]).unwrap();
     for (option, is_restored) in [

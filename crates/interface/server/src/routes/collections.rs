@@ -115,7 +115,7 @@ pub(super) async fn get_shards(
     Ok(JsonBody::encode(ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
 }
 
-/// Records that the restore of a collection has finished, so that backups include it.
+/// Accepts a collection as its unfinished restore has left it, so that requests and backups find it.
 #[utoipa::path(post, path = "/v1/collections/{collection}/finish_restore", tag = "collections",
     params(CollectionPath, IdempotencyHeader),
     responses((status = 200, description = "The collection has no unfinished restore.", body = SuccessJson)))]

@@ -16,6 +16,7 @@ mod keys;
 mod pin_header;
 mod reindex;
 mod resource_header;
+mod restores;
 mod search;
 mod synonyms;
 mod system;
@@ -71,6 +72,10 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(reindex::begin_reindex))
         .routes(routes!(reindex::cancel_reindex))
         .routes(routes!(collections::finish_restore))
+        .routes(routes!(restores::list_restores))
+        .routes(routes!(restores::begin_restore))
+        .routes(routes!(restores::publish_restore))
+        .routes(routes!(restores::cancel_restore))
         .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))

@@ -26,6 +26,7 @@ mod readiness;
 mod rebalancing;
 mod reindex;
 mod reindex_faults;
+mod restore;
 mod shared_tenant;
 mod stalls;
 mod time_slots;

@@ -1,0 +1,119 @@
+//! Writes the content of one collection of a backup to a cluster.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use raftsearch_client::model::{Change, Document, Error, Operation, Token, WriteOptions, json};
+use raftsearch_client::{Client, ClientError, Collection};
+
+use super::Restore;
+use crate::deleted_versions::restore_deleted_versions;
+use crate::read::read_collection;
+use crate::synonyms::restore_synonyms;
+use crate::{CollectionBackup, Progress, run_blocking};
+
+/// A bulk request ends before it would exceed this size, unless it has only one document.
+const BULK_BYTES: usize = 4 << 20;
+const BULK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What the restore of a collection has done.
+#[derive(Debug)]
+pub struct RestoredCollection {
+    /// The documents that were written.
+    pub document_count: u64,
+    /// The documents of excluded tenants.
+    pub excluded_count: u64,
+    /// The synonym entries in which the collection's analyzer finds no word.
+    pub omitted_synonym_count: usize,
+    /// The aliases that name another collection now, or that the API key may not manage.
+    pub omitted_aliases: Vec<String>,
+    tokens: Vec<Token>,
+}
+
+/// Writes the documents, the synonyms and the deleted documents' external versions of `backup` to the collection `name`.
+pub(super) async fn write_collection(
+    restore: &Restore<'_>,
+    backup: &CollectionBackup,
+    name: &str,
+) -> Result<RestoredCollection> {
+    let Restore { client, repository, options, plan, progress } = *restore;
+    let (filter, tenant) = (&plan.filter, plan.filter.tenant.as_deref());
+    let versions_result = restore_deleted_versions(client, name, repository, backup, filter).await;
+    let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
+    let session = client.open_collection(name).allow_dot_segments().start_session();
+    let write = async |mut documents: Vec<Document>| {
+        let excluded = filter.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
+        let removed = documents.extract_if(.., |document| excluded.contains(&document.key.tenant));
+        excluded_count.fetch_add(removed.count() as u64, Ordering::Relaxed);
+        for refusal in write_documents(&session, documents, progress).await? {
+            refused_count.fetch_add(1, Ordering::Relaxed);
+            first_refusal.get_or_init(|| refusal);
+        }
+        Ok(())
+    };
+    let read_count = read_collection(repository, backup, tenant, options.concurrency, write).await?;
+    let synonyms_result = restore_synonyms(client, name, repository, backup, filter).await;
+    if let Some(refusal) = first_refusal.get() {
+        bail!("all but {} documents were written; the cluster refused {refusal}", refused_count.into_inner());
+    }
+    let omitted_synonym_count = synonyms_result.context("the documents are complete, but not the synonyms")?;
+    versions_result.context("the documents are complete, but not the external versions of deleted ones")?;
+    let excluded_count = excluded_count.into_inner();
+    Ok(RestoredCollection {
+        document_count: read_count - excluded_count,
+        excluded_count,
+        omitted_synonym_count,
+        omitted_aliases: Vec::new(),
+        tokens: session.get_tokens(),
+    })
+}
+
+/// Fails with `invalid_token` if a forced recovery or a return to older disks may have lost a document of `restored`.
+pub(super) async fn confirm_writes(client: &Client, name: &str, restored: &RestoredCollection) -> Result<()> {
+    for tokens in restored.tokens.chunk_by(|left, right| left.is_from(right.get_collection_tag())) {
+        let current_tokens = client.open_collection(name).resolve_tokens(tokens).await?;
+        ensure!(!current_tokens.is_empty(), "its alias has moved during the restore");
+    }
+    Ok(())
+}
+
+/// Returns a description of each document that the cluster refuses for good. Adds the others' tokens to `session`.
+async fn write_documents(
+    session: &Collection,
+    documents: Vec<Document>,
+    progress: Progress<'_>,
+) -> Result<Vec<String>> {
+    let mut keys = Vec::from_iter(documents.iter().map(|document| document.key.clone())).into_iter();
+    let mut refusals = Vec::new();
+    for body in run_blocking(|| Ok(encode_bulk_bodies(documents))).await?.into_iter().map(Bytes::from) {
+        let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: Some(rand::random::<u128>().to_string()) };
+        let outcomes = require_final_outcomes(session.write_bulk_lines(body, &options).await?)?;
+        progress(outcomes.len() as u64);
+        for (outcome, key) in outcomes.into_iter().zip(keys.by_ref()) {
+            refusals.extend(outcome.err().map(|error| format!("id {:?} of tenant {:?}: {error}", key.id, key.tenant)));
+        }
+    }
+    Ok(refusals)
+}
+
+fn require_final_outcomes<T>(outcomes: Vec<Result<T, Error>>) -> Result<Vec<Result<T, Error>>, ClientError> {
+    let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err().cloned());
+    errors.map(ClientError::Api).find(ClientError::is_transient).map_or(Ok(outcomes), Err)
+}
+
+fn encode_bulk_bodies(documents: Vec<Document>) -> Vec<Vec<u8>> {
+    let mut bodies: Vec<Vec<u8>> = Vec::new();
+    let mut line = Vec::new();
+    for Document { key, content, .. } in documents {
+        line.clear();
+        json::encode_bulk_line(&Operation { key, change: Change::Put(content), if_version: None }, &mut line);
+        match bodies.last_mut().filter(|body| body.len() + line.len() <= BULK_BYTES) {
+            Some(body) => body.extend_from_slice(&line),
+            None => bodies.push(line.clone()),
+        }
+    }
+    bodies
+}

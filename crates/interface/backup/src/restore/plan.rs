@@ -1,0 +1,179 @@
+//! Selects the backup and the collections of a restore, and describes its job to the cluster.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use raftsearch_client::Client;
+use raftsearch_client::model::{
+    CollectionRequest, CollectionSettings, ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection,
+    RestoreTargetRequest, RestoreTargetState, get_epoch,
+};
+
+use super::{RestoreOptions, TenantFilter, version_3};
+use crate::read::stores_tenant;
+use crate::repository::compute_checksum;
+use crate::synonyms::read_synonyms;
+use crate::{CollectionBackup, ExcludedTenants, Repository, find_collection, list_aliases};
+
+/// What one `restore` command writes.
+pub(super) struct Plan {
+    pub backup_id: String,
+    /// The collections by their names in the cluster, each with the aliases that it gets.
+    pub collections: BTreeMap<String, CollectionBackup>,
+    pub filter: TenantFilter,
+    /// The job that the command continues.
+    pub unfinished_job_id: Option<String>,
+}
+
+impl Plan {
+    /// `jobs` are the unfinished jobs of the cluster.
+    pub async fn create(
+        client: &Client,
+        repository: &Repository,
+        options: &RestoreOptions,
+        jobs: &[RestoreJobStatus],
+    ) -> Result<Self> {
+        let mut excluded_tenants = repository.read_excluded_tenants().await?;
+        let (job, collection) = (find_own_job(options, &excluded_tenants, jobs)?, options.collection.as_deref());
+        let manifest = match (&options.backup, job) {
+            (Some(backup), _) => repository.find_backup(Some(backup), collection).await?,
+            (None, Some(job)) => repository.find_backup(Some(&job.backup), collection).await.context(job.describe())?,
+            (None, None) if options.may_merge => version_3::find_merged_backup(client, repository, options).await?,
+            (None, None) => repository.find_backup(None, collection).await?,
+        };
+        let backup_id = manifest.id;
+        let mut collections = BTreeMap::new();
+        for (name, mut backup) in manifest.collections {
+            if options.new_name.is_some() || options.tenant.is_some() {
+                backup.aliases.clear();
+            }
+            if collection.is_none_or(|selected| selected == name) {
+                collections.insert(options.new_name.clone().unwrap_or(name), backup);
+            }
+        }
+        if let Some(job) = job.filter(|job| job.backup == backup_id) {
+            collections.retain(|name, _| job.collections.get(name) != Some(&RestoreTargetState::Published));
+            if let Some(name) = job.list_unfinished_names().into_iter().find(|name| !collections.contains_key(*name)) {
+                bail!("backup {backup_id} no longer holds collection \"{name}\", and {}", job.describe());
+            }
+        }
+        ensure!(!collections.is_empty(), "backup {backup_id} holds no collection; select another with --backup");
+        options.excluded_tenants.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));
+        if let Some((tenant, backup)) = options.tenant.as_deref().zip(collections.values().next()) {
+            ensure!(backup.settings.multi_tenant, "--tenant is given, but the collection is not multi-tenant");
+            ensure!(
+                !excluded_tenants.contains_tenant(tenant),
+                "tenant \"{tenant}\" is excluded from restores; `exclude-tenant --undo` allows it again"
+            );
+            // A mistyped tenant must not leave a job behind.
+            ensure!(
+                stores_tenant(repository, backup, tenant).await?
+                    || read_synonyms(repository, backup).await?.contains_key(tenant),
+                "the backup has no document of tenant \"{tenant}\""
+            );
+        }
+        let filter = TenantFilter { tenant: options.tenant.clone(), excluded_tenants };
+        Ok(Self { backup_id, collections, filter, unfinished_job_id: job.map(|job| job.id.clone()) })
+    }
+
+    /// Returns the request that begins a job. Fails if a collection exists that `options` may not write to.
+    pub async fn create_request(&self, client: &Client, options: &RestoreOptions) -> Result<RestoreRequest> {
+        let node_count = match client.get_nodes().await {
+            Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => u32::MAX,
+            result => result?.len() as u32,
+        };
+        let may_set_aliases = list_aliases(client).await?.is_some();
+        let is_partial = options.tenant.is_some() || !options.excluded_tenants.is_empty();
+        let mut collections = BTreeMap::new();
+        for (name, backup) in &self.collections {
+            let existing = find_collection(client, name).await?;
+            if let Some(existing) = &existing {
+                let result = check_merge(&existing.settings, &backup.settings, options);
+                result.with_context(|| format!("cannot restore collection \"{name}\""))?;
+            }
+            let object_names = Vec::from_iter(backup.iter_objects().map(|object| &object.name));
+            let content = (object_names, &self.filter.tenant, self.filter.excluded_tenants.list_digests());
+            let target = RestoreTargetRequest {
+                settings: create_collection_request(backup, options, node_count),
+                source: if is_partial { rand::random() } else { backup.get_collection_id() },
+                content_hash: compute_checksum(&serde_json::to_vec(&content)?),
+                aliases: if may_set_aliases { backup.aliases.clone() } else { Vec::new() },
+                is_empty: existing.is_some_and(|existing| existing.document_count == 0),
+            };
+            collections.insert(name.clone(), target);
+        }
+        let (backup, selection) = (self.backup_id.clone(), options.create_selection());
+        Ok(RestoreRequest { backup, selection, collections, may_merge: options.may_merge, replaces: None })
+    }
+}
+
+/// Returns the job that has the selection of `options`. Fails if `options` name no backup and another job writes some
+/// of the same documents, because the newest backup could then be mixed with that job's by mistake.
+fn find_own_job<'a>(
+    options: &RestoreOptions,
+    erased_tenants: &ExcludedTenants,
+    jobs: &'a [RestoreJobStatus],
+) -> Result<Option<&'a RestoreJobStatus>> {
+    let (selection, name) = (options.create_selection(), options.get_target_name());
+    let overlapping_jobs = Vec::from_iter(jobs.iter().filter(|job| {
+        name.is_none_or(|name| job.list_unfinished_names().contains(&name))
+            && job.selection.tenant.as_ref().zip(selection.tenant.as_ref()).is_none_or(|(left, right)| left == right)
+    }));
+    // It makes no difference whether a command names a tenant that the repository excludes.
+    let erased_digests = erased_tenants.list_digests();
+    let normalize = |selection: &RestoreSelection| {
+        let mut selection = selection.clone();
+        selection.excluded_digests.retain(|digest| !erased_digests.contains(digest));
+        selection
+    };
+    match (
+        overlapping_jobs.iter().find(|job| normalize(&job.selection) == normalize(&selection)),
+        overlapping_jobs.first(),
+    ) {
+        (None, Some(other)) if options.backup.is_none() => {
+            bail!("{}. A command with another selection of the same data needs --backup", other.describe())
+        }
+        (own_job, _) => Ok(own_job.copied()),
+    }
+}
+
+fn check_merge(existing: &CollectionSettings, stored: &CollectionSettings, options: &RestoreOptions) -> Result<()> {
+    ensure!(options.may_merge, "it exists; drop it, restore under another name, or pass --merge");
+    let get_shape = |settings: &CollectionSettings| (settings.dimensions, settings.multi_tenant);
+    ensure!(
+        get_shape(existing) == get_shape(stored),
+        "it exists with other `dimensions` or `multi_tenant` than the backup's {:?}",
+        get_shape(stored),
+    );
+    for (option, requested, actual) in
+        [("shards", options.shards, existing.shards), ("replicas", options.replicas, existing.replicas)]
+    {
+        if let Some(requested) = requested.filter(|&requested| requested != actual) {
+            bail!(
+                "it exists with {actual} {option}, which --{option} {requested} cannot change; restore under another name"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The collection begins in a later epoch than the backup's, so that it reuses no version.
+fn create_collection_request(
+    backup: &CollectionBackup,
+    options: &RestoreOptions,
+    node_count: u32,
+) -> CollectionRequest {
+    let CollectionSettings { dimensions, metric, shards, replicas, multi_tenant, analyzer, field_weights, .. } =
+        backup.settings.clone();
+    CollectionRequest {
+        dimensions,
+        metric,
+        shards: options.shards.or(Some(shards)),
+        replicas: options.replicas.or(Some(replicas.min(node_count))),
+        multi_tenant,
+        analyzer,
+        field_weights,
+        first_epoch: backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0) + 1,
+        restore: None,
+    }
+}

@@ -1,0 +1,112 @@
+//! Deletes old backups, from the content of the repository alone.
+//!
+//! A collection's backup is *surplus* once enough newer ones exist. It expires when a grace period has passed both since
+//! retention first found it surplus, and since a restore last renewed the *lease* of its manifest.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use anyhow::Result;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use serde::de::DeserializeOwned;
+
+use crate::repository::{get_manifest_path, get_object_path};
+use crate::{Manifest, Repository};
+
+const SURPLUS_FILE: &str = "surplus.json";
+const LEASES: &str = "leases";
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// A restore does not need its lease, so it waits no longer for a slow upload.
+const LEASE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// By backup id and collection, the Unix time in seconds at which retention first found it surplus.
+type SurplusTimes = BTreeMap<String, BTreeMap<String, i64>>;
+
+/// What [`Repository::delete_old_backups`] has done.
+#[derive(Debug)]
+pub struct RetentionResult {
+    /// The backups that were deleted.
+    pub deleted_count: usize,
+    /// The backups with a surplus collection that has not expired.
+    pub surplus_count: usize,
+}
+
+impl Repository {
+    /// Takes all but the newest `kept_count` backups of each collection of `newest` as surplus, and removes those whose
+    /// `grace_period` has passed. Then deletes the manifests that hold nothing and the objects that no manifest needs.
+    pub async fn delete_old_backups(
+        &self,
+        newest: &Manifest,
+        kept_count: usize,
+        grace_period: Duration,
+    ) -> Result<RetentionResult> {
+        let now = jiff::Timestamp::now().as_second();
+        let has_expired = |time: i64| u64::try_from(now.saturating_sub(time)).unwrap_or(0) >= grace_period.as_secs();
+        let earlier_times: SurplusTimes = self.read_json(&SURPLUS_FILE.into()).await?.unwrap_or_default();
+        let mut unused_names = BTreeSet::from_iter(self.list_objects().await?);
+        let mut backup_counts: HashMap<&String, usize> = newest.collections.keys().map(|name| (name, 0)).collect();
+        let (mut surplus_times, mut reduced_manifests, mut empty_ids) = (SurplusTimes::new(), Vec::new(), Vec::new());
+        for id in self.list_backups().await?.into_iter().rev() {
+            let mut manifest = self.read_manifest(&id).await?;
+            let lease_time: i64 = self.read_json(&get_lease_path(&id)).await?.unwrap_or(0);
+            let collection_count = manifest.collections.len();
+            manifest.collections.retain(|name, _| {
+                let Some(count) = backup_counts.get_mut(name) else { return true };
+                *count += 1;
+                if *count <= kept_count || Some(&id) < newest.collections[name].first_backup.as_ref() {
+                    return true;
+                }
+                let surplus_time = *earlier_times.get(&id).and_then(|times| times.get(name)).unwrap_or(&now);
+                if has_expired(surplus_time.max(lease_time)) {
+                    return false;
+                }
+                surplus_times.entry(id.clone()).or_default().insert(name.clone(), surplus_time);
+                true
+            });
+            manifest.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
+            if manifest.collections.is_empty() && id != newest.id {
+                empty_ids.push(id);
+            } else if manifest.collections.len() < collection_count {
+                reduced_manifests.push(manifest);
+            }
+        }
+        if surplus_times != earlier_times {
+            self.write_file(&SURPLUS_FILE.into(), serde_json::to_vec(&surplus_times)?).await?;
+        }
+        for manifest in &reduced_manifests {
+            self.write_manifest(manifest).await?;
+        }
+        self.delete_paths(empty_ids.iter().map(|id| get_manifest_path(id)).collect()).await?;
+        // The directory of the leases belongs to the user who ran the first restore.
+        self.delete_paths(empty_ids.iter().map(|id| get_lease_path(id)).collect()).await.ok();
+        self.delete_temporary_files()?;
+        self.delete_paths(unused_names.iter().map(|name| get_object_path(name)).collect()).await?;
+        Ok(RetentionResult { deleted_count: empty_ids.len(), surplus_count: surplus_times.len() })
+    }
+
+    /// Runs `task`, and meanwhile keeps the backup `id` from expiring if the repository is writable.
+    pub(crate) async fn run_with_lease<T>(&self, id: &str, task: impl Future<Output = T>) -> T {
+        let renew_lease = async || {
+            let (path, content) = (get_lease_path(id), jiff::Timestamp::now().as_second().to_string());
+            tokio::time::timeout(LEASE_UPLOAD_TIMEOUT, self.store.put(&path, content.into())).await.ok();
+        };
+        renew_lease().await;
+        let renew_periodically = async {
+            loop {
+                tokio::time::sleep(LEASE_RENEWAL_INTERVAL).await;
+                renew_lease().await;
+            }
+        };
+        tokio::select! { result = task => result, result = renew_periodically => result }
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    async fn read_json<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>> {
+        Ok(self.read_file(path).await?.and_then(|content| serde_json::from_slice(&content).ok()))
+    }
+}
+
+fn get_lease_path(id: &str) -> Path {
+    Path::from_iter([LEASES, id])
+}

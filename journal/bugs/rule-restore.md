@@ -1,0 +1,53 @@
+# RESTORE: a restore is one job, and retention knows nothing of clusters
+
+## Problem
+
+A restore's progress was inferred from three records: a status for each collection in the cluster, a file for each collection in the
+location, and a file for each whole backup there. None was complete. A location can be read-only, and its files cannot identify a cluster. A status
+exists only once its collection does. More than twenty entries of this directory each added a case, and these stayed open:
+
+| Symptom | Entry or test |
+|---|---|
+| `--merge` omitted a collection, or mixed two backups | [1](continued-restore-omits-refused-collection.md), [2](whole-restore-record-is-lost.md) |
+| A forced recovery of shards without documents went unnoticed | [3](restore-misses-lost-deleted-versions.md) |
+| `--keep` deleted a needed backup, or retained one forever | [4](retention-ignores-restore-to-other-cluster.md), [5](retention-ignores-read-only-restore.md), [6](restarted-restore-retains-backup.md) |
+| A failed restore served a part of its documents, with green health | `test_failed_restore_serves_nothing_and_is_reported_until_it_is_repeated` |
+| A late renewal took the S3 lock back, and a backup without objects succeeded | `test_delayed_put_does_not_take_the_lock_from_another_backup` |
+| Retries reused a signature, which S3 accepts for 15 minutes | `test_each_retry_has_a_new_signature` |
+
+Models that wrote none of the code found them. The tests of this change showed five more in release 0.3.0: a repetition kept the documents of a tenant
+that was excluded meanwhile; one with another `--backup` mixed both; a stalled command overwrote edits made after its repetition had succeeded;
+a manifest stored after a takeover counted as a backup; and a deletion was retried after a takeover.
+
+## Rule
+
+- The target's metadata has one job for each restore. One entry creates the job and all its collections, hidden. One entry publishes them if no epoch has changed.
+- The job records no progress within a collection. A repetition writes everything again, and replaces the job under a new id. Writes name that id
+  (`tickets@ID`), so the earlier command's next request is refused.
+- A hidden collection survives a repetition only with the same hash of backup objects, tenant and exclusions. The cluster checks that, so no command can mix two backups in one.
+- A surplus backup expires 24 hours after the later of two times in the location: when retention first found it surplus, and when a restore last used it.
+- Every put of the lock is conditional. The lock is renewed before each attempt to write a manifest or to delete, and after a new manifest is stored.
+
+`metadata/src/job.rs` has the four transitions that a reindex and a restore share: begin, invalidate by a changed epoch, publish and cancel. A kind of job
+implements `Job`, which names its hidden generations and the epochs that it depends on. A split will be a third kind: its children are the hidden part, its parent's epoch the
+dependency, and `FinishSplit` the publication. That needs the unit to become a set of shards instead of a generation. A standby that follows a backup is a job whose targets stay unpublished until `promote`.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How jobs are stored | One map for each kind, behind a trait | One `Job` enum: `Reindex` is part of the checkpoints of versions 2 and 3, so it would need a conversion in both directions and gain no check |
+| How a client writes to hidden shards | A name that the catalog resolves like an alias | Routes of their own would repeat bulk, synonyms and deleted versions, with their limits and authorization |
+| What a damaged collection does to the others | They are published | All or nothing would let one damaged file keep a whole cluster down |
+| After a forced recovery | Write everything again into the same shards | New shards, as a reindex takes: it needs them because its copy follows deletions. A restore only puts, so any prefix of its log is a subset of the backup |
+| When a backup became surplus | Stored in `surplus.json` | The time of the backup that displaced it needs no file, but the first `--keep`, or a lower one, would delete at once what a read-only restore is reading |
+| Cluster version 3 | Visible collections, with the status that version has | A refusal is less code, but a cluster that loses a node during an upgrade stays at version 3, and is the one that needs a restore |
+
+**A wrong first design** compared only the metadata's epochs in the publishing entry. A shard reports its new epoch some time after its recovery, so the
+node now also asks every leader. Conditional puts alone did not fix the lock either: the manifest's own put can be the delayed request.
+
+## What remains
+
+- S3 has no deletion that depends on another object. A deletion that is in transit for over a minute can remove an object that the next holder has stored again. `check-backup` finds that, and the next backup replaces it.
+- A write that a node accepted before its job was replaced can apply until its deadline, like any late request.
+- A merge into an existing collection is visible while it runs.
