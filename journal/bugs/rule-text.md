@@ -28,7 +28,7 @@ Plain words had relied on the analyzer for `can't` and `21,100`, and the rules f
 number, as `020 7946 0958` above `10 Downing Street`, because a line break now counts as a space.
 
 **Cost.** A dry run for one address among 200,000 documents of about 410 bytes, in 6 shards on 3 nodes that share 3 cores. The three clusters took turns, four times.
-The new code was a development build, and the machine's load average was 35 to 45, so these are upper bounds.
+The new code was a development build, and the machine's load average was 35 to 45, so these are upper bounds. A later loop without branches for ASCII text was not timed.
 
 | Build | ms |
 |---|---|

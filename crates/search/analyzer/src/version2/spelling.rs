@@ -73,6 +73,16 @@ pub fn list_readings(source: &str) -> Vec<Cow<'_, str>> {
 
 /// Returns the letters and digits of `text`, case-folded, without combining marks, and with ASCII digits.
 pub fn collect_alphanumerics(text: &str) -> String {
+    if text.is_ascii() {
+        // A branch for each byte would be mispredicted at the end of every word.
+        let (mut bytes, mut length) = (vec![0; text.len()], 0);
+        for byte in text.bytes().map(|byte| byte.to_ascii_lowercase()) {
+            bytes[length] = byte;
+            length += usize::from(byte.is_ascii_lowercase() | byte.is_ascii_digit());
+        }
+        bytes.truncate(length);
+        return String::from_utf8(bytes).expect("the bytes are ASCII");
+    }
     let (mut output, mut folded) = (String::with_capacity(text.len()), String::new());
     for character in text.chars() {
         if character.is_ascii_alphanumeric() {
