@@ -1,6 +1,7 @@
 """Rolling upgrades from the previous release, and upgrades of older clusters by a restart of all nodes."""
 
 import signal
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,7 @@ from raftsearch import Client, RaftsearchError
 from support.cluster import Cluster
 from support.proxy import Proxy
 from support.requests import encode_lines
-from support.system import BINARY, get_release_binary, run_command, wait_until
+from support.system import BINARY, REPOSITORY, get_release_binary, run_command, wait_until
 
 WIDE_INTEGER = 89014103211118510720
 
@@ -225,3 +226,10 @@ def test_old_cluster_that_is_held_at_version_3_accepts_an_empty_node_of_the_prev
 def test_version_below_3_cannot_be_held():
     result = run_command("node", "--hold-cluster-version=2")
     assert result.returncode == 2 and "serves no client below cluster version 3" in result.stderr
+
+
+def test_binary_and_python_client_have_the_number_of_the_latest_cluster_version():
+    version = tomllib.loads((REPOSITORY / "python/pyproject.toml").read_text())["project"]["version"]
+    assert run_command("--version").stdout.split() == ["raftsearch", version]
+    with Cluster(1) as cluster:
+        assert version.startswith(f"0.{cluster.read_json('/v1/cluster/upgrade')['cluster_version']}.")

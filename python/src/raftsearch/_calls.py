@@ -168,7 +168,7 @@ class ClusterCalls:
         return dataclasses.replace(info, name=name)
 
     def _fetch_pin(self, collection_path: str) -> Call[str | None]:
-        """Return a token that identifies the collection, or None if a node of an earlier release refuses."""
+        """Return a token that identifies the collection, or None if the node refuses the request."""
         try:
             return (yield from _fetch_initial_token(self._cluster, collection_path))
         except ApiError as error:

@@ -11,14 +11,14 @@ use crate::{Error, Result};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "u8", into = "u8")]
 pub enum FormatVersion {
-    /// The first release. It is the default, because its data names no version in some places.
+    /// Release 0.1.0. It is the default, because its data names no version in some places.
     #[default]
     V1 = 1,
-    /// The second release.
+    /// Release 0.2.0.
     V2 = 2,
-    /// The third release.
+    /// Release 0.3.0.
     V3 = 3,
-    /// The fourth release.
+    /// Release 0.4.0.
     V4 = 4,
 }
 

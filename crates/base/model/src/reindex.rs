@@ -44,7 +44,7 @@ pub struct ReindexStatus {
     pub shards: u32,
     /// The analyzer after the switch.
     pub analyzer: String,
-    /// The analyzer's version after the switch. Nodes of format version 2 omit it.
+    /// The analyzer's version after the switch.
     pub analyzer_version: Option<u32>,
     /// The limit of the request.
     pub max_documents_per_second: Option<u32>,

@@ -74,7 +74,7 @@ pub async fn resolve_alias(client: &Client, name: &str) -> raftsearch_client::Re
     }
 }
 
-/// Returns a token that identifies the collection of `name`. A node of an earlier release refuses the request.
+/// Returns a token that identifies the collection of `name`, or `None` if the node refuses the request.
 pub async fn fetch_initial_token(client: &Client, name: &str) -> raftsearch_client::Result<Option<Token>> {
     match client.open_collection(name).fetch_initial_tokens().await {
         Err(error) if error.is_transient() => Err(error),

@@ -64,7 +64,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let pin = async |client: &Client| pin_collection(client, name, &arguments.tenants).await;
     let (name, tokens) = arguments.connection.send_first_request(RETRY_TIMEOUT, pin).await?;
     let client = arguments.connection.create_client(RETRY_TIMEOUT)?.pin_collection(tokens.first().copied());
-    // Earlier releases ignore the pin, and an alias could move and return around the request for the tenants.
+    // The collection's own name lists the tenants even if its alias moves and returns meanwhile.
     let own_name = if arguments.tenants.is_empty() { resolve_alias(&client, &name).await? } else { name.clone() };
     let tenants =
         list_tenants(&client, &own_name, arguments.tenants).await.map_err(|error| match error.get_code() {
@@ -143,7 +143,7 @@ async fn pin_collection(
                 return Ok((name.to_owned(), vec![token]));
             }
             Err(error) if error.is_transient() => return Err(error),
-            // Cluster version 1 and an API key's shared tenants have no feed. Any other refusal recurs in the scroll.
+            // An API key's shared tenants have no feed. Any other refusal recurs in the scroll.
             Err(_) => {}
         }
     }

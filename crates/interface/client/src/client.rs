@@ -67,7 +67,7 @@ impl Client {
     }
 
     /// Returns a client whose [`Client::get_collection`], [`Client::begin_reindex`] and [`Collection::list_tenants`]
-    /// give `invalid_token` for a collection that has not issued `token`. Nodes of earlier releases ignore it.
+    /// give `invalid_token` for a collection that has not issued `token`.
     pub fn pin_collection(&self, token: Option<Token>) -> Self {
         Self { pin: token, ..self.clone() }
     }

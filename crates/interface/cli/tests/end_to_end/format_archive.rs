@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 
-const RELEASED_VERSIONS: [u64; 2] = [1, 2];
+const RELEASED_VERSIONS: [u64; 3] = [1, 2, 3];
 const TICKETS: &str = "/v1/collections/tickets";
 const ARTICLES: &str = "/v1/collections/articles";
 const TICKET_COUNT: usize = 4400;
@@ -133,7 +133,7 @@ impl Fixture {
         self.send_request(&filtered)
     }
 
-    fn check_recorded_responses(&self, is_purged: bool) {
+    fn check_recorded_responses(&self, version: u64, is_purged: bool) {
         for exchange in self.read_json("exchanges.json").as_array().unwrap() {
             let (request, expected) = (&exchange["request"], &exchange["response"]);
             let mut actual = self.send_request(request);
@@ -144,14 +144,14 @@ impl Fixture {
                 assert_eq!(self.send_as_admin("GET", &path, Value::Null)["changes"], json!([]));
                 continue;
             }
-            if request["api_key"].is_string() && expected["hits"].is_array() {
+            if version < 3 && request["api_key"].is_string() && expected["hits"].is_array() {
                 actual = self.search_with_key_filter(request);
             }
             if let Some(fields) = actual.as_object_mut().filter(|_| expected.is_object()) {
                 // Later releases may add fields to a response.
                 fields.retain(|name, _| expected.get(name).is_some());
             }
-            // Feed cursors before version 3 have the same positions, but no histories. Both must continue the feed.
+            // Feed cursors have the same positions, but the histories of a longer log. Both must continue the feed.
             let feed_cursor = actual["cursor"].as_str().and_then(|cursor| cursor.parse::<FeedCursor>().ok());
             if let Some(cursor) = feed_cursor.filter(|_| actual["cursor"] != expected["cursor"]) {
                 let (path, _) = request["path"].as_str().unwrap().split_once("cursor=").unwrap();
@@ -160,8 +160,9 @@ impl Fixture {
                     self.send_as_admin("GET", &path, Value::Null)["changes"].take()
                 });
                 assert_eq!(changes, recorded_changes);
-                actual["cursor"] =
-                    FeedCursor { last_entries: Vec::new(), version_3_hashes: Vec::new(), ..cursor }.to_string().into();
+                let FeedCursor { last_entries, version_3_hashes, .. } =
+                    expected["cursor"].as_str().unwrap().parse().unwrap();
+                actual["cursor"] = FeedCursor { last_entries, version_3_hashes, ..cursor }.to_string().into();
             }
             // A cursor is opaque, so the recorded one and the new one must both continue the recorded page.
             for (index, hit) in actual.get_mut("hits").and_then(Value::as_array_mut).into_iter().flatten().enumerate() {
@@ -194,14 +195,15 @@ fn generate_vector(seed: usize) -> Vec<i64> {
 
 #[test]
 fn node_gives_the_recorded_responses_before_and_after_a_rewrite() {
-    for mut fixture in RELEASED_VERSIONS.map(Fixture::open_archive) {
-        fixture.check_recorded_responses(false);
+    for version in RELEASED_VERSIONS {
+        let mut fixture = Fixture::open_archive(version);
+        fixture.check_recorded_responses(version, false);
         for collection in [TICKETS, ARTICLES] {
             fixture.send_as_admin("POST", &format!("{collection}/purge"), json!({}));
         }
         fixture.cluster.kill_node(1).unwrap();
         fixture.cluster.start_all().unwrap();
-        fixture.check_recorded_responses(true);
+        fixture.check_recorded_responses(version, true);
     }
 }
 

@@ -1,6 +1,4 @@
 //! The header that keeps several requests with one collection, also for an API key that may only name its alias.
-//!
-//! It is a header because nodes of earlier releases refuse a new parameter.
 
 use axum::http::HeaderMap;
 use raftsearch_model::Result;

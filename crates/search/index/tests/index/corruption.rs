@@ -146,7 +146,7 @@ fn forge_segment(subject: &Subject, checkpoint: &Checkpoint, sections: &[(String
 }
 
 #[test]
-fn checksums_tells_a_wrong_index_from_other_documents() {
+fn checksums_tell_a_wrong_index_from_other_documents() {
     let (mut subject, checkpoint) = create_subject(9, 600);
     let original = subject.replica.get_view().list_segment_checksums(false).unwrap();
     for (name, is_index) in [("postings", true), ("mixed_keys", true), ("term_hashes", true), ("records", false)] {
