@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, ChangesRequest, Content, ErrorCode, FeedStart, FormatVersion, Operation, ReindexRequest, Text, WriteOptions,
+    Change, ChangesRequest, Content, ErrorCode, ExpectedVersion, FeedStart, FormatVersion, Operation, ReindexRequest,
+    Text, WriteOptions,
 };
 use raftsearch_node::{Node, Tuning};
+use raftsearch_simulation::Simulation;
 use raftsearch_simulator::Cluster;
 
 use crate::bulk::{COLLECTION, create_collection};
@@ -13,11 +15,12 @@ use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(40);
 
+fn create_held_cluster(simulation: Simulation) -> Cluster {
+    Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
+}
+
 fn run_held_scenario(scenario: impl AsyncFn(&Harness)) {
-    let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
-    };
-    run_scenario_on(0..2, create_cluster, (1, 3), scenario);
+    run_scenario_on(0..2, create_held_cluster, (1, 3), scenario);
 }
 
 #[test]
@@ -77,4 +80,31 @@ fn a_feed_cursor_from_right_after_the_upgrade_does_not_expire() {
         harness.converge().await;
         member.call(TIMEOUT, |node| read_changes(node, FeedStart::Cursor(cursor))).await.unwrap();
     });
+}
+
+#[test]
+fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
+    for shard_count in 1..6 {
+        run_scenario_on(0..1, create_held_cluster, (shard_count, 3), async |harness| {
+            let [leader, stale, _] = harness.list_metadata_roles();
+            let delete = |node: Node, if_version| async move {
+                node.write("main", Operation { if_version, ..create_delete(0) }, WriteOptions::default()).await
+            };
+            let token = harness.commit(&leader, [create_put(0, "open")]).await;
+            let network = harness.cluster.simulation.get_network();
+            let last_entry = get_metadata_replica(&leader).get_last_term_and_index();
+            let cut_link = async {
+                while get_metadata_replica(&leader).get_last_term_and_index() == last_entry {
+                    harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+                }
+                // The node still reaches a shard that another node leads.
+                network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
+            };
+            let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
+            futures::join!(upgrade, cut_link).0.unwrap().unwrap();
+            let result = stale.call(TIMEOUT, |node| delete(node, Some(ExpectedVersion::Token(token)))).await;
+            assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+            network.heal();
+        });
+    }
 }
