@@ -140,7 +140,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Client calls returned wrong or partial results without a sign](bugs/client-results-wrong-without-a-sign.md)
 - [A session, a re-embedding and an import overlooked writes that a forced recovery lost](bugs/clients-miss-forced-recovery.md)
 - [Starting a copy made the original quarantine its data](bugs/clone-quarantines-original.md)
-- [A clone under its original's device number replaced the original (partly open)](bugs/clone-reuses-device-number.md)
+- [A clone under its original's device number replaced the original](bugs/clone-reuses-device-number.md)
 - [A closed standard output ended a command with status 0](bugs/closed-output-ends-command.md)
 - [A collection with a removed alias's name acknowledged writes without storing them](bugs/collection-inherits-keys-of-alias.md)
 - [A path with the same hash read a hidden metadata key](bugs/colliding-path-reads-hidden-key.md)
@@ -153,7 +153,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A continued restore succeeded without a collection that its first attempt could not create (partly open)](bugs/continued-restore-omits-refused-collection.md)
 - [Statements that contradicted each other](bugs/contradictions.md)
 - [`reembed_documents` exceeded a proxy's URL limit (partly open)](bugs/copy-exceeds-url-limit.md)
-- [A copy from before the cluster grew served alone (partly open)](bugs/copy-from-before-growth-serves-alone.md)
+- [A copy from before the cluster grew served alone](bugs/copy-from-before-growth-serves-alone.md)
 - [After a crash, a node searched with the synonyms or weights that it had replaced (partly open)](bugs/crash-reverts-search-settings.md)
 - [The record of a restore that was killed during creation stayed for good](bugs/creation-record-outlives-restore.md)
 - [The cursor of another sort key was accepted](bugs/cursor-of-another-sort-key.md)
@@ -195,13 +195,13 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The drain of a down node waited for the replacement delay](bugs/drain-of-down-node-waits.md)
 - [A drain removed the node with a shard's only replica](bugs/drain-removes-unreported-replica.md)
 - [The drain of a node that could not store an incoming replica never ended](bugs/drain-waits-for-move-to-its-node.md)
-- [A drained founder founded a second cluster (partly open)](bugs/drained-founder-founds-second-cluster.md)
+- [A drained founder founded a second cluster](bugs/drained-founder-founds-second-cluster.md)
 - [A drained node joined again or kept running](bugs/drained-node-joins-again.md)
 - [Dropping an alias's old collection could fail keyed writes](bugs/drop-fails-writes-through-alias.md)
 - [A drop stalled a start with a lowered memory limit](bugs/drop-stalls-opening.md)
 - [`resolve_tokens` accepted any token while its shard was dropped or replaced](bugs/dropped-shard-skips-token-checks.md)
 - [The second release's `reembed_documents` copies nothing into a target that was emptied at version 3](bugs/earlier-client-copies-nothing.md)
-- [An emptied founder missed its members' greetings (partly open)](bugs/emptied-founder-misses-greetings.md)
+- [An emptied founder missed its members' greetings](bugs/emptied-founder-misses-greetings.md)
 - [An emptied replica blocked the purges of other collections](bugs/emptied-replica-blocks-other-purges.md)
 - [A node with an emptied replica never became ready](bugs/emptied-replica-blocks-readiness.md)
 - [An empty text let a vector change without `if_version`](bugs/empty-text-bypasses-vector-rule.md)
@@ -323,7 +323,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The response limit of `mget` revealed hidden documents and fields](bugs/mget-limit-counts-hidden-data.md)
 - [A move to a down node blocked the repair of a replaced disk](bugs/move-to-down-node-blocks-disk-repair.md)
 - [A moved node waited for a removed seed](bugs/moved-copy-waits-for-removed-seed.md)
-- [Nodes that moved together did not reach the other members (partly open)](bugs/moved-founders-split-cluster.md)
+- [Nodes that moved together did not reach the other members](bugs/moved-founders-split-cluster.md)
 - [A multilingual hit had no highlight](bugs/multilingual-hit-without-highlight.md)
 - [One connection reset let a rolled-back voter outvote the running node that had the write](bugs/new-leader-ends-unanimity-wait.md)
 - [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
@@ -451,6 +451,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [An operator's command decides what a node cannot prove](bugs/rule-identity.md)
 - [No timer overrides a running voter's log](bugs/rule-vote.md)
 - [A single Thai character, or a word with a format character, was missed (partly open)](bugs/run-without-spaces-lacks-terms.md)
 - [The Rust client encoded other requests than it was given](bugs/rust-client-encodes-another-request.md)

@@ -1,4 +1,4 @@
-# A clone under its original's device number replaced the original (partly open)
+# A clone under its original's device number replaced the original
 
 **Found by** a model that tested [the fix for nodes that move together](moved-founders-split-cluster.md), and did not write it. That fix caused it.
 
@@ -17,3 +17,5 @@ without `/sys`, and a virtual machine that was cloned with its memory has the sa
 
 **Independent test.** A model that wrote none of the fix started clones of three founders beside two joined nodes, after a kill and after a power loss. They did not
 join within 15 s, and the originals returned with all documents. Founders that only changed their addresses rejoined.
+
+[A later rule](rule-identity.md) closed what this fix left open.

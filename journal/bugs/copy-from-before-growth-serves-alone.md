@@ -1,4 +1,4 @@
-# A copy from before the cluster grew served alone (partly open)
+# A copy from before the cluster grew served alone
 
 **Found by** a model that tested the membership, and wrote none of the code.
 
@@ -16,3 +16,5 @@ then lost, and returned a deleted document.
 from that of a cluster which never grew.
 
 **Independent test.** A model that did not write the fix only reran the finder's script, which passed.
+
+[A later rule](rule-identity.md) closed what this fix left open.

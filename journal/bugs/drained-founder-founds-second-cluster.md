@@ -1,4 +1,4 @@
-# A drained founder founded a second cluster (partly open)
+# A drained founder founded a second cluster
 
 **Found by** a model that tested the membership fixes, and wrote none of the code.
 
@@ -20,3 +20,5 @@ first start, so nothing can detect it. `test_drained_sole_founder_founds_no_clus
 
 **Rejected, and not built.** An option that a first start alone gets would close the gap, but every documented command line for a new cluster would stop working.
 A marker outside the data directory is absent on another machine, and would refuse a new cluster on the same one.
+
+[A later rule](rule-identity.md) closed what this fix left open.

@@ -1,4 +1,4 @@
-# An emptied founder missed its members' greetings (partly open)
+# An emptied founder missed its members' greetings
 
 **Found by** the simulator, and again on real processes by a model that tested the membership, and wrote none of the code.
 
@@ -17,3 +17,5 @@ outlives the attempt and serves the next one.
 **Limit.** While no member can reach it, an empty sole founder has the same inputs as at its first start, and must found a cluster.
 
 **Independent test.** A model that did not write the fix emptied a sole founder three times, with TLS and after up to 8 s of downtime. It rejoined its two members each time. No packets were dropped.
+
+[A later rule](rule-identity.md) closed what this fix left open.

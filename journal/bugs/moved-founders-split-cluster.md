@@ -1,4 +1,4 @@
-# Nodes that moved together did not reach the other members (partly open)
+# Nodes that moved together did not reach the other members
 
 **Found by** a model that tested the checks of a start, and wrote none of them.
 
@@ -21,3 +21,5 @@ Two rules were rejected. Dialing once no original answers lets a restore drill r
 
 **Independent test.** A model that wrote none of the fix ran restore drills on block-level clones. Running originals were unharmed, but
 [a clone that got its stopped original's device number replaced it](clone-reuses-device-number.md).
+
+[A later rule](rule-identity.md) closed what this fix left open.

@@ -7,7 +7,6 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 
 | Bug | Expected failure |
 |---|---|
-| Clones without `/sys` | Cases of `test_clones_under_the_device_number_of_their_originals_do_not_replace_them` |
 | The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
 | An entry that a full follower cannot store | `known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion` |
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
@@ -29,4 +28,3 @@ A bug with several triggers or symptoms has a test for at least one: `offset` pa
 | 503s in a sudden flood, and a slow reindex beside writes that get 429 | Tested client histories and the operator's tools | They [take a saturated machine](leads-of-clients-histories-and-operations.md), and so depend on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
 | `recover` omits a shard whose node recovered it without an answer | Tested the fixes of `recover` | None was written |
-| Virtual machines that were cloned with their memory | Tested the fix for moved nodes | It takes a virtual machine |

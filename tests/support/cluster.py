@@ -126,8 +126,18 @@ class Cluster:
 
     def join_node(self, node, seed=1):
         self.membership_arguments[node] = ["--join", self.get_peer_address(seed)]
+        is_first_join = self.nodes == [seed] and node != seed
         self.nodes = sorted({*self.nodes, node})
         self.start_node(node)
+        if is_first_join:
+            # A cluster's only node accepts a join only once its own settings name another node.
+            self.membership_arguments[seed] = ["--join", self.get_peer_address(node)]
+            self.restart_node(seed)
+
+    def adopt_directory(self, node):
+        run_checked_command(
+            "adopt", "--data-dir", self.get_data_directory(node), "--address", self.get_peer_address(node)
+        )
 
     def signal_node(self, node, signal_number):
         self.processes[node].send_signal(signal_number)
@@ -143,13 +153,15 @@ class Cluster:
         self.start_node(node)
         self.wait_until_ready([node])
 
-    def move_founders(self, founders):
+    def move_founders(self, founders, *, adopt=False):
         """Start the stopped `founders` at new peer addresses, with settings that name only each other."""
         get_old_port = self.get_peer_port
         self.get_peer_port = lambda node: get_old_port(node) + (20 if node in founders else 0)
         addresses = ",".join(f"{node}={self.get_peer_address(node)}" for node in founders)
         for node in founders:
             self.membership_arguments[node] = ["--initial-cluster", addresses]
+            if adopt:
+                self.adopt_directory(node)
             self.start_node(node)
 
     def erase_directory(self, node):

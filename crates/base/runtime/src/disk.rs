@@ -100,12 +100,6 @@ pub trait Disk: Send + Sync {
     /// Returns the identity of a file.
     fn get_file_identity(&self, path: &Path) -> io::Result<FileIdentity>;
 
-    /// Returns an id of the running kernel and of the device that holds `path`, if the system has one. Unlike a
-    /// [`FileIdentity`] it differs for a block-level clone, but also after a reboot or a new attachment of the disk.
-    fn get_mount_identity(&self, _path: &Path) -> Option<String> {
-        None
-    }
-
     /// Creates a directory and its missing parents.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
 

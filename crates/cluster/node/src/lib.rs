@@ -30,6 +30,7 @@ use crate::factory::Factory;
 use crate::member::Member;
 pub use raftsearch_context::{NodeConfig, Tuning};
 pub use raftsearch_index::BlockCache;
+pub use raftsearch_multiraft::adopt_directory;
 
 /// Why a node cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq)]

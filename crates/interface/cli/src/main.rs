@@ -1,5 +1,6 @@
 //! The `raftsearch` command: a node, a local cluster, a demo, and tools that talk to a running cluster.
 
+mod adopt;
 mod backup;
 mod connection;
 mod credentials;
@@ -52,6 +53,8 @@ enum Command {
     Status(status::Arguments),
     /// Show the progress of a rolling upgrade, or finish it.
     Upgrade(upgrade::Arguments),
+    /// Declare a copied or moved data directory to be its node's current one.
+    Adopt(adopt::Arguments),
     /// Recover the shards that have lost a majority of their replicas for good. It may lose acknowledged writes.
     Recover(recover::Arguments),
     /// Change the shard count or the analyzer of a collection while it serves.
@@ -108,6 +111,7 @@ fn run_command() -> Result<()> {
         Command::ExcludeTenant(arguments) => run_async(backup::run_exclusion(arguments)),
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Upgrade(arguments) => run_async(upgrade::run(arguments)),
+        Command::Adopt(arguments) => run_on_this_thread(adopt::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Reindex(arguments) => run_async(reindex::run(arguments)),
         Command::Search(arguments) => run_on_this_thread(search::run(arguments)),

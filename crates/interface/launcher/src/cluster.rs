@@ -174,10 +174,15 @@ impl LocalCluster {
         lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n")
     }
 
-    /// Starts a new node that joins the cluster, and returns without waiting for it.
+    /// Starts a new node that joins the cluster, and returns without waiting for it. A cluster's only node accepts a
+    /// join only with `--join` in its own settings, so it is restarted.
     pub fn add_node(&mut self) -> Result<NodeId> {
         let id = self.allocate_node()?;
         self.start_node(id)?;
+        if id == 2 && self.get_process_id(1).is_some() {
+            self.stop_node(1)?;
+            self.start_node(1)?;
+        }
         Ok(id)
     }
 
@@ -331,7 +336,12 @@ impl LocalCluster {
         let mut command = Command::new(&node.binary);
         command.args(["node", "--id", &id.to_string(), "--data-dir"]).arg(self.get_data_directory(id));
         command.args(["--http-addr", &node.http_address.to_string(), "--peer-addr", &node.peer_address.to_string()]);
-        if id as usize <= self.config.node_count {
+        if id == 1
+            && self.config.node_count == 1
+            && let Some(second_node) = self.nodes.get(1)
+        {
+            command.args(["--join", &second_node.peer_address.to_string()]);
+        } else if id as usize <= self.config.node_count {
             let initial_members = (1..).zip(&self.nodes[..self.config.node_count]);
             let members: Vec<_> = initial_members
                 .map(|(id, peer)| format!("{id}={}", node.dial_addresses.get(&id).unwrap_or(&peer.peer_address)))

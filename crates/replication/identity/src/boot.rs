@@ -28,7 +28,6 @@ pub(crate) struct Boot {
     /// The disk id and the boot id.
     pub watermark: Watermark,
     pub file_identity: FileIdentity,
-    pub mount_identity: Option<String>,
     pub state: Mutex<State>,
     /// Notified after every change of `state` that [`Self::wait_until`] may wait for.
     pub changed: Event,
@@ -47,7 +46,6 @@ impl Boot {
         directory: OpenDirectory,
     ) -> Arc<Self> {
         let OpenDirectory { files, identity, data_path, wal } = directory;
-        let is_copy = identity.file_identity != files.file_identity;
         let boot = Self {
             runtime,
             transport,
@@ -55,8 +53,7 @@ impl Boot {
             data_path,
             watermark: identity.history.current,
             file_identity: files.file_identity,
-            mount_identity: files.mount_identity.clone(),
-            state: Mutex::new(State::new(Arc::clone(&config), identity, is_copy)),
+            state: Mutex::new(State::new(Arc::clone(&config), identity, files.file_identity)),
             config,
             changed: Event::new(),
             listeners: Mutex::default(),

@@ -126,7 +126,7 @@ impl State {
         let initial_members = &self.identity.get_confirmed_bootstrap_record()?.initial_members;
         let (&node, InitialMember { address, .. }) = initial_members.first_key_value()?;
         let has_left = |node| self.departed_peers.contains(node) && !self.peers.contains_key(node);
-        (initial_members.keys().all(has_left) && !self.original_addresses.contains(address))
+        (initial_members.keys().all(has_left) && !self.identity.address_history.original_addresses.contains(address))
             .then(|| (node, address.clone()))
     }
 

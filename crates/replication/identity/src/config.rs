@@ -21,7 +21,7 @@ pub struct IdentityConfig {
     pub listen_address: String,
     /// Where peers reach the node. Default: its entry of `initial_cluster`, or else `listen_address`.
     pub advertise_address: Option<String>,
-    /// The founders. This node reaches them at these addresses, whatever they advertise.
+    /// The founders. This node reaches them at these addresses, whatever they advertise, until they move.
     pub initial_cluster: BTreeMap<NodeId, String>,
     /// Addresses of members of an existing cluster. A node that has any never founds a cluster.
     pub join_addresses: Vec<String>,
@@ -56,7 +56,13 @@ impl IdentityConfig {
 
     /// Returns the configured addresses of other nodes.
     pub(crate) fn list_peer_addresses(&self) -> impl Iterator<Item = &String> {
-        self.list_other_initial_members().map(|(_, address)| address).chain(&self.join_addresses)
+        let seed_addresses = self.join_addresses.iter().filter(|&address| address != self.get_advertise_address());
+        self.list_other_initial_members().map(|(_, address)| address).chain(seed_addresses)
+    }
+
+    /// Returns whether the settings name no other node.
+    pub(crate) fn is_standalone(&self) -> bool {
+        self.list_peer_addresses().next().is_none()
     }
 
     pub(crate) fn list_other_initial_members(&self) -> impl Iterator<Item = (NodeId, &String)> {

@@ -66,12 +66,7 @@ pub(crate) fn lock_directory(runtime: &Runtime, directory: &Path) -> Result<Dire
 }
 
 /// Begins a boot on the locked directory, under a new disk id if the old one is rejected or damaged.
-/// `has_handshake` says whether a member has greeted this node, and so can repair it.
-pub(crate) fn open_directory(
-    runtime: &Runtime,
-    config: &IdentityConfig,
-    has_handshake: bool,
-) -> Result<OpenDirectory, IdentityError> {
+pub(crate) fn open_directory(runtime: &Runtime, config: &IdentityConfig) -> Result<OpenDirectory, IdentityError> {
     let space = runtime.disk.get_space(&config.data_directory)?;
     if space.available_bytes < START_BYTES {
         // The rest of the reserve stays out of reach of the program that has filled the disk.
@@ -87,7 +82,7 @@ pub(crate) fn open_directory(
             return Err(IdentityError::WrongNode { stored: identity.node_id, configured: config.node_id });
         }
         Some(identity) => identity,
-        None => create_identity(runtime, config, &mut files, has_handshake)?,
+        None => create_identity(runtime, config, &mut files)?,
     };
     let data_path = config.data_directory.join(DATA_NAME);
     let mut is_first_replay = true;
@@ -121,7 +116,7 @@ pub(crate) fn open_directory(
             Err(error @ WalError::Corruption { .. }) => error.to_string(),
             Err(error) => return Err(error.into()),
         };
-        if identity.addresses.is_empty() && !has_handshake {
+        if identity.addresses.is_empty() {
             return Err(IdentityError::Unrepairable(damage));
         }
         tracing::error!(damage, "the write-ahead log is damaged; the node will be rebuilt from its peers");
@@ -141,12 +136,11 @@ fn create_identity(
     runtime: &Runtime,
     config: &IdentityConfig,
     files: &mut IdentityFiles,
-    has_handshake: bool,
 ) -> Result<Identity, IdentityError> {
     let mut identity = Identity::new(runtime, config.node_id, files.file_identity);
     if has_data(runtime, &config.data_directory)? {
         let damage = "both identity files are missing or corrupt";
-        if config.list_peer_addresses().next().is_none() && !has_handshake {
+        if config.is_standalone() {
             return Err(IdentityError::Unrepairable(damage.to_owned()));
         }
         tracing::error!("{damage}; the node will be rebuilt from its peers");
@@ -166,7 +160,7 @@ fn find_missing_records(wal: &Wal, identity: &Identity) -> Option<String> {
     })
 }
 
-fn has_data(runtime: &Runtime, directory: &Path) -> io::Result<bool> {
+pub(crate) fn has_data(runtime: &Runtime, directory: &Path) -> io::Result<bool> {
     Ok(runtime.disk.list_directory(directory)?.iter().any(|name| name == DATA_NAME))
 }
 

@@ -20,6 +20,16 @@ pub enum IdentityError {
         /// The ids of the initial cluster.
         initial_members: Vec<NodeId>,
     },
+    /// The settings name no other node, but the cluster has members at these addresses.
+    #[error(
+        "the cluster has other members, but the settings name none, so this node would found a second cluster on an \
+         empty directory; start it with --join {} instead of --initial-cluster",
+        .0.join(",")
+    )]
+    StandaloneMember(Vec<String>),
+    /// The directory cannot be adopted, because no member has used it, or its identity files are damaged.
+    #[error("{0} is not the data directory of a cluster's member")]
+    NotAMember(PathBuf),
     /// Another process has the data directory open.
     #[error("data directory {0} is in use by another process")]
     Locked(PathBuf),

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use crate::boot::Boot;
 use crate::handshake_message::HandshakeMessage;
 use crate::history::Watermark;
-use crate::state::PeerState;
+use crate::state::{NextStep, PeerState};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -96,7 +96,7 @@ impl Boot {
                     return;
                 };
                 // A copy keeps asking, because the member that it waits for may leave the cluster.
-                (address.clone(), state.is_handshake_complete(node) && !state.is_copy)
+                (address.clone(), state.is_handshake_complete(node) && !state.directory_state.waits_for_all_members())
             };
             if is_complete && self.transport.is_connected(node) {
                 attempts = Attempts::new();
@@ -145,7 +145,10 @@ impl Boot {
         let mut attempts = Attempts::new();
         let is_needed = || {
             let state = self.state.lock();
-            state.is_active() && (state.is_copy || state.peers.values().all(|peer| peer.verified.is_none()))
+            let is_original = state.identity.address_history.original_addresses.contains(&address);
+            state.is_active()
+                && (state.directory_state.waits_for_all_members()
+                    || (!is_original && state.peers.values().all(|peer| peer.verified.is_none())))
         };
         while is_needed() {
             if let Err(error) = self.exchange_messages(&address, None, attempts.timeout).await {
@@ -178,8 +181,7 @@ impl Boot {
     ) -> io::Result<()> {
         if address.is_empty() {
             return Err(io::Error::other(
-                "this data directory may be a clone, so it does not dial the peer's stored address; if it has only \
-                 moved, restart the peer with this node's address in --join",
+                "this data directory has moved and may be a clone, so it does not dial the peer's recorded address",
             ));
         }
         let needs_description =
@@ -195,7 +197,7 @@ impl Boot {
                 return Err(format!("node {node} is expected at this address"));
             }
             self.check_sender(&message, Some(address))?;
-            self.process_message(&message).await
+            self.process_message(&message, Some(address)).await
         };
         let is_foreign = self.state.lock().is_foreign(&message);
         let kind = if is_foreign { io::ErrorKind::PermissionDenied } else { io::ErrorKind::InvalidData };
@@ -207,7 +209,7 @@ impl Boot {
     async fn answer_message(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
         let Some(message) = HandshakeMessage::decode(&request) else { return Ok(Bytes::new()) };
         self.check_sender(&message, None)?;
-        if let Err(reason) = self.process_message(&message).await {
+        if let Err(reason) = self.process_message(&message, None).await {
             tracing::debug!(
                 peer = message.sender,
                 address = message.address,
@@ -228,18 +230,43 @@ impl Boot {
     fn check_sender(&self, message: &HandshakeMessage, dialed_address: Option<&str>) -> Result<(), String> {
         let mut state = self.state.lock();
         state.check_versions(message)?;
+        state.check_join(message)?;
+        state.check_sender_address(message)?;
         state.check_sender_is_unique(message, self.transport.is_connected(message.sender), dialed_address)
     }
 
-    async fn process_message(self: &Arc<Self>, message: &HandshakeMessage) -> Result<(), String> {
-        let result = self.state.lock().receive_message(message);
+    async fn process_message(
+        self: &Arc<Self>,
+        message: &HandshakeMessage,
+        dialed_address: Option<&str>,
+    ) -> Result<(), String> {
+        let result = self.state.lock().receive_message(message, dialed_address);
         self.publish_changes();
-        if let Some(peer_boot) = result?
-            && self.flush_before_handshake().await
-        {
-            self.verify_peer(message.sender, peer_boot);
+        match result? {
+            NextStep::CallBack(address) => self.start_callback(message.sender, address),
+            NextStep::Verify(peer_boot) if self.flush_before_handshake().await => {
+                self.verify_peer(message.sender, peer_boot)
+            }
+            _ => {}
         }
         Ok(())
+    }
+
+    /// Starts one handshake with `node` at `address`. The peer's own task may wait for an attempt that preceded its start.
+    fn start_callback(self: &Arc<Self>, node: NodeId, address: String) {
+        let (mut state, now) = (self.state.lock(), self.runtime.now());
+        // An attempt that takes longer continues beside the next one, because it may be slow or lost.
+        if state.pending_callbacks.get(&node).is_some_and(|&start_time| now < start_time + MIN_EXCHANGE_TIMEOUT) {
+            return;
+        }
+        state.pending_callbacks.insert(node, now);
+        let boot = Arc::clone(self);
+        self.runtime.spawn(async move {
+            if let Err(error) = boot.exchange_messages(&address, Some(node), MAX_EXCHANGE_TIMEOUT).await {
+                tracing::debug!(peer = node, address, %error, "a peer does not answer at its address");
+            }
+            boot.state.lock().pending_callbacks.remove(&node);
+        });
     }
 
     /// Returns whether the handshake may go on. On a full disk a running node goes on without its peers' newest boots

@@ -50,7 +50,7 @@ pub(crate) struct HandshakeMessage {
 }
 
 impl HandshakeMessage {
-    /// Returns whether the sender runs on a copied directory that not every member has checked yet.
+    /// Returns whether the sender runs on a copied or moved directory that not every member has checked yet.
     pub fn is_from_waiting_copy(&self) -> bool {
         self.needs_description && matches!(self.status, ClusterStatus::Member(_))
     }

@@ -9,7 +9,7 @@ use raftsearch_wal::Sequence;
 use serde::{Deserialize, Serialize};
 
 use crate::BootstrapRecord;
-use crate::addresses::AddressHistory;
+use crate::directory_state::AddressHistory;
 use crate::history::{BootId, History, Watermark};
 
 /// How many of a peer's disks keep their watermark, in case an earlier disk returns.

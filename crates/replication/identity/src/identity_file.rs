@@ -31,7 +31,6 @@ pub(crate) struct IdentityFiles {
     next_index: usize,
     generation: u64,
     pub file_identity: FileIdentity,
-    pub mount_identity: Option<String>,
 }
 
 impl IdentityFiles {
@@ -49,7 +48,6 @@ impl IdentityFiles {
             next_index: 0,
             generation: 0,
             file_identity: disk.get_file_identity(&paths[0])?,
-            mount_identity: disk.get_mount_identity(&paths[0]),
         };
         disk.sync_directory(directory)?;
         let (mut newest, mut unreadable_indexes) = (None, Vec::new());

@@ -12,9 +12,11 @@
 //!   that the disk has lost state.
 //! - Two processes exchange Raft frames only after each has checked the other's history and stored the other's boot.
 //! - Peers store the boot of a copied directory only once every member has checked it.
-//! - A connected peer is replaced only by a process that answers at its address.
-//! - A directory whose settings name an unknown peer is used only after a member has checked it. One that has also moved
-//!   dials only its configured addresses, and those that it learns there.
+//! - A process is verified only once it has answered at its address, and it replaces no connected one at another address.
+//! - A directory changes its address only by [`adopt_directory`], or together with every other member. In the latter case
+//!   it may be a clone, and never dials the earlier addresses.
+//! - A directory whose settings name an unknown peer is used only after a member has checked it.
+//! - In a cluster of several nodes, each node's settings name another node, so none can found a cluster alone.
 //! - A disk that has lost state is quarantined, and its id is never used again by this directory.
 //! - A cluster is founded only if every founder reports that it has none, and is used only after every founder has
 //!   stored its bootstrap record.
@@ -26,11 +28,13 @@
 //!
 //! The crate knows nothing of Raft groups or of what the log's records mean.
 
-mod addresses;
+mod admission;
+mod adoption;
 mod boot;
 mod bootstrap;
 mod config;
 mod directory;
+mod directory_state;
 mod duplicates;
 mod error;
 mod handshake;
@@ -49,6 +53,7 @@ mod version;
 #[cfg(test)]
 mod version_1_tests;
 
+pub use adoption::adopt_directory;
 pub use bootstrap::{BootstrapRecord, InitialMember};
 pub use config::IdentityConfig;
 pub use error::IdentityError;

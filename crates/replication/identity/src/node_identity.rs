@@ -193,14 +193,16 @@ impl NodeIdentity {
     }
 
     /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself, and an `address`
-    /// from before a relocation of this directory is ignored.
+    /// from before a move of the whole cluster is ignored. So is that of the bootstrap record, if another is known.
     pub fn add_peer(&self, peer: NodeId, address: &str) {
         let mut state = self.boot.state.lock();
         state.departed_peers.remove(&peer);
         state.members.insert(peer);
         let revision = state.revision;
         let known = state.peers.get(&peer);
-        let is_outdated = state.original_addresses.contains(address)
+        let initial_address = self.bootstrap_record.initial_members.get(&peer).map(|member| member.address.as_str());
+        let is_outdated = state.identity.address_history.original_addresses.contains(address)
+            || (initial_address == Some(address) && known.is_some())
             || known.is_some_and(|known| known.get_running_disk().is_some() || self.boot.transport.is_connected(peer));
         let address = if is_outdated { known.map_or("", |known| &known.address) } else { address }.to_owned();
         state.set_peer_address(peer, &address);

@@ -39,7 +39,14 @@ impl Boot {
     /// Records that a handshake with `node` has failed with `kind`.
     pub fn record_handshake_failure(self: &Arc<Self>, state: &mut State, node: NodeId, kind: io::ErrorKind) {
         let Some(peer) = state.peers.get_mut(&node) else { return };
-        peer.last_error = Some(kind);
+        if peer.last_error.replace(kind).is_some()
+            && (peer.is_silent || kind == io::ErrorKind::ConnectionRefused)
+            && !self.transport.is_connected(node)
+        {
+            // The process has left its address. A clone of its memory has its boot id, and must answer there too.
+            peer.checking_boot = None;
+            self.transport.remove_peer(node);
+        }
         match kind {
             io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied => {}
             io::ErrorKind::ConnectionRefused => peer.is_silent = true,

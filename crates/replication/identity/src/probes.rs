@@ -1,33 +1,11 @@
 //! What a node finds out about its surroundings before it takes part in any handshake.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use futures::future::join_all;
-use raftsearch_runtime::Runtime;
-use raftsearch_transport::Transport;
-use tokio::sync::Notify;
 
 use crate::IdentityError;
 use crate::boot::Boot;
 use crate::bootstrap::FOUNDING_DELAY;
 use crate::handshake_message::{ClusterStatus, HandshakeMessage};
-
-/// Returns whether a member of a cluster greets this node within [`FOUNDING_DELAY`].
-pub(crate) async fn listen_for_member(runtime: &Runtime, transport: &Transport) -> bool {
-    let (greeted, node_id) = (Arc::new(Notify::new()), transport.get_node_id());
-    let handler_greeted = Arc::clone(&greeted);
-    transport.register_address_handler(move |request| {
-        if let Some(HandshakeMessage { status: ClusterStatus::Member(_), recipient, .. }) =
-            HandshakeMessage::decode(&request)
-            && recipient == Some(node_id)
-        {
-            handler_greeted.notify_one();
-        }
-        Box::pin(async { Ok(Bytes::new()) })
-    });
-    runtime.timeout_at(runtime.now() + FOUNDING_DELAY, greeted.notified()).await.is_ok()
-}
 
 impl Boot {
     /// Fails if the directory knows none of the configured addresses, and only members of other clusters answer there.

@@ -7,13 +7,12 @@ use std::time::Duration;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_transport::Transport;
 
-use crate::addresses::AddressChange;
 use crate::boot::Boot;
 use crate::bootstrap::FOUNDING_DELAY;
 use crate::directory::{DirectoryLock, OpenDirectory, lock_directory, open_directory};
+use crate::directory_state::DirectoryState;
 use crate::identity::generate_id;
-use crate::probes::listen_for_member;
-use crate::state::{PeerState, State};
+use crate::state::State;
 use crate::{IdentityConfig, IdentityError, NodeIdentity};
 
 /// How long a restart waits for its first peer. A node that is alone in its groups must not wait forever.
@@ -39,22 +38,13 @@ impl Startup {
         let config = Arc::new(config);
         let (job_runtime, path) = (runtime.clone(), config.data_directory.clone());
         let lock = runtime.run_blocking(Pool::Log, move || lock_directory(&job_runtime, &path)).await?;
-        let start_transport = async || {
-            let result = Transport::start(runtime.clone(), config.node_id, &config.listen_address).await;
-            result.map_err(|error| IdentityError::Listen { address: config.listen_address.clone(), error })
-        };
-        let (directory, transport) = match begin_boot(&runtime, &config, false).await {
-            // The settings of a sole founder do not name the nodes that have joined it.
-            Err(error @ IdentityError::Unrepairable(_)) => {
-                let transport = start_transport().await?;
-                let has_handshake = listen_for_member(&runtime, &transport).await;
-                let result = if has_handshake { begin_boot(&runtime, &config, true).await } else { Err(error) };
-                (result.inspect_err(|_| transport.close())?, transport)
-            }
-            result => (result?, start_transport().await?),
-        };
+        let directory = begin_boot(&runtime, &config).await?;
+        let transport = Transport::start(runtime.clone(), config.node_id, &config.listen_address).await;
+        let transport =
+            transport.map_err(|error| IdentityError::Listen { address: config.listen_address.clone(), error })?;
         let boot = Boot::new(runtime, config, transport, directory);
         let startup = Self { boot, lock: Some(lock) };
+        startup.boot.state.lock().check_settings()?;
         startup.boot.check_configured_cluster().await?;
         startup.boot.start_handshakes();
         Ok(startup)
@@ -69,14 +59,15 @@ impl Startup {
     pub async fn finish(mut self) -> Result<NodeIdentity, IdentityError> {
         loop {
             self.wait_until_member().await;
-            self.wait_until_settings_confirmed().await?;
-            self.wait_until_checked().await;
+            self.boot.state.lock().check_settings()?;
+            self.wait_until_confirmed().await?;
+            self.wait_for_evidence().await;
             if self.accept_disk().await? {
                 return Ok(NodeIdentity::start(Arc::clone(&self.boot), self.lock.take()));
             }
             check_saved(self.boot.close().await)?;
             let Boot { runtime, config, transport, .. } = &*self.boot;
-            let directory = begin_boot(runtime, config, false).await?;
+            let directory = begin_boot(runtime, config).await?;
             self.boot = Boot::new(runtime.clone(), Arc::clone(config), transport.clone(), directory);
             self.boot.start_handshakes();
         }
@@ -100,51 +91,49 @@ impl Startup {
         }
     }
 
-    /// After a change of the configured addresses, waits for a member of the directory's cluster.
-    async fn wait_until_settings_confirmed(&self) -> Result<(), IdentityError> {
-        let is_confirmed = |state: &State| state.address_change == AddressChange::None || state.is_checked_by_peer();
+    /// Gives the peers that answer the time to show that the disk has lost state.
+    async fn wait_for_evidence(&self) {
+        if self.boot.watermark.boot_number == 1 {
+            return;
+        }
+        // The directory may be from before the first node joined, and the settings may have been rolled back with it.
+        self.wait_with_timeout(FOUNDING_DELAY, |state| !state.peers.is_empty()).await;
+        let slow_peers_deadline = self.boot.runtime.now() + SLOW_PEERS_TIMEOUT;
+        self.wait_with_timeout(FIRST_PEER_TIMEOUT, |state| state.peers.is_empty() || state.is_checked_by_peer()).await;
+        self.wait_with_timeout(OTHER_PEERS_TIMEOUT, |state| state.list_unchecked_peers().is_empty()).await;
+        let timeout = slow_peers_deadline - self.boot.runtime.now();
+        self.wait_with_timeout(timeout, |state| !state.has_slow_unchecked_peer()).await;
+    }
+
+    /// Waits, without a timeout, for the members that the [`DirectoryState`] requires.
+    async fn wait_until_confirmed(&self) -> Result<(), IdentityError> {
+        let (config, directory_state) = (&self.boot.config, self.boot.state.lock().directory_state);
+        let command = format!("raftsearch adopt --data-dir {}", config.data_directory.display());
+        let problem = match directory_state {
+            DirectoryState::Confirmed => return Ok(()),
+            DirectoryState::UnknownPeer => "the settings name a peer that the data directory does not know; waiting for a \
+                member of its cluster. If the directory is the right one, name a member in --join, or use the previous settings"
+                .to_owned(),
+            DirectoryState::Copied => format!(
+                "the data directory is a copy; waiting for every member to confirm that it is current. If they cannot, \
+                 and no later state of this node exists, stop it and run `{command}`"
+            ),
+            DirectoryState::Moved => format!(
+                "the data directory has another address than at its last start, so it may be a clone; waiting for every \
+                 member at a new address. If this node replaces its original, stop it and run `{command} --address {}`",
+                config.get_advertise_address()
+            ),
+        };
+        let is_confirmed = |state: &State| {
+            (state.is_checked_by_peer() || config.is_standalone())
+                && (state.list_unchecked_peers().is_empty() || !directory_state.waits_for_all_members())
+        };
         while !self.wait_with_timeout(REPORT_INTERVAL, is_confirmed).await {
-            let members = self.boot.state.lock().identity.addresses.clone();
-            tracing::warn!(
-                ?members,
-                "the addresses in the settings differ from those of the data directory; waiting for a member of its \
-                 cluster. If the directory is the right one, name a member in --join, or use the previous settings"
-            );
+            let missing_peers = self.boot.state.lock().list_unchecked_peers();
+            tracing::warn!(?missing_peers, "{problem}");
             self.boot.check_configured_cluster().await?;
         }
         Ok(())
-    }
-
-    /// Gives peers the time to show that the disk has lost state. A copied directory is likely to have, so it waits for
-    /// every member.
-    async fn wait_until_checked(&self) {
-        let is_checked_by_all = |state: &State| state.list_unchecked_peers().is_empty();
-        let is_restart = self.boot.watermark.boot_number > 1;
-        if is_restart {
-            // The directory may be from before the first node joined.
-            self.wait_with_timeout(FOUNDING_DELAY, |state| !state.peers.is_empty()).await;
-        }
-        if self.boot.state.lock().identity.file_identity != self.boot.file_identity {
-            while !self.wait_with_timeout(REPORT_INTERVAL, is_checked_by_all).await {
-                let peers = self.boot.state.lock().list_unchecked_peers();
-                tracing::warn!(
-                    ?peers,
-                    "the data directory is a copy; waiting for these peers to confirm that it is current"
-                );
-            }
-        } else if is_restart {
-            let is_checked_by_any = |state: &State| state.peers.is_empty() || state.is_checked_by_peer();
-            let slow_peers_deadline = self.boot.runtime.now() + SLOW_PEERS_TIMEOUT;
-            self.wait_with_timeout(FIRST_PEER_TIMEOUT, is_checked_by_any).await;
-            self.wait_with_timeout(OTHER_PEERS_TIMEOUT, is_checked_by_all).await;
-            let timeout = slow_peers_deadline - self.boot.runtime.now();
-            self.wait_with_timeout(timeout, |state| !state.has_slow_unchecked_peer()).await;
-            let is_admitted =
-                |state: &State| is_checked_by_any(state) || !state.peers.values().any(PeerState::is_refusing);
-            while !self.wait_with_timeout(REPORT_INTERVAL, is_admitted).await {
-                tracing::warn!("waiting, because every peer that answers refuses this process");
-            }
-        }
     }
 
     /// Returns true as soon as `condition` holds or the disk is rejected, and false after `timeout`.
@@ -153,10 +142,17 @@ impl Startup {
         self.boot.runtime.timeout_at(self.boot.runtime.now() + timeout, wait).await.is_ok()
     }
 
-    /// Makes the bootstrap record durable and ends start-up, unless the disk is rejected.
+    /// Makes the bootstrap record durable and ends start-up once a peer accepts this process, unless the disk is rejected.
     async fn accept_disk(&self) -> Result<bool, IdentityError> {
-        self.boot.state.lock().record_start(self.boot.file_identity, self.boot.mount_identity.clone());
+        self.boot.state.lock().confirm_directory(self.boot.file_identity);
         check_saved(self.boot.flush_identity().await)?;
+        while !self.wait_with_timeout(REPORT_INTERVAL, State::is_admitted).await {
+            let address = self.boot.config.get_advertise_address();
+            tracing::warn!(
+                address,
+                "waiting, because every peer that answers refuses this process or does not reach it at its address"
+            );
+        }
         let mut state = self.boot.state.lock();
         state.is_running = !state.identity.is_rejected;
         Ok(state.is_running)
@@ -177,13 +173,9 @@ impl Drop for Startup {
     }
 }
 
-async fn begin_boot(
-    runtime: &Runtime,
-    config: &Arc<IdentityConfig>,
-    has_handshake: bool,
-) -> Result<OpenDirectory, IdentityError> {
+async fn begin_boot(runtime: &Runtime, config: &Arc<IdentityConfig>) -> Result<OpenDirectory, IdentityError> {
     let (job_runtime, config) = (runtime.clone(), Arc::clone(config));
-    runtime.run_blocking(Pool::Log, move || open_directory(&job_runtime, &config, has_handshake)).await
+    runtime.run_blocking(Pool::Log, move || open_directory(&job_runtime, &config)).await
 }
 
 fn check_saved(is_saved: bool) -> io::Result<()> {

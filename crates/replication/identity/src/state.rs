@@ -8,8 +8,8 @@ use raftsearch_runtime::{FileIdentity, Instant};
 use raftsearch_transport::NodeId;
 use tokio::sync::Notify;
 
-use crate::addresses::AddressChange;
 use crate::bootstrap::Bootstrap;
+use crate::directory_state::DirectoryState;
 use crate::handshake_message::{ClusterDescription, ClusterStatus, HandshakeMessage};
 use crate::history::{BootId, Watermark};
 use crate::identity::Identity;
@@ -28,7 +28,8 @@ pub(crate) struct PeerState {
     pub replaced_boot: Option<BootId>,
     /// The peer's disk whose watermarks have been compared with this disk's history.
     pub checking_disk: Option<DiskId>,
-    /// The process that supplied those watermarks. It may still be starting, or be a copy that is not verified yet.
+    /// The process that supplied those watermarks and answers at the address. It may still be starting, or be a copy
+    /// that is not verified yet.
     pub checking_boot: Option<BootId>,
     /// Since that comparison, the peer has verified another process on a copy of this disk.
     pub has_chosen_copy: bool,
@@ -73,25 +74,32 @@ pub(crate) struct State {
     pub are_members_complete: bool,
     /// Nodes that have left the cluster. Each is answered while it runs, and forgotten when it stops.
     pub departed_peers: BTreeSet<NodeId>,
-    /// The directory is a copy, or has been relocated, and peers have not accepted it yet.
-    pub is_copy: bool,
-    pub address_change: AddressChange,
-    /// The addresses that neither the identity files nor the metadata may supply, because they precede a relocation.
-    pub original_addresses: BTreeSet<String>,
+    pub directory_state: DirectoryState,
+    /// The senders of handshake messages that are being dialed at their addresses, with the last attempt's start.
+    pub pending_callbacks: BTreeMap<NodeId, Instant>,
     /// The other disks that peers have seen under this node's id.
     pub other_disks: BTreeSet<DiskId>,
-    /// While `is_copy`, the nodes that have left the cluster according to each peer.
+    /// While the directory waits for all members, the nodes that have left the cluster according to each peer.
     pub reported_departures: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// Start-up has finished, so the disk id can no longer change within this process.
     pub is_running: bool,
     pub is_stopped: bool,
 }
 
+/// What follows from a handshake message that was not refused.
+pub(crate) enum NextStep {
+    None,
+    /// The sender must first answer at this address.
+    CallBack(String),
+    /// The sender's boot may be verified once the identity is durable.
+    Verify(Watermark),
+}
+
 impl State {
-    pub fn new(config: Arc<IdentityConfig>, identity: Identity, is_copy: bool) -> Self {
+    pub fn new(config: Arc<IdentityConfig>, identity: Identity, file_identity: FileIdentity) -> Self {
         let mut addresses = identity.addresses.clone();
-        let address_change = identity.detect_address_change(&config, is_copy);
-        if address_change == AddressChange::Relocation {
+        let directory_state = identity.classify_directory(&config, file_identity);
+        if directory_state == DirectoryState::Moved {
             addresses.values_mut().for_each(String::clear);
         }
         if !identity.is_confirmed {
@@ -99,7 +107,6 @@ impl State {
         }
         let create_peer = |(node, address)| (node, PeerState { address, ..PeerState::default() });
         Self {
-            original_addresses: identity.list_original_addresses(&config, address_change),
             config,
             identity,
             revision: 0,
@@ -109,8 +116,8 @@ impl State {
             members: BTreeSet::new(),
             are_members_complete: false,
             departed_peers: BTreeSet::new(),
-            is_copy: is_copy || address_change == AddressChange::Relocation,
-            address_change,
+            directory_state,
+            pending_callbacks: BTreeMap::new(),
             other_disks: BTreeSet::new(),
             reported_departures: BTreeMap::new(),
             is_running: false,
@@ -119,25 +126,25 @@ impl State {
     }
 
     /// Makes this boot's files, settings and peer addresses those that later boots compare theirs with.
-    pub fn record_start(&mut self, file_identity: FileIdentity, mount_identity: Option<String>) {
-        let history = &mut self.identity.address_history;
-        let is_same_mount = mount_identity.is_some() && mount_identity == history.mount_identity;
-        history.mount_identity = mount_identity;
-        // These are the very files of the last start, so no original runs at the stored addresses.
-        if is_same_mount && file_identity == self.identity.file_identity {
-            self.original_addresses = self.identity.list_original_addresses(&self.config, AddressChange::None);
-            for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.address.is_empty()) {
-                peer.address = self.identity.addresses.get(node).cloned().unwrap_or_default();
-            }
+    pub fn confirm_directory(&mut self, file_identity: FileIdentity) {
+        let previous_state = std::mem::replace(&mut self.directory_state, DirectoryState::Confirmed);
+        let own_address = self.config.get_advertise_address();
+        if previous_state == DirectoryState::Moved {
+            let recorded_addresses = self.identity.list_recorded_addresses();
+            let addresses = &mut self.identity.address_history.original_addresses;
+            addresses.extend(recorded_addresses);
+            addresses
+                .retain(|address| address != own_address && self.peers.values().all(|peer| peer.address != *address));
         }
-        if std::mem::take(&mut self.is_copy) {
+        if previous_state.waits_for_all_members() {
             for (&node, peer) in &self.peers {
                 self.identity.addresses.entry(node).and_modify(|address| address.clone_from(&peer.address));
                 peer.wake.notify_one();
             }
         }
         self.identity.file_identity = file_identity;
-        self.identity.address_history.record_start(&self.config, &self.original_addresses);
+        self.identity.address_history.own_address = Some(own_address.to_owned());
+        self.identity.address_history.configured_addresses = self.config.list_peer_addresses().cloned().collect();
         self.revision += 1;
     }
 
@@ -167,7 +174,17 @@ impl State {
 
     /// Returns the address at which this node reaches `peer`.
     pub fn get_dial_address(&self, peer: NodeId) -> Option<&String> {
-        self.peers.get(&peer).map(|state| self.config.initial_cluster.get(&peer).unwrap_or(&state.address))
+        self.peers.get(&peer).map(|state| {
+            let has_moved = |address| self.identity.address_history.former_addresses.contains(address);
+            let configured = self.config.initial_cluster.get(&peer);
+            configured.filter(|&address| state.address.is_empty() || !has_moved(address)).unwrap_or(&state.address)
+        })
+    }
+
+    /// Returns whether a peer has verified this boot, or none answers.
+    pub fn is_admitted(&self) -> bool {
+        self.peers.values().any(|peer| peer.verified_by.is_some())
+            || !self.peers.values().any(|peer| peer.get_running_disk().is_some() || peer.is_refusing())
     }
 
     /// Makes `node` a peer of this boot.
@@ -185,7 +202,10 @@ impl State {
         self.track_peer(node, address);
         let has_left = self.departed_peers.contains(&node);
         if !has_left && self.identity.addresses.get(&node).is_none_or(|stored| stored != address) {
-            self.identity.addresses.insert(node, address.to_owned());
+            let previous = self.identity.addresses.insert(node, address.to_owned());
+            // Before the first handshake with the node, the recorded address may be an alias from the settings.
+            let has_moved = !self.identity.get_watermarks(node).is_empty();
+            self.identity.address_history.former_addresses.extend(previous.filter(|_| has_moved));
             self.revision += 1;
         }
     }
@@ -194,7 +214,7 @@ impl State {
     pub fn mark_departed(&mut self, node: NodeId) {
         self.departed_peers.insert(node);
         if let Some(address) = self.identity.addresses.remove(&node) {
-            self.identity.address_history.departed_addresses.insert(address);
+            self.identity.address_history.former_addresses.insert(address);
             self.revision += 1;
         }
     }
@@ -232,7 +252,7 @@ impl State {
             address: self.config.get_advertise_address().to_owned(),
             history: self.identity.history.clone(),
             status: self.get_cluster_status(),
-            needs_description: !self.identity.is_confirmed || self.is_copy,
+            needs_description: !self.identity.is_confirmed || self.directory_state.waits_for_all_members(),
             description: bootstrap_record.map(|bootstrap_record| ClusterDescription {
                 bootstrap_record: bootstrap_record.clone(),
                 addresses: addresses.collect(),
@@ -245,19 +265,23 @@ impl State {
         }
     }
 
-    /// Takes in a handshake message. Returns the sender's boot if it may be verified once the identity is durable.
-    pub fn receive_message(&mut self, message: &HandshakeMessage) -> Result<Option<Watermark>, String> {
+    /// Takes in a handshake message. `dialed_address` is where it answered, if it is a response.
+    pub fn receive_message(
+        &mut self,
+        message: &HandshakeMessage,
+        dialed_address: Option<&str>,
+    ) -> Result<NextStep, String> {
         let (sender, own_boot, sender_boot) = (message.sender, self.identity.history.current, message.history.current);
         if sender == self.config.node_id && sender_boot.boot_id != own_boot.boot_id {
             return Err("it has the id of this node".to_owned());
         }
         if sender == self.config.node_id || message.recipient != Some(self.config.node_id) || !self.is_active() {
-            return Ok(None);
+            return Ok(NextStep::None);
         }
         if let Some(evidence) =
             message.recipient_watermarks.iter().find(|stored| self.identity.history.is_contradicted_by(stored))
         {
-            return self.receive_evidence(message, evidence).map(|()| None);
+            return self.receive_evidence(message, evidence).map(|()| NextStep::None);
         }
         if !self.identity.is_confirmed {
             self.advance_bootstrap(message)?;
@@ -268,19 +292,23 @@ impl State {
         let (ClusterStatus::Member(own_id), &ClusterStatus::Member(sender_id)) =
             (self.get_cluster_status(), &message.status)
         else {
-            return Ok(None);
+            return Ok(NextStep::None);
         };
         if own_id != sender_id {
             return Err(format!("it belongs to cluster {sender_id:016x}, but this node belongs to {own_id:016x}"));
         }
         let reported_disks = message.recipient_watermarks.iter().map(|watermark| watermark.disk_id);
         self.other_disks.extend(reported_disks.filter(|&disk_id| disk_id != own_boot.disk_id));
-        if let Some(description) = message.description.as_ref().filter(|_| self.is_copy) {
+        if let Some(description) = message.description.as_ref().filter(|_| self.directory_state.waits_for_all_members())
+        {
             self.learn_members(sender, description);
         }
         if self.identity.get_watermarks(sender).iter().any(|stored| message.history.is_contradicted_by(stored)) {
             // The watermark stays, and the sender finds it in this node's handshake message.
             return Err("its disk has lost state that this node has seen".to_owned());
+        }
+        if !self.is_sender_at_its_address(message, dialed_address) {
+            return Ok(NextStep::CallBack(self.get_callback_address(message).to_owned()));
         }
         self.raise_cluster_version(message.get_versions().oldest.try_into().unwrap_or_default());
         let peer = self.track_peer(sender, &message.address);
@@ -292,13 +320,13 @@ impl State {
         }
         // A stored boot of the copy would contradict its original, to which the operator can still return.
         if message.is_from_waiting_copy() {
-            return Ok(None);
+            return Ok(NextStep::None);
         }
         self.set_peer_address(sender, &message.address);
         if self.identity.record_boot(sender, sender_boot) {
             self.revision += 1;
         }
-        Ok(Some(sender_boot))
+        Ok(NextStep::Verify(sender_boot))
     }
 
     /// Makes a copy wait for the members that `sender` knows, which may have joined, moved or left since.

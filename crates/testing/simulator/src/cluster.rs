@@ -82,9 +82,18 @@ impl Cluster {
         cluster
     }
 
-    /// Starts a node that joins through the present members.
+    /// Starts a node that joins through the present members. A node whose settings name no other is restarted with the
+    /// new one as its seed, so it must have founded its cluster.
     pub fn join_node(&self) -> Rc<SimulatedNode> {
-        self.add_member(BTreeMap::new(), self.list_members().iter().map(|member| format_address(member.id)).collect())
+        let seeds = self.list_members().iter().map(|member| member.config.borrow().peer_address.clone()).collect();
+        let new_member = self.add_member(BTreeMap::new(), seeds);
+        if new_member.id == 2 {
+            let first_member = self.get_member(1);
+            first_member.config.borrow_mut().initial_cluster.clear();
+            first_member.config.borrow_mut().join = vec![format_address(2)];
+            first_member.host.kill();
+        }
+        new_member
     }
 
     /// Asks a random node to drain `member`, whose exit is expected from now on.

@@ -62,7 +62,8 @@ pub struct SimulatedNode {
     pub id: NodeId,
     /// The node's host, which is the way to inject faults.
     pub host: Host,
-    pub(crate) config: NodeConfig,
+    /// The settings of the next start.
+    pub(crate) config: RefCell<NodeConfig>,
     process: RefCell<Option<Process>>,
     /// All faults that are aimed at this node.
     pub(crate) faults: FaultCounter,
@@ -93,7 +94,7 @@ impl SimulatedNode {
         Self {
             id: config.id,
             host,
-            config,
+            config: RefCell::new(config),
             process: RefCell::default(),
             faults: FaultCounter::default(),
             outages: FaultCounter::default(),
@@ -110,12 +111,12 @@ impl SimulatedNode {
         }
     }
 
-    /// Starts a process, always with the same configuration.
+    /// Starts a process, and kills the running one.
     pub fn start(&self) {
         tracing::info!(node = self.id, "starting a process");
         self.has_restarted.set(true);
         let (runtime, node) = (self.host.start(), Arc::<OnceLock<Node>>::default());
-        let mut config = self.config.clone();
+        let mut config = self.config.borrow().clone();
         let block_cache =
             BlockCache::create_for_simulation(config.tuning.index.block_cache.get_statistics().capacity_bytes);
         config.tuning.index.block_cache = block_cache.clone();
@@ -159,7 +160,7 @@ impl SimulatedNode {
     /// Deletes the quarantined directories of a running node, as its operator would.
     pub fn remove_quarantines(&self) {
         let Some(node) = self.get_node() else { return };
-        let (disk, directory) = (&node.get_runtime().disk, &self.config.data_directory);
+        let (disk, directory) = (&node.get_runtime().disk, &self.config.borrow().data_directory);
         for name in disk.list_directory(directory).iter().flatten().filter(|name| name.starts_with("quarantine-")) {
             disk.remove_directory(&directory.join(name)).expect("no disk fault is in effect");
         }

@@ -53,7 +53,7 @@ impl Cluster {
     fn list_segment_files(&self, member: &SimulatedNode) -> Vec<(u64, BTreeSet<String>)> {
         let Some(node) = member.get_node() else { return Vec::new() };
         let list_files = |group: u64| {
-            let directory = member.config.data_directory.join(format!("data/groups/{group}"));
+            let directory = member.config.borrow().data_directory.join(format!("data/groups/{group}"));
             let names = node.get_runtime().disk.list_directory(&directory).unwrap_or_default();
             (group, names.into_iter().filter(|name| name.ends_with(".segment")).collect())
         };

@@ -110,18 +110,6 @@ impl Disk for SystemDisk {
         Ok(FileIdentity { inode: metadata.ino(), birth_time_ns: birth_time.map_or(0, |time| time.as_nanos() as u64) })
     }
 
-    fn get_mount_identity(&self, path: &Path) -> Option<String> {
-        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        let device_id = fs::metadata(path).ok()?.dev() as rustix::fs::Dev;
-        let device = format!("{}:{}", rustix::fs::major(device_id), rustix::fs::minor(device_id));
-        // The kernel reuses device numbers. It never reuses the sequence number of an attached disk, which a partition's
-        // parent holds. A file system without a block device has only its own id.
-        let read_sequence = |name| fs::read_to_string(format!("/sys/dev/block/{device}/{name}")).ok();
-        let disk_sequence = ["diskseq", "../diskseq"].into_iter().find_map(read_sequence).unwrap_or_default();
-        let file_system_id = rustix::fs::statvfs(path).ok()?.f_fsid;
-        Some(format!("{}:{device}:{}:{file_system_id:x}", boot_id.trim(), disk_sequence.trim()))
-    }
-
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(add_path(path))
     }

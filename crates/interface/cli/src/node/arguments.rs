@@ -176,7 +176,7 @@ fn resolve_address(text: &str) -> Result<SocketAddr> {
 }
 
 /// Checks the form of an address that is resolved on each connection attempt.
-fn parse_dial_address(text: &str) -> Result<String> {
+pub fn parse_dial_address(text: &str) -> Result<String> {
     let address = text.trim();
     let (host, port) = address.rsplit_once(':').unwrap_or_default();
     ensure!(!host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok(), "expected HOST:PORT");

@@ -18,7 +18,7 @@ use raftsearch_node::{BlockCache, Node, StopReason};
 use raftsearch_runtime::system::{LogOutput, create_limited_runtime, set_core_count};
 use raftsearch_server::{AdminKeys, MetricsRecorder};
 
-pub use self::arguments::Arguments;
+pub use self::arguments::{Arguments, parse_dial_address};
 pub use self::settings_file::apply_settings_file;
 use crate::signals::{StopSignals, ignore_hangups};
 

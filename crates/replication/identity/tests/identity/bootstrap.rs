@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, SECOND};
 
 #[test]
 fn initial_members_agree_and_joiners_find_every_member() {
-    for initial_member_count in [1, 3, 12] {
+    for initial_member_count in [2, 3, 12] {
         let cluster = Cluster::new(1, initial_member_count, 1);
         cluster.simulation.block_on(async {
             cluster.start_all().await;
@@ -69,11 +69,11 @@ fn wiped_sole_initial_member_rejoins_the_nodes_that_joined_it() {
     for seed in 0..20 {
         let cluster = Cluster::new(seed, 1, 1);
         cluster.simulation.block_on(async {
-            cluster.start_all().await;
+            cluster.found_and_grow().await;
             cluster.hosts[0].kill();
             cluster.hosts[0].get_disk().wipe();
             cluster.simulation.sleep(Duration::from_millis(seed * 377)).await;
-            cluster.start_node(0);
+            cluster.start_with_config(0, cluster.create_grown_config());
             cluster.wait_until_linked(&[0, 1]).await;
         });
     }
@@ -81,7 +81,7 @@ fn wiped_sole_initial_member_rejoins_the_nodes_that_joined_it() {
 
 #[test]
 fn removed_initial_members_on_empty_directories_join_instead_of_founding() {
-    for initial_member_count in [1, 3] {
+    for initial_member_count in [2, 3] {
         let cluster = Cluster::new(1, initial_member_count, 1);
         cluster.simulation.block_on(async {
             cluster.start_all().await;
@@ -104,15 +104,13 @@ fn wiped_sole_initial_member_outwaits_the_connection_backoff_of_a_member() {
     for seed in 0..300 {
         let cluster = Cluster::new(seed, 1, 1);
         cluster.simulation.block_on(async {
-            cluster.start_all().await;
-            let bootstrap_record = cluster.get_identity(1).get_bootstrap_record().clone();
+            cluster.found_and_grow().await;
             // A host without power answers no connection attempt, so the member's attempts back off.
             cluster.hosts[0].cut_power();
             cluster.hosts[0].get_disk().wipe();
             cluster.simulation.sleep(Duration::from_millis(seed * 53)).await;
             cluster.start_node(0);
-            cluster.simulation.sleep(10 * SECOND).await;
-            assert_eq!(cluster.get_identity(0).get_bootstrap_record(), &bootstrap_record, "seed {seed}");
+            assert!(matches!(cluster.wait_for_error(0).await, IdentityError::StandaloneMember(_)), "seed {seed}");
         });
     }
 }
@@ -203,7 +201,7 @@ fn second_node_with_a_running_nodes_id_is_not_verified() {
 fn removed_peer_is_forgotten_once_it_stops() {
     let cluster = Cluster::new(1, 1, 1);
     cluster.simulation.block_on(async {
-        cluster.start_all().await;
+        cluster.found_and_grow().await;
         cluster.get_identity(0).remove_peer(1);
         cluster.wait_until_linked(&[0, 1]).await;
         cluster.hosts[1].kill();

@@ -63,6 +63,25 @@ impl Cluster {
         config
     }
 
+    /// Returns the settings with which node 0 accepts joins after it has founded a cluster alone.
+    pub fn create_grown_config(&self) -> IdentityConfig {
+        IdentityConfig {
+            initial_cluster: [].into(),
+            advertise_address: Some("host0:1".to_owned()),
+            join_addresses: vec!["host1:1".to_owned()],
+            ..self.create_config(0)
+        }
+    }
+
+    /// Lets node 0 found a cluster alone, and node 1 join it.
+    pub async fn found_and_grow(&self) {
+        self.start_node(0);
+        self.wait_until_linked(&[0]).await;
+        self.start_with_config(0, self.create_grown_config());
+        self.start_node(1);
+        self.wait_until_linked(&[0, 1]).await;
+    }
+
     /// Starts a new process of node `id`, killing the current one.
     pub fn start_node(&self, id: usize) {
         self.start_with_config(id, self.create_config(id));
@@ -76,6 +95,13 @@ impl Cluster {
             let result = start_node(runtime, config).await;
             *outcome.lock() = Some(result);
         });
+    }
+
+    pub fn adopt_and_start(&self, host_index: usize, config: IdentityConfig) {
+        let runtime = self.hosts[host_index].start();
+        raftsearch_identity::adopt_directory(&runtime, &config.data_directory, config.advertise_address.clone())
+            .unwrap();
+        self.start_with_config(host_index, config);
     }
 
     /// Starts every node, and waits until all exchange frames.

@@ -107,7 +107,13 @@ fn full_disk_is_reported_allows_restarts_and_recovers() {
 fn sole_initial_member_with_damaged_identity_files_is_rebuilt_from_a_joined_node() {
     let cluster = Cluster::new(1, 1, 1);
     cluster.simulation.block_on(async {
-        let disk_id = restart_with_damage(&cluster, &[FIRST_IDENTITY, SECOND_IDENTITY]).await;
+        cluster.found_and_grow().await;
+        let disk_id = cluster.get_disk_id(0);
+        cluster.hosts[0].kill();
+        for path in cluster.find_files(0, "identity-") {
+            cluster.hosts[0].get_disk().modify_file(&path, FIRST_IDENTITY.2).unwrap();
+        }
+        cluster.start_with_config(0, cluster.create_grown_config());
         cluster.wait_until_linked(&[0, 1]).await;
         assert_ne!(cluster.get_disk_id(0), disk_id);
     });

@@ -107,7 +107,7 @@ fn running_process_yields_to_a_copy_only_if_most_peers_have_chosen_the_copy() {
                 cluster.simulation.get_network().partition(&cluster.hosts[1..2], &cluster.hosts[3..]);
             }
             cluster.hosts[3].get_disk().restore_image(&cluster.hosts[2].get_disk().create_image());
-            cluster.start_with_config(3, IdentityConfig { node_id: 2, ..cluster.create_config(3) });
+            cluster.adopt_and_start(3, IdentityConfig { node_id: 2, ..cluster.create_config(3) });
             cluster.simulation.sleep(10 * SECOND).await;
             assert!(cluster.get_identity(3).get_transport().is_connected(0));
             cluster.hosts[2].resume();
@@ -119,7 +119,7 @@ fn running_process_yields_to_a_copy_only_if_most_peers_have_chosen_the_copy() {
 
 #[test]
 fn peer_keeps_the_address_of_its_handshake() {
-    let cluster = Cluster::new(1, 1, 4);
+    let cluster = Cluster::new(1, 2, 3);
     cluster.simulation.block_on(async {
         (0..2).for_each(|id| cluster.start_node(id));
         cluster.wait_until_linked(&[0, 1]).await;
@@ -138,56 +138,86 @@ fn peer_keeps_the_address_of_its_handshake() {
 }
 
 #[test]
-fn clone_of_a_stopped_sole_initial_member_waits_unless_its_settings_name_a_member() {
-    for is_file_copy in [false, true] {
-        let cluster = Cluster::new(1, 1, 3);
+fn clone_of_a_stopped_node_waits_and_leaves_its_original_valid() {
+    for (id, is_file_copy, keeps_address) in (0..8).map(|bits| (bits & 2, bits & 1 > 0, bits & 4 > 0)) {
+        let cluster = Cluster::new(1, 2, 4);
         cluster.simulation.block_on(async {
             start_original(&cluster).await;
-            let disk_id = cluster.get_disk_id(0);
-            cluster.hosts[0].kill();
-            let config = create_clone(&cluster, 0, is_file_copy);
-            cluster.start_with_config(CLONE_OFFSET, config.clone());
-            cluster.assert_start_waits(CLONE_OFFSET).await;
-            assert_moved_node_joins(&cluster, config, "host1:1").await;
-            assert_eq!(cluster.get_disk_id(CLONE_OFFSET), disk_id);
+            let disk_id = cluster.get_disk_id(id);
+            cluster.hosts[id].kill();
+            let (clone_config, mut config) = (create_clone(&cluster, id, is_file_copy), cluster.create_config(id));
+            if !keeps_address {
+                config.advertise_address = clone_config.advertise_address;
+            }
+            cluster.start_with_config(CLONE_OFFSET + id, config);
+            cluster.assert_start_waits(CLONE_OFFSET + id).await;
+            cluster.start_node(id);
+            cluster.wait_until_linked(&[0, 1, 2]).await;
+            assert_eq!(cluster.get_disk_id(id), disk_id);
         });
     }
 }
 
-/// Starts the copy of `config` with `seed_address`, and fails unless it exchanges frames with a member.
-async fn assert_moved_node_joins(cluster: &Cluster, config: IdentityConfig, seed_address: &str) {
-    let (index, join_addresses) = (CLONE_OFFSET + config.node_id as usize, vec![seed_address.to_owned()]);
-    cluster.start_with_config(index, IdentityConfig { join_addresses, initial_cluster: [].into(), ..config });
-    let has_peer = || cluster.get_node(index).is_some_and(|node| !node.heard.lock().is_empty());
-    assert!(cluster.simulation.wait_until(10 * SECOND, has_peer).await);
+/// To its peers, a running process whose address no longer answers equals a clone of its memory on another machine.
+#[test]
+fn lanes_of_a_stopped_node_are_refused_from_another_host() {
+    let cluster = Cluster::new(1, 2, 2);
+    cluster.simulation.block_on(async {
+        start_original(&cluster).await;
+        let cluster_id = cluster.get_identity(0).get_bootstrap_record().cluster_id;
+        cluster.hosts[2].cut_power();
+        cluster.simulation.sleep(15 * SECOND).await;
+        let start = raftsearch_transport::Transport::start(cluster.hosts[3].start(), 2, "0.0.0.0:1");
+        let transport = cluster.hosts[3].run(start).await.unwrap().unwrap();
+        transport.set_cluster_id(cluster_id);
+        transport.set_peer(0, "host0:1");
+        assert!(!cluster.simulation.wait_until(10 * SECOND, || transport.is_connected(0)).await);
+    });
 }
 
 #[test]
-fn moved_directory_starts_although_its_only_seed_has_left() {
-    for is_file_copy in [false, true] {
-        let cluster = Cluster::new(1, 1, 5);
+fn adopted_node_rejoins_peers_whose_settings_have_its_former_address() {
+    for (id, is_file_copy) in [(0, false), (0, true), (2, false), (2, true)] {
+        let cluster = Cluster::new(1, 2, 4);
         cluster.simulation.block_on(async {
             start_original(&cluster).await;
-            [0, 2].into_iter().for_each(|id| cluster.get_identity(id).remove_peer(1));
-            cluster.get_identity(2).shutdown().await;
-            cluster.hosts[1..].iter().for_each(|host| host.kill());
-            assert_moved_node_joins(&cluster, create_clone(&cluster, 2, is_file_copy), "host1:1").await;
+            let disk_id = cluster.get_disk_id(id);
+            cluster.hosts[id].kill();
+            let IdentityConfig { advertise_address, .. } = create_clone(&cluster, id, is_file_copy);
+            let mut config = IdentityConfig { advertise_address, ..cluster.create_config(id) };
+            // Its seeds may have left the cluster.
+            config.join_addresses.truncate(1);
+            cluster.adopt_and_start(CLONE_OFFSET + id, config);
+            for _ in 0..2 {
+                cluster.start_node(1);
+                let is_linked =
+                    || cluster.get_node(1).is_some_and(|node| node.heard.lock().get(&(id as u64)) == Some(&disk_id));
+                assert!(cluster.simulation.wait_until(10 * SECOND, is_linked).await);
+                assert_eq!(cluster.get_identity(1).get_transport().list_relayed_peers(), [].into());
+            }
         });
     }
 }
 
 #[test]
-fn partial_clone_never_dials_the_original_addresses_in_its_metadata() {
-    let cluster = Cluster::new(1, 2, 3);
+fn partial_clone_waits_for_every_member_and_never_dials_the_original_addresses() {
+    let cluster = Cluster::new(1, 2, 4);
     cluster.simulation.block_on(async {
         start_original(&cluster).await;
         cluster.hosts[..2].iter().for_each(|host| host.kill());
-        let configs = [0, 1].map(|id| create_clone(&cluster, id, false));
+        let configs = [0, 1, 2].map(|id| create_clone(&cluster, id, false));
+        let start_clone = |id: usize| cluster.start_with_config(CLONE_OFFSET + id, configs[id].clone());
+        (0..2).for_each(start_clone);
+        cluster.assert_start_waits(CLONE_OFFSET).await;
+        cluster.hosts[CLONE_OFFSET + 2].get_disk().wipe();
+        start_clone(2);
         for _ in 0..2 {
-            (CLONE_OFFSET..).zip(&configs).for_each(|(index, config)| cluster.start_with_config(index, config.clone()));
             cluster.simulation.sleep(10 * SECOND).await;
+            cluster.hosts[CLONE_OFFSET + 2].kill();
+            cluster.simulation.sleep(SECOND).await;
             cluster.get_identity(CLONE_OFFSET).add_peer(2, "host2:1");
             assert_stay_connected(&cluster, &[2]).await;
+            (0..2).for_each(start_clone);
         }
     });
 }
@@ -231,7 +261,7 @@ fn directory_of_an_earlier_cluster_with_equal_addresses_waits() {
 fn restart_with_unchanged_seeds_that_were_never_members_needs_no_peer() {
     let cluster = Cluster::new(1, 1, 1);
     cluster.simulation.block_on(async {
-        cluster.start_all().await;
+        cluster.found_and_grow().await;
         cluster.hosts[0].kill();
         cluster.start_node(1);
         cluster.wait_until_linked(&[1]).await;

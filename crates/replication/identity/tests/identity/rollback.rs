@@ -258,8 +258,7 @@ fn state_from_before_the_first_join_does_not_start_alone() {
             cluster.wait_until_linked(&[0]).await;
             let (disk, disk_id) = (cluster.hosts[0].get_disk(), cluster.get_disk_id(0));
             let image = disk.create_image();
-            cluster.start_node(1);
-            cluster.wait_until_linked(&[0, 1]).await;
+            cluster.found_and_grow().await;
             cluster.append_record(0, b"after").await;
             cluster.hosts[0].kill();
             cluster.simulation.sleep(SECOND).await;
@@ -316,5 +315,34 @@ fn copied_directory_does_not_wait_for_a_node_that_never_became_a_member() {
         cluster.start_node(1);
         cluster.wait_until_linked(&[0, 1, 2]).await;
         assert_eq!(cluster.get_disk_id(2), disk_id);
+    });
+}
+
+#[test]
+fn copy_from_before_the_first_join_is_confirmed_by_an_adoption_but_by_no_new_node() {
+    let cluster = Cluster::new(1, 1, 1);
+    cluster.simulation.block_on(async {
+        cluster.start_node(0);
+        cluster.wait_until_linked(&[0]).await;
+        cluster.hosts[0].kill();
+        cluster.hosts[0].get_disk().restore_files(&cluster.hosts[0].get_disk().create_image());
+        cluster.start_with_config(0, cluster.create_grown_config());
+        cluster.start_node(1);
+        cluster.assert_start_waits(0).await;
+        cluster.adopt_and_start(0, cluster.create_grown_config());
+        cluster.wait_until_linked(&[0, 1]).await;
+    });
+}
+
+#[test]
+fn adopted_copy_is_rejected_by_a_peer_that_has_seen_later_state() {
+    let cluster = Cluster::new(1, 3, 0);
+    cluster.simulation.block_on(async {
+        let (image, disk_id) = start_and_copy(&cluster).await;
+        cluster.append_record(2, b"after").await;
+        cluster.hosts[2].kill();
+        cluster.hosts[2].get_disk().restore_files(&image);
+        cluster.adopt_and_start(2, cluster.create_config(2));
+        check_replaced(&cluster, disk_id).await;
     });
 }

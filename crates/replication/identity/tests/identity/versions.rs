@@ -41,7 +41,7 @@ fn joiner_marks_its_disk_with_a_raised_version_before_it_exchanges_frames() {
             Some(true)
         );
         cluster.hosts[0].cut_power();
-        cluster.start_all().await;
+        cluster.found_and_grow().await;
         let joiner = cluster.get_identity(1);
         assert_eq!((joiner.get_bootstrap_record().format_version, joiner.get_disk_version()), (V1, V2));
     });

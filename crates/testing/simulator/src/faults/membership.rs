@@ -8,7 +8,10 @@ const MAX_NODE_COUNT: usize = 7;
 
 impl FaultInjector<'_> {
     pub(super) fn join_node(&self) -> bool {
-        let is_allowed = self.are_lasting_faults_allowed.get() && self.cluster.list_members().len() < MAX_NODE_COUNT;
+        let members = self.cluster.list_members();
+        let is_allowed = self.are_lasting_faults_allowed.get()
+            && members.len() < MAX_NODE_COUNT
+            && (members.len() > 1 || members[0].is_ready());
         is_allowed.then(|| self.cluster.join_node()).is_some()
     }
 

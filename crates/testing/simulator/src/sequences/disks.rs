@@ -58,7 +58,7 @@ impl Workload<'_> {
         let disk = member.host.get_disk();
         let read_files = || {
             ["identity-a", "identity-b"].map(|name| {
-                disk.read_file(&member.config.data_directory.join(name)).expect("the node has started before")
+                disk.read_file(&member.config.borrow().data_directory.join(name)).expect("the node has started before")
             })
         };
         let wait_for_exit = async || cluster.simulation.wait_until(START_DURATION, || !member.host.is_running()).await;
@@ -171,14 +171,7 @@ impl Workload<'_> {
         let (client, cluster) = (self.client, self.client.cluster);
         let initial_member = cluster.choose_member();
         let image = initial_member.host.get_disk().create_image();
-        for _ in 0..2 {
-            cluster.join_node();
-            client.wait_until_converged().await?;
-        }
-        client.set_replica_count(3).await?;
-        client.wait_until_converged().await?;
-        self.write_until_acknowledged(&initial_member, 0).await?;
-        cluster.wait_until_healthy().await?;
+        self.grow_cluster(&initial_member).await?;
         initial_member.restore_disk(&image, cluster.sample_event(0.5));
         cluster.keep_stopped(&initial_member, cluster.sleep_millis(0..=2000)).await;
         let end = cluster.simulation.get_elapsed() + START_DURATION;

@@ -1,6 +1,7 @@
 //! Sequences of faults and requests that independent random faults almost never form. Each begins in a healthy cluster.
 
 mod disks;
+mod identities;
 mod requests;
 
 use raftsearch_simulation::Generator;
@@ -17,6 +18,9 @@ pub(crate) enum FaultSequence {
     FailedSnapshotSync,
     RollbackAfterCrash,
     RollbackBeforeGrowth,
+    IsolationAfterGrowth,
+    CloneOfStoppedNode,
+    AdoptedMove,
     LostMetadataReply,
     LostReindexTarget,
     StalledLeader,
@@ -28,13 +32,15 @@ impl FaultSequence {
     pub fn sample(generator: &mut Generator, initial_member_count: u64) -> Option<Self> {
         let mut sequences = vec![Self::FailedSync, Self::OldExternalVersions];
         match initial_member_count {
-            1 => sequences.extend([Self::RollbackBeforeGrowth; 4]),
+            1 => sequences.extend([Self::RollbackBeforeGrowth, Self::IsolationAfterGrowth].repeat(4)),
             _ => sequences.extend([
                 Self::FailedSnapshotSync,
                 Self::RollbackAfterCrash,
                 Self::LostMetadataReply,
                 Self::LostReindexTarget,
                 Self::StalledLeader,
+                Self::CloneOfStoppedNode,
+                Self::AdoptedMove,
             ]),
         }
         generator.random_bool(0.7).then(|| choose(generator, &sequences))
@@ -65,6 +71,11 @@ impl Workload<'_> {
             FaultSequence::FailedSnapshotSync if replica_count >= 2 => self.fail_snapshot_syncs().await?,
             FaultSequence::RollbackAfterCrash if replica_count >= 3 => self.roll_back_after_crash(injector).await?,
             FaultSequence::RollbackBeforeGrowth if node_count == 1 => self.roll_back_before_growth().await?,
+            FaultSequence::IsolationAfterGrowth if cluster.list_all_members().len() == 1 => {
+                self.isolate_after_growth().await?
+            }
+            FaultSequence::CloneOfStoppedNode if node_count >= 2 => self.clone_stopped_node().await?,
+            FaultSequence::AdoptedMove if node_count >= 2 => self.move_and_adopt_node().await?,
             FaultSequence::LostMetadataReply if node_count >= 3 => cluster.check_lost_metadata_reply().await?,
             FaultSequence::LostReindexTarget if node_count >= 3 => cluster.check_lost_reindex_target().await?,
             FaultSequence::StalledLeader if node_count >= 3 => cluster.check_stalled_leader(injector).await?,

@@ -1,0 +1,71 @@
+//! Decides which processes may join the cluster or act as one of its members.
+
+use crate::IdentityError;
+use crate::directory_state::DirectoryState;
+use crate::handshake_message::{ClusterStatus, HandshakeMessage};
+use crate::state::State;
+
+impl State {
+    /// Fails if the cluster has other members although the settings name none. On an empty directory, or on one from
+    /// before they joined, this node would then serve alone.
+    pub fn check_settings(&self) -> Result<(), IdentityError> {
+        if self.config.is_standalone() && !self.identity.addresses.is_empty() {
+            return Err(IdentityError::StandaloneMember(self.identity.addresses.values().cloned().collect()));
+        }
+        Ok(())
+    }
+
+    /// Fails if `message` is from a node that asks to join, while this node cannot rule out that its cluster exists twice.
+    pub fn check_join(&self, message: &HandshakeMessage) -> Result<(), String> {
+        let node = self.config.node_id;
+        if !self.identity.is_confirmed || !matches!(message.status, ClusterStatus::Forming { .. }) {
+            Ok(())
+        } else if self.config.is_standalone() {
+            Err(format!(
+                "the settings of node {node} name no other node, so it would found a second cluster on an empty \
+                 directory; restart node {node} with --join {} instead of --initial-cluster",
+                message.address
+            ))
+        } else if self.directory_state.waits_for_all_members() && !self.peers.contains_key(&message.sender) {
+            Err(format!("node {node} accepts no new node while its copied or moved data directory is unconfirmed"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Fails if `message` is from a directory that has left its recorded address without an adoption, and without this one.
+    pub fn check_sender_address(&self, message: &HandshakeMessage) -> Result<(), String> {
+        match self.identity.addresses.get(&message.sender) {
+            Some(recorded)
+                if !["", &message.address].contains(&recorded.as_str())
+                    && message.is_from_waiting_copy()
+                    && !self.is_foreign(message)
+                    && self.directory_state != DirectoryState::Moved =>
+            {
+                Err(format!(
+                    "the recorded address of node {} is {recorded}; if it has moved, stop it and run `raftsearch adopt \
+                     --data-dir DIR --address {}`",
+                    message.sender, message.address
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the sender of `message` has answered at its address, which a clone on another machine cannot.
+    /// `dialed_address` is where `message` answered, if it is a response.
+    pub fn is_sender_at_its_address(&self, message: &HandshakeMessage, dialed_address: Option<&str>) -> bool {
+        let boot_id = message.history.current.boot_id;
+        let is_its_address = |dialed| {
+            dialed == message.address || self.get_dial_address(message.sender).is_some_and(|address| dialed == *address)
+        };
+        dialed_address.is_some_and(is_its_address)
+            || self.peers.get(&message.sender).is_some_and(|peer| peer.checking_boot == Some(boot_id))
+    }
+
+    /// Returns the address that `message` advertises, or the alias that the settings have for it.
+    pub fn get_callback_address<'a>(&'a self, message: &'a HandshakeMessage) -> &'a str {
+        let is_unchanged = self.peers.get(&message.sender).is_some_and(|peer| peer.address == message.address);
+        self.get_dial_address(message.sender).filter(|_| is_unchanged).unwrap_or(&message.address)
+    }
+}
