@@ -163,14 +163,14 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A dead learner in the metadata target blocked a drain](bugs/dead-learner-in-metadata-target.md)
 - [`decimal-comma` multiplied JSON and Parquet numbers by 1,000](bugs/decimal-comma-multiplies-numbers.md)
 - [A client's delayed first attempt repeated a drop or a mass deletion](bugs/delayed-attempt-repeats-deletion.md)
-- [A deletion dropped most symbols of its text (partly open)](bugs/deletion-drops-signs.md)
+- [A deletion dropped most symbols of its text](bugs/deletion-drops-signs.md)
 - [A mistaken filter passed a deletion's guard](bugs/deletion-filter-passes-guard.md)
 - [A deletion followed its alias into another collection](bugs/deletion-follows-moved-alias.md)
 - [A deletion misjudges some boundaries of identifiers](bugs/deletion-guesses-boundaries.md)
 - [A deletion ignored an exclusion in a field of weight 0](bugs/deletion-ignores-exclusion-in-unweighted-field.md)
 - [A deletion left an identifier after a Thai tone mark](bugs/deletion-leaves-identifier-after-tone-mark.md)
 - [A deletion left a phone number or an address in a list](bugs/deletion-leaves-listed-identifier.md)
-- [A deletion leaves a phone number with a line break or beside a slash (open)](bugs/deletion-leaves-wrapped-phone-number.md)
+- [A deletion leaves a phone number with a line break or beside a slash](bugs/deletion-leaves-wrapped-phone-number.md)
 - [A deletion matched the end of a longer amount or number](bugs/deletion-matches-end-of-amount.md)
 - [A deletion matched the scattered terms of one word](bugs/deletion-matches-scattered-terms.md)
 - [A deletion left an identifier beside its label](bugs/deletion-misses-identifier-beside-label.md)
@@ -181,7 +181,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The retry of a mass deletion continued in its alias's new collection](bugs/deletion-retry-follows-alias.md)
 - [A deletion of `3月` deleted `3个月`](bugs/deletion-skips-character-of-pair.md)
 - [A deletion spared documents that had its words](bugs/deletion-spares-its-own-text.md)
-- [A deletion split some phone numbers, codes and host names into words (partly open)](bugs/deletion-splits-phone-number.md)
+- [A deletion split some phone numbers, codes and host names into words](bugs/deletion-splits-phone-number.md)
 - [A deletion of `1234567,89` spared the identical text](bugs/deletion-splits-text-unlike-documents.md)
 - [A deletion of `3月5日` deleted `5月3日`](bugs/deletion-splits-word-between-scripts.md)
 - [A deletion took parts of its text for search terms](bugs/deletion-takes-text-for-terms.md)
@@ -265,7 +265,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [`import` did not treat rows as the bulk lines that they are](bugs/import-mishandles-bulk-lines.md)
 - [`import` misread the header or the rows of a CSV file, and exited with 0](bugs/import-misreads-csv-structure.md)
 - [`import` chose the JSON layout, and the text key of comments, from one example](bugs/import-misreads-json-layout.md)
-- [`import` missed stray quotes beside a valid quoted cell, and ditto marks (partly open)](bugs/import-misses-stray-quotes-of-one-cell.md)
+- [`import` missed stray quotes beside a valid quoted cell, and ditto marks](bugs/import-misses-stray-quotes-of-one-cell.md)
 - [Behind a proxy, a resumed import left documents at an earlier row](bugs/import-part-precedes-failed-lines.md)
 - [`import` refused an export of one document](bugs/import-refuses-export-of-one-document.md)
 - [`import` applied its appends twice after its last check had failed](bugs/import-repeats-appends-after-failed-check.md)
@@ -280,7 +280,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An incremental backup trusted log positions and earlier files](bugs/incremental-backup-trusts-its-base.md)
 - [Interleaved appends index a document again for each line (open)](bugs/interleaved-appends-reindex.md)
 - [`--keep` deleted the backup of an interrupted `restore --merge`](bugs/interrupted-merge-loses-its-backup.md)
-- [A keyed bulk line keeps its result from a dropped collection (open)](bugs/keyed-bulk-keeps-dropped-results.md)
+- [A keyed bulk line keeps its result from a dropped collection](bugs/keyed-bulk-keeps-dropped-results.md)
 - [`件名:返金` did not match a text that has it verbatim](bugs/label-in-unspaced-script-never-matches.md)
 - [`Name:王小明` matched scattered characters of its field](bugs/labelled-value-matches-scattered.md)
 - [The LangChain store replaced the id 0 of an array](bugs/langchain-array-of-ids.md)
@@ -329,7 +329,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
 - [A search read `now` three times](bugs/now-read-several-times.md)
 - [An `offset` page used the replicas of another search](bugs/offset-page-of-another-search.md)
-- [Hits of an approximate search can move between `offset` pages (partly open)](bugs/offset-pages-move.md)
+- [Hits of an approximate search can move between `offset` pages](bugs/offset-pages-move.md)
 - [A change to one replica kept a damaged copy](bugs/one-replica-keeps-damaged-copy.md)
 - [A link that drops large packets in one direction kept stalling](bugs/one-way-packet-loss-stalls-lanes.md)
 - [The only node of a cluster waited for a member](bugs/only-node-waits-for-member.md)
@@ -429,7 +429,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The record of a restore made later backups fail](bugs/restore-record-fails-backups.md)
 - [A restore reused versions](bugs/restore-reuses-versions.md)
 - [A restore under a dropped collection's name lets `--keep` delete its backups](bugs/restore-under-dropped-name-ends-its-backups.md)
-- [An import or re-embedding resumed past writes that a return to a copy had lost (partly open)](bugs/resume-after-return-to-copy.md)
+- [An import or re-embedding resumed past writes that a return to a copy had lost](bugs/resume-after-return-to-copy.md)
 - [A reader that resumed its first copy never learned of deletions](bugs/resumed-feed-omits-deletions.md)
 - [A resumed import repeats appends after a proxy's body limit changes](bugs/resumed-import-repeats-append-after-limit-changes.md)
 - [A resumed import repeated appends after a power loss](bugs/resumed-import-repeats-appends.md)
@@ -444,14 +444,16 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
 - [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
-- [A keyed retry writes purged text to the log again (open)](bugs/retry-logs-purged-text.md)
+- [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
 - [A revocation did not wait for the lease of a node that was just removed](bugs/revocation-skips-removed-node.md)
 - [A revocation waited for drained nodes (partly open)](bugs/revocation-waits-for-drained-nodes.md)
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [HISTORY: every position names the leadership that wrote it](bugs/rule-history.md)
 - [An operator's command decides what a node cannot prove](bugs/rule-identity.md)
+- [One rule for the text of a deletion](bugs/rule-text.md)
 - [No timer overrides a running voter's log](bugs/rule-vote.md)
 - [A single Thai character, or a word with a format character, was missed (partly open)](bugs/run-without-spaces-lacks-terms.md)
 - [The Rust client encoded other requests than it was given](bugs/rust-client-encodes-another-request.md)

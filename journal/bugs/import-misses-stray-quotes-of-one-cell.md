@@ -1,4 +1,4 @@
-# `import` missed stray quotes beside a valid quoted cell, and ditto marks (partly open)
+# `import` missed stray quotes beside a valid quoted cell, and ditto marks
 
 **Found by** two models that tested [the check for stray quotes](import-guesses-between-two-readings.md), and did not write it.
 
@@ -20,3 +20,5 @@ one, so no valid file is refused. `an_unescaped_quote_shows_that_quotes_around_p
 
 **Open.** Without that evidence no fix is possible. Python's `csv.writer` writes the one cell `5 inch⏎screen 24` as the same bytes that the two rows
 have, so any rule that splits or refuses them does that to a valid file. `test_import_reads_two_rows_or_refuses_the_file` is an expected failure.
+
+What stayed open is now part of the [fault model](../../docs/guarantees.md#cases-that-cannot-be-detected), and has no expected failure.

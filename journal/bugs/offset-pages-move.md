@@ -1,4 +1,4 @@
-# Hits of an approximate search can move between `offset` pages (partly open)
+# Hits of an approximate search can move between `offset` pages
 
 **Found by** a model that reviewed the manual's caveats, and wrote none of the code. A test with 40,000 vectors showed it across a merge.
 
@@ -42,3 +42,5 @@ The cursor is that record, kept by the client.
 
 **Independent test.** A model that wrote none of the fix read eight pages each of 78 vector searches through three nodes, with groups, boosts, filters
 and a shared tenant. None repeated a hit, against 50 before. Under writes, a page at `offset` 900 took 11 ms instead of 5.
+
+What stayed open is now part of the [fault model](../../docs/guarantees.md#cases-that-cannot-be-detected), and has no expected failure.

@@ -18,7 +18,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 | Under analyzer version 2: CDATA | `known_issue_cdata_is_text_under_analyzer_version_2` |
 
-A bug with several triggers or symptoms has a test for at least one: `offset` pages for a merge, but not for a node's failure, and a reindex on slow disks only for 500 ms.
+A bug with several triggers or symptoms has a test for at least one: a reindex on slow disks only for 500 ms.
 
 ## Without a test
 

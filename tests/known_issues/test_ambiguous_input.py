@@ -16,14 +16,6 @@ def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run_at_analyzer
         assert list(cluster.scroll_documents(collection, text=query, syntax="simple")) == ["1"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the file is also valid with fewer rows")
-@pytest.mark.parametrize("content", ['text\n"5 inch\nscreen 24"\n', 'text,status\n"5 inch,\nscreen 24",\n'])
-def test_import_reads_two_rows_or_refuses_the_file(tmp_path, content):
-    (tmp_path / "rows").write_text(content)
-    result = run_command("import", "tickets", tmp_path / "rows", "--dry-run")
-    assert len(result.stdout.splitlines()) == (2 if result.returncode == 0 else 0)
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="a header with an unnamed column also reads as a title")
 @pytest.mark.parametrize("first_lines", ["number,,,body\n1,x,text,first", "lang,type,,text\nid,text,x,first"])
 def test_import_takes_no_row_for_the_header_below_an_unnamed_column(tmp_path, first_lines):

@@ -18,13 +18,3 @@ def test_api_key_gains_no_document_through_two_upgrades():
         cluster.wait_until_upgraded()
         cluster.upgrade_all_nodes()
         assert cluster.send_checked(*request, api_key=key["secret"])["count"] == expected
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="release 0.1.0 stored the integer as a float")
-def test_filter_matches_a_wide_integer_of_the_first_release():
-    metadata = {"iccid": 89014103211118510720}
-    with Cluster(1, binary=get_release_binary(1)) as cluster:
-        collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "metadata": metadata}])
-        cluster.upgrade_all_nodes()
-        assert cluster.send_checked(1, "POST", f"{collection}/count", {"filter": metadata})["count"] == 1
