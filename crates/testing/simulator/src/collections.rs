@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_model::{
     Action, ApiKey, Change, CollectionRequest, Content, DocumentKey, Error, ErrorCode, Grant, Operation, Result,
-    SearchRequest, Text, Token, WriteOptions,
+    SearchRequest, Text, Token, WriteOptions, WriteResult,
 };
 use raftsearch_node::{Node, RequestScope};
 use rand::Rng;
@@ -32,6 +32,8 @@ pub(crate) struct CollectionChurn<'a> {
     old_token: Option<Token>,
     /// The text of the write that returned `old_token`. No later collection may have it.
     old_word: String,
+    /// The cycle of the last acknowledged write through the alias, and its result.
+    alias_write: Option<(u32, WriteResult)>,
 }
 
 /// Returns whether `result` is `expected`, or an error that a fault may cause.
@@ -44,7 +46,7 @@ impl<'a> CollectionChurn<'a> {
     pub fn new(cluster: &'a Cluster, main_request: &CollectionRequest) -> Self {
         let request =
             CollectionRequest { shards: Some(2), replicas: main_request.replicas, ..CollectionRequest::new(1) };
-        Self { cluster, request, cycle_count: 0, old_token: None, old_word: String::new() }
+        Self { cluster, request, cycle_count: 0, old_token: None, old_word: String::new(), alias_write: None }
     }
 
     /// Creates a collection with an alias and an API key, uses them and removes them.
@@ -73,7 +75,7 @@ impl<'a> CollectionChurn<'a> {
         Ok(())
     }
 
-    async fn run_alias_and_key_cycle(&self) -> Result<(), String> {
+    async fn run_alias_and_key_cycle(&mut self) -> Result<(), String> {
         let key_id = self.cycle_count.to_string();
         let create_key = |node: Node, id| async move {
             let grant = Grant { actions: vec![Action::Search], ..Grant::default() };
@@ -82,12 +84,36 @@ impl<'a> CollectionChurn<'a> {
         self.repeat_until_done(&key_id, create_key).await?;
         self.repeat_until_done(ALIAS, |node, alias| async move { node.set_alias(&alias, NAME).await }).await?;
         self.check_existence(true).await;
+        self.check_alias_retry().await;
         self.repeat_until_done(ALIAS, |node, alias| async move { node.remove_alias(&alias).await }).await?;
         self.repeat_with_timeout(&key_id, REVOCATION_TIMEOUT, |node, id| async move { node.revoke_key(&id).await })
             .await?;
         self.check_existence(false).await;
         metrics::counter!("simulator_revocations_total").increment(1);
         Ok(())
+    }
+
+    /// Checks that a keyed write to a dropped collection of the alias keeps its result, and sends the next one.
+    async fn check_alias_retry(&mut self) {
+        let write = async |cycle: u32| {
+            let key = DocumentKey::new("", cycle.to_string());
+            let operation = Operation { key, change: Change::Put(Content::default()), if_version: None };
+            let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some("key".to_owned()) };
+            let call = |node: Node| async move { node.write(ALIAS, operation, options).await };
+            self.cluster.choose_member().call(ADMINISTRATION_TIMEOUT, call).await
+        };
+        if let Some((cycle, expected)) = self.alias_write
+            && let Some(result) = write(cycle).await
+        {
+            metrics::counter!("simulator_alias_retries_total").increment(result.is_ok().into());
+            if !is_expected_or_outage(result.as_ref(), Ok(&expected)) {
+                let message = format!("the retry of {expected:?} through an alias gave {result:?}");
+                self.cluster.report_violation("collection", message);
+            }
+        }
+        if let Some(Ok(result)) = write(self.cycle_count).await {
+            self.alias_write = Some((self.cycle_count, result));
+        }
     }
 
     /// Checks that no abandoned attempt has restored what the last cycle removed.

@@ -204,9 +204,12 @@ fn concurrent_discards_leave_the_files_of_three_of_five_replicas() {
 
 #[test]
 fn drop_frees_disks_that_another_program_has_filled() {
-    for restarts_nodes in [false, true] {
+    for (restarts_nodes, has_alias) in [(false, false), (true, false), (false, true), (true, true)] {
         run_scenario(0..2, (1, 3), async |harness| {
             create_collection_on_small_disks(harness, 1..4).await;
+            if has_alias {
+                call_node(harness, async |node| node.set_alias("alias", COLLECTION).await).await.unwrap();
+            }
             for batch in 0..10 {
                 load_batch(harness, batch).await.unwrap();
             }
