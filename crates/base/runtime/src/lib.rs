@@ -16,6 +16,7 @@ mod network;
 mod space;
 pub mod system;
 mod tasks;
+mod work_budget;
 mod working_memory;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
 pub use space::{DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};
 pub use tasks::{Pool, Tasks};
+pub use work_budget::WorkBudget;
 pub use working_memory::{MeteredAllocator, WorkingMemory};
 
 /// A hash map whose iteration order is the same in every run.

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{HashMap, Instant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::reduced_limit::ReducedLimit;
 use crate::tuning::controller::*;
 
 /// The kind of a request. A tenant's reads and writes are counted separately.
@@ -17,6 +18,15 @@ pub enum Access {
     Read,
     /// It changes documents or metadata.
     Write,
+}
+
+/// What a request that has timed out was waiting for.
+#[derive(Clone, Copy)]
+pub enum Bottleneck {
+    /// The cores or disks of live nodes, which the requests of one tenant may occupy.
+    Nodes,
+    /// A congested network.
+    Network,
 }
 
 const LEVEL_COUNT: usize = u32::BITS as usize + 1;
@@ -93,8 +103,12 @@ pub(crate) struct AdmissionController {
     admissions: RecentCount,
     /// The first and the last time at which a request met the limit, in the latest excess.
     excess: Option<(Instant, Instant)>,
-    /// The limit after the latest refusal by a replica, and the time of that refusal.
-    reduced_limit: Option<(u32, Instant)>,
+    /// The requests that have ended, and those of them that have timed out.
+    completions: RecentCount,
+    timeouts: RecentCount,
+    reduced_limit: ReducedLimit,
+    /// The limits of the flows whose own requests were the overload.
+    reduced_flow_limits: HashMap<usize, ReducedLimit>,
 }
 
 impl AdmissionController {
@@ -108,7 +122,10 @@ impl AdmissionController {
             arrivals: RecentCount::default(),
             admissions: RecentCount::default(),
             excess: None,
-            reduced_limit: None,
+            completions: RecentCount::default(),
+            timeouts: RecentCount::default(),
+            reduced_limit: ReducedLimit::default(),
+            reduced_flow_limits: HashMap::default(),
         }
     }
 
@@ -134,7 +151,7 @@ impl AdmissionController {
         let index = flow.0;
         let class = self.classify_request(index);
         let is_admitted = match class {
-            Class::Normal => self.check_limit(self.flows[index].count_requests()),
+            Class::Normal => self.check_limit(index),
             Class::Flood => self.check_flood_limit(index),
         };
         if is_admitted && self.request_counts[class as usize] < MAX_LIMIT {
@@ -154,15 +171,57 @@ impl AdmissionController {
         *flow_count -= 1;
         self.level_counts[get_level(*flow_count)] -= u32::from(class == Class::Normal);
         self.request_counts[class as usize] -= 1;
+        self.completions.record_event(self.get_epoch());
     }
 
-    /// Lowers the limit, because a search that one replica refuses has wasted the work of all others. The refusal of a
-    /// busy tenant says nothing of the rest.
+    /// Lowers the limit, because a search that one replica refuses has wasted the work of all others.
     pub fn record_replica_refusal(&mut self, flow: Flow, now: Instant) {
-        let request_count = self.request_counts[Class::Normal as usize];
-        let is_busy_tenant = self.flows[flow.0].count_requests() * 8 > request_count;
-        if !is_busy_tenant && self.reduced_limit.is_none_or(|(_, time)| now - time >= EPOCH) {
-            self.reduced_limit = Some(((request_count * 3 / 4).max(MIN_REDUCED_LIMIT), now));
+        self.now = self.now.max(now);
+        self.reduce_limit(flow, Bottleneck::Nodes);
+    }
+
+    /// Records a search that has waited in no queue.
+    pub fn record_fast_search(&mut self, flow: Flow) {
+        self.reduced_limit.record_fast_search(self.request_counts[Class::Normal as usize]);
+        if let Some(limit) = self.reduced_flow_limits.get_mut(&flow.0) {
+            limit.record_fast_search(self.flows[flow.0].count_requests());
+        }
+    }
+
+    /// Records a search that has waited long for the cores.
+    pub fn record_slow_search(&mut self, flow: Flow, now: Instant) {
+        self.now = self.now.max(now);
+        self.reduced_limit.record_slow_search(self.request_counts[Class::Normal as usize], self.now);
+        if let Some(limit) = self.reduced_flow_limits.get_mut(&flow.0) {
+            limit.record_slow_search(self.flows[flow.0].count_requests(), self.now);
+        }
+    }
+
+    /// Lowers the limit, unless the timeout is an exception. Returns whether the node is overloaded.
+    pub fn record_timeout(&mut self, flow: Flow, bottleneck: Bottleneck, now: Instant) -> bool {
+        self.now = self.now.max(now);
+        let epoch = self.get_epoch();
+        self.timeouts.record_event(epoch);
+        let is_frequent =
+            self.timeouts.get_count(epoch) * MAX_REQUESTS_PER_TIMEOUT >= self.completions.get_count(epoch);
+        (is_frequent && self.reduce_limit(flow, bottleneck))
+            || self.excess.is_some_and(|(_, last)| self.now - last < BURST_TIME)
+    }
+
+    /// Lowers the node's limit, or only that of `flow` if it has over an eighth of the requests and may be the cause.
+    /// Returns false if too few requests are in progress to be an overload.
+    fn reduce_limit(&mut self, flow: Flow, bottleneck: Bottleneck) -> bool {
+        let (flow_count, now) = (self.flows[flow.0].count_requests(), self.now);
+        let node_count = self.request_counts[Class::Normal as usize];
+        match bottleneck {
+            Bottleneck::Network => self.reduced_limit.record_failure(node_count, MIN_CONGESTED_LIMIT, now),
+            Bottleneck::Nodes if flow_count * 8 <= node_count => {
+                self.reduced_limit.record_failure(node_count, MIN_REDUCED_LIMIT, now)
+            }
+            Bottleneck::Nodes => {
+                self.reduced_flow_limits.retain(|_, limit| !limit.is_expired(now));
+                self.reduced_flow_limits.entry(flow.0).or_default().record_failure(flow_count, MIN_REDUCED_LIMIT, now)
+            }
         }
     }
 
@@ -218,20 +277,19 @@ impl AdmissionController {
     }
 
     /// Returns whether a request of [`Class::Normal`] is admitted.
-    fn check_limit(&mut self, tenant_count: u32) -> bool {
+    fn check_limit(&mut self, index: usize) -> bool {
+        let tenant_count = self.flows[index].count_requests();
         let competing_count: u32 = self.level_counts.iter().take(get_level(tenant_count) + 2).sum();
         let load = competing_count + tenant_count / TENANT_WEIGHT_DIVISOR;
         // By Little's law, requests that number the recent admissions take under two epochs, so a fast node gets more.
         let limit = DEFAULT_LIMIT.max(self.admissions.get_count(self.get_epoch()));
-        if let Some((reduced_limit, time)) = self.reduced_limit {
-            // The limit grows slowly near the value that was too high, and is back after about a second.
-            let reduced_limit = f64::from(reduced_limit) * (1.0 + (self.now - time).as_secs_f64().powi(3) * 4.0);
-            if reduced_limit >= f64::from(limit) {
-                self.reduced_limit = None;
-            } else if f64::from(load) >= reduced_limit {
-                self.extend_excess();
-                return false;
-            }
+        let is_reached =
+            |reduced: &ReducedLimit, count| reduced.get_limit(limit, self.now).is_some_and(|limit| count >= limit);
+        if is_reached(&self.reduced_limit, load)
+            || self.reduced_flow_limits.get(&index).is_some_and(|reduced| is_reached(reduced, tenant_count))
+        {
+            self.extend_excess();
+            return false;
         }
         load < limit || self.extend_excess() <= BURST_TIME
     }
@@ -350,6 +408,45 @@ mod tests {
         assert_eq!(offer_requests(&mut controller, 100..101, |time| time), [1, 0]);
         controller.record_replica_refusal(get_flow(50), get_time(101));
         assert_eq!(offer_requests(&mut controller, 101..200, |time| time), [0, 0]);
-        assert_eq!(offer_requests(&mut controller, 1100..1200, |time| time), [100, 0]);
+        assert_eq!(offer_requests(&mut controller, 2100..2200, |time| time), [100, 0]);
+    }
+
+    #[test]
+    fn timeout_of_a_busy_tenant_lowers_only_its_own_limit() {
+        let mut controller = AdmissionController::new();
+        offer_requests(&mut controller, 0..100, |time| if time < 20 { 0 } else { time });
+        assert!(controller.record_timeout(get_flow(0), Bottleneck::Nodes, get_time(1000)));
+        assert_eq!(offer_requests(&mut controller, 1000..1010, |_| 0), [0, 0]);
+        assert_eq!(offer_requests(&mut controller, 1010..1020, |time| time), [10, 0]);
+    }
+
+    #[test]
+    fn few_requests_in_progress_are_an_overload_only_of_a_congested_network() {
+        let mut controller = AdmissionController::new();
+        offer_requests(&mut controller, 0..8, |_| 0);
+        assert!(!controller.record_timeout(get_flow(0), Bottleneck::Nodes, get_time(1000)));
+        assert_eq!(offer_requests(&mut controller, 1000..1001, |_| 0), [1, 0]);
+        assert!(controller.record_timeout(get_flow(0), Bottleneck::Network, get_time(1001)));
+        assert_eq!(offer_requests(&mut controller, 1001..1002, |_| 0), [0, 0]);
+    }
+
+    #[test]
+    fn timeout_among_many_completions_lowers_no_limit() {
+        let mut controller = AdmissionController::new();
+        offer_requests(&mut controller, 0..100, |time| time);
+        (50..100).for_each(|tenant| controller.end_request(get_flow(tenant), Class::Normal));
+        assert!(!controller.record_timeout(get_flow(0), Bottleneck::Network, get_time(100)));
+        assert_eq!(offer_requests(&mut controller, 100..110, |time| time), [10, 0]);
+    }
+
+    #[test]
+    fn slow_search_lowers_the_limit_only_soon_after_a_failure() {
+        for (slow_time, expected_count) in [(5000, 0), (15_000, 1)] {
+            let mut controller = AdmissionController::new();
+            offer_requests(&mut controller, 0..100, |time| time);
+            controller.record_replica_refusal(get_flow(0), get_time(100));
+            controller.record_slow_search(get_flow(1), get_time(slow_time));
+            assert_eq!(offer_requests(&mut controller, slow_time..slow_time + 1, |time| time), [expected_count, 0]);
+        }
     }
 }

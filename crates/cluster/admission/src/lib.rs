@@ -12,11 +12,11 @@
 
 mod budget;
 mod controller;
-mod credits;
 mod executor;
 mod hedging;
 mod node_health;
 mod penalty;
+mod reduced_limit;
 mod requests;
 mod scheduler;
 mod throttle;
@@ -24,8 +24,7 @@ mod tuning;
 mod write_limiter;
 mod write_quotas;
 
-pub use controller::Access;
-pub use credits::Credits;
+pub use controller::{Access, Bottleneck};
 pub use executor::{ExecutionError, SearchExecutor, StepRunner};
 pub use hedging::{Hedge, StepProgress};
 pub use node_health::NodeHealth;

@@ -4,9 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use raftsearch_model::NodeId;
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, WorkBudget};
 
-use crate::Credits;
 use crate::penalty::{Cause, Penalty};
 use crate::tuning::node_health::*;
 
@@ -24,10 +23,10 @@ struct Observations {
 pub struct NodeHealth {
     nodes: Vec<Observations>,
     mean_latency_ns: AtomicU64,
-    hedge_credits: Credits,
+    hedge_credits: WorkBudget,
     /// For the hedges of searches that responsive nodes are still working on.
-    work_credits: Credits,
-    retry_credits: Credits,
+    work_credits: WorkBudget,
+    retry_credits: WorkBudget,
 }
 
 impl Default for NodeHealth {
@@ -36,9 +35,9 @@ impl Default for NodeHealth {
         Self {
             nodes,
             mean_latency_ns: AtomicU64::new(0),
-            hedge_credits: Credits::new(MAX_CREDITS),
-            work_credits: Credits::new(MAX_WORK_CREDITS),
-            retry_credits: Credits::new(MAX_RETRY_CREDITS),
+            hedge_credits: WorkBudget::new(MAX_CREDITS),
+            work_credits: WorkBudget::new(MAX_WORK_CREDITS),
+            retry_credits: WorkBudget::new(MAX_RETRY_CREDITS),
         }
     }
 }
@@ -127,8 +126,16 @@ impl NodeHealth {
 
     /// Pays for `count` hedges, or for none.
     pub fn try_acquire_hedges(&self, count: usize) -> bool {
-        let cost = count as i64 * if self.get_hedge_delay() < MAX_HEDGE_DELAY { HEDGE_COST } else { BUSY_HEDGE_COST };
-        self.hedge_credits.try_withdraw(cost)
+        self.hedge_credits.try_withdraw(count as i64 * self.get_hedge_cost())
+    }
+
+    /// Pays for a further call of a hedge that has begun, if necessary with later credits.
+    pub fn charge_hedge(&self) {
+        self.hedge_credits.overdraw(self.get_hedge_cost());
+    }
+
+    fn get_hedge_cost(&self) -> i64 {
+        if self.get_hedge_delay() < MAX_HEDGE_DELAY { HEDGE_COST } else { BUSY_HEDGE_COST }
     }
 }
 

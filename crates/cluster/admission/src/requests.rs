@@ -8,9 +8,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::controller::{AdmissionController, Class, Flow};
 use crate::tuning::requests::*;
-use crate::tuning::write_limiter::RESERVED_CREDITS;
+use crate::tuning::write_limiter::{BACKLOG_MEMORY_TIME, RESERVED_CREDITS};
 use crate::write_limiter::WriteLimiter;
-use crate::{Access, Throttle, ThrottlePermit};
+use crate::{Access, Bottleneck, Throttle, ThrottlePermit};
 
 /// One node's entry point for the admission of its clients' requests.
 pub struct Admission {
@@ -33,6 +33,7 @@ pub struct Permit<'a> {
     class: Class,
     /// When the request stopped waiting for admission.
     start: Instant,
+    is_fast_search: bool,
     throttle_permit: Option<ThrottlePermit<'a>>,
 }
 
@@ -61,7 +62,7 @@ impl Admission {
             return Err(self.refuse_write());
         }
         let class = self.controller.lock().check_request(flow, now);
-        class.map(drop).map_err(|class| self.refuse_request(class))
+        class.map(drop).map_err(|class| self.refuse_request(class, access))
     }
 
     /// Admits a search, a read or a single write. Only a flooding tenant's request and a write of a burst wait, for a part
@@ -84,16 +85,16 @@ impl Admission {
             start = self.runtime.now();
         }
         let class = self.controller.lock().begin_request(flow, start);
-        let class = class.map_err(|class| self.refuse_request(class))?;
+        let class = class.map_err(|class| self.refuse_request(class, access))?;
         if matches!(access, Access::Read) {
             self.write_limiter.record_read();
         }
-        let mut permit = Permit { admission: self, flow, class, start, throttle_permit: None };
+        let mut permit = Permit { admission: self, flow, class, start, is_fast_search: false, throttle_permit: None };
         if class == Class::Flood {
             self.throttled_requests.increment(1);
             let throttle_permit =
                 Box::pin(self.flood_throttle.acquire_permit(1, start + (deadline - start) * 3 / 4)).await;
-            permit.throttle_permit = Some(throttle_permit.ok_or_else(|| self.refuse_request(class))?);
+            permit.throttle_permit = Some(throttle_permit.ok_or_else(|| self.refuse_request(class, access))?);
             self.controller.lock().end_wait();
             permit.start = self.runtime.now();
         }
@@ -119,7 +120,10 @@ impl Admission {
     }
 
     /// The messages have no counts, which would tell a tenant the load of the others.
-    fn refuse_request(&self, class: Class) -> Error {
+    fn refuse_request(&self, class: Class, access: Access) -> Error {
+        if let (Class::Normal, Access::Read) = (class, access) {
+            self.write_limiter.record_refused_read(self.runtime.now());
+        }
         let (refusals, message) = match class {
             Class::Normal => (&self.request_refusals, "the node has too many requests in progress"),
             Class::Flood => (&self.flood_refusals, "the node has too many requests of this tenant in progress"),
@@ -130,12 +134,26 @@ impl Admission {
 }
 
 impl Permit<'_> {
-    /// Ends a search, whose latency steers both throttles and whose refusal by a replica lowers the node's limit.
-    pub fn finish_search(self, error: Option<&Error>, bulk_throttle: &Throttle) {
+    /// Records that the request has reached its deadline although no failure explains that. Returns whether an overload
+    /// does, in which case fewer requests are admitted from now on.
+    pub fn record_timeout(&self, bottleneck: Bottleneck) -> bool {
+        let now = self.admission.runtime.now();
+        now - self.start >= MIN_OVERLOAD_TIMEOUT
+            && self.admission.controller.lock().record_timeout(self.flow, bottleneck, now)
+    }
+
+    /// Records the end of a search, whose latency steers both throttles and whose refusal by a replica lowers the limit.
+    pub fn record_search(&mut self, error: Option<&Error>, bulk_throttle: &Throttle) {
         let now = self.admission.runtime.now();
         match error {
             None => {
                 bulk_throttle.record_latency(now - self.start, now);
+                self.is_fast_search = now - self.start < FAST_SEARCH_LATENCY;
+                if now - self.start >= SLOW_SEARCH_LATENCY
+                    && self.admission.write_limiter.has_backlog_within(BACKLOG_MEMORY_TIME, now)
+                {
+                    self.admission.controller.lock().record_slow_search(self.flow, now);
+                }
                 if self.class == Class::Normal {
                     self.admission.flood_throttle.record_latency(now - self.start, now);
                 }
@@ -153,6 +171,9 @@ impl Drop for Permit<'_> {
         let mut controller = self.admission.controller.lock();
         if self.class == Class::Flood && self.throttle_permit.is_none() {
             controller.end_wait();
+        }
+        if self.is_fast_search {
+            controller.record_fast_search(self.flow);
         }
         controller.end_request(self.flow, self.class);
     }

@@ -6,6 +6,12 @@ use std::time::Duration;
 
 pub(crate) mod requests {
     pub const MAX_BULK_REQUESTS: usize = 64;
+    /// A faster search is far from the wait at which replicas refuse.
+    pub const FAST_SEARCH_LATENCY: super::Duration = super::Duration::from_millis(25);
+    /// A search is slow if it takes this long while searches wait for the cores.
+    pub const SLOW_SEARCH_LATENCY: super::Duration = super::Duration::from_millis(150);
+    /// A request that times out sooner had a short `timeout_ms`, and says nothing of the load.
+    pub const MIN_OVERLOAD_TIMEOUT: super::Duration = super::Duration::from_millis(400);
 }
 
 pub(crate) mod controller {
@@ -19,8 +25,14 @@ pub(crate) mod controller {
     pub const DEFAULT_LIMIT: u32 = TENANT_LIMIT + TENANT_LIMIT / TENANT_WEIGHT_DIVISOR;
     /// The limit that also holds during a burst.
     pub const MAX_LIMIT: u32 = 16384;
-    /// The lowest value to which refusals by replicas reduce the limit.
+    /// The lowest value to which timeouts and refusals by replicas reduce a limit.
     pub const MIN_REDUCED_LIMIT: u32 = 16;
+    /// The same on a congested network, which a few searches of each node can fill in a large cluster.
+    pub const MIN_CONGESTED_LIMIT: u32 = 2;
+    /// For this long after such a reduction, slow searches reduce the limit too.
+    pub const OVERLOAD_MEMORY_TIME: Duration = Duration::from_secs(10);
+    /// Timeouts are exceptions while more than this many requests end for each of them.
+    pub const MAX_REQUESTS_PER_TIMEOUT: u32 = 8;
     /// How long the limit may be exceeded before requests are refused, so that a stall, an election or a burst fails none.
     pub const BURST_TIME: Duration = Duration::from_millis(500);
     /// An excess has ended when no request has met the limit for this long.
@@ -48,6 +60,10 @@ pub(crate) mod write_limiter {
 
     /// Writes are limited for this long after a search has met a backlog.
     pub const BACKLOG_MEMORY_TIME: Duration = Duration::from_millis(20);
+    /// While reads are refused, which is for this long after each refusal, a backlog counts for [`OVERLOAD_MEMORY_TIME`].
+    /// Otherwise writes would take the CPU time that those refusals free.
+    pub const READ_REFUSAL_MEMORY_TIME: Duration = Duration::from_millis(500);
+    pub use super::controller::OVERLOAD_MEMORY_TIME;
     /// Each read earns one credit, and a write that pays this many is never limited.
     pub const WRITE_COST: i64 = 2;
     pub const MAX_CREDITS: i64 = 64 * WRITE_COST + RESERVED_CREDITS;
@@ -55,6 +71,8 @@ pub(crate) mod write_limiter {
     pub const RESERVED_CREDITS: i64 = 32 * WRITE_COST;
     /// The first waiting write starts after this time even without credits.
     pub const WRITE_INTERVAL: Duration = Duration::from_millis(4);
+    /// The same while reads are refused.
+    pub const OVERLOAD_WRITE_INTERVAL: Duration = Duration::from_millis(40);
     /// The longest wait, and the most writes that wait.
     pub const MAX_WAIT: Duration = Duration::from_millis(400);
     pub const MAX_WAITERS: usize = 512;

@@ -3,10 +3,10 @@
 //! The tasks of a write overtake waiting searches, so a limit that both share would refuse the searches first.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use raftsearch_runtime::{Instant, Runtime};
+use raftsearch_runtime::{Instant, Runtime, WorkBudget};
 
-use crate::Credits;
 use crate::tuning::write_limiter::*;
 
 /// Returns when a search last met a backlog.
@@ -16,12 +16,14 @@ type BacklogSource = Box<dyn Fn() -> Option<Instant> + Send + Sync>;
 pub(crate) struct WriteLimiter {
     runtime: Runtime,
     get_last_backlog: BacklogSource,
-    credits: Credits,
+    credits: WorkBudget,
     /// Orders the waiting writes. Only its holder waits for a timer.
     queue: tokio::sync::Mutex<()>,
     waiter_count: AtomicUsize,
     /// Until when the queue is short, in nanoseconds. A long one suits only clients that wait for their responses.
     overflow_end: AtomicU64,
+    /// Until when reads count as being refused, in nanoseconds.
+    read_refusal_end: AtomicU64,
 }
 
 /// Counts a write as waiting, until this is dropped.
@@ -38,10 +40,11 @@ impl WriteLimiter {
         Self {
             runtime,
             get_last_backlog,
-            credits: Credits::new(MAX_CREDITS),
+            credits: WorkBudget::new(MAX_CREDITS),
             queue: tokio::sync::Mutex::new(()),
             waiter_count: AtomicUsize::new(0),
             overflow_end: AtomicU64::new(0),
+            read_refusal_end: AtomicU64::new(0),
         }
     }
 
@@ -79,15 +82,34 @@ impl WriteLimiter {
         let wait = async {
             let _head = self.queue.lock().await;
             if !self.try_start_write(reserved_credits, self.runtime.now()) {
-                self.runtime.sleep(WRITE_INTERVAL).await;
+                let is_overloaded = self.is_refusing_reads(self.runtime.now());
+                self.runtime.sleep(if is_overloaded { OVERLOAD_WRITE_INTERVAL } else { WRITE_INTERVAL }).await;
             }
         };
         let result = self.runtime.timeout_at(now + MAX_WAIT.min((deadline - now) / 2), wait).await;
         result.inspect_err(|_| self.record_refusal(self.runtime.now())).is_ok()
     }
 
+    /// Records that a read has met the limit on requests in progress.
+    pub fn record_refused_read(&self, now: Instant) {
+        self.read_refusal_end.store((now + READ_REFUSAL_MEMORY_TIME).as_nanos(), Relaxed);
+    }
+
+    /// Returns whether searches wait for the cores, or are refused to keep them from waiting.
     fn has_search_backlog(&self, now: Instant) -> bool {
-        (self.get_last_backlog)().is_some_and(|time| now < time + BACKLOG_MEMORY_TIME)
+        self.has_backlog_within(
+            if self.is_refusing_reads(now) { OVERLOAD_MEMORY_TIME } else { BACKLOG_MEMORY_TIME },
+            now,
+        )
+    }
+
+    fn is_refusing_reads(&self, now: Instant) -> bool {
+        now.as_nanos() < self.read_refusal_end.load(Relaxed)
+    }
+
+    /// Returns whether a search has waited for the cores in the `memory_time` before `now`.
+    pub fn has_backlog_within(&self, memory_time: Duration, now: Instant) -> bool {
+        (self.get_last_backlog)().is_some_and(|time| now < time + memory_time)
     }
 
     fn record_refusal(&self, now: Instant) {
@@ -97,8 +119,6 @@ impl WriteLimiter {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join_all;
     use raftsearch_simulation::Simulation;
 

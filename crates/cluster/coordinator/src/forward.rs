@@ -7,9 +7,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use raftsearch_admission::Credits;
 use raftsearch_model::{Error, ErrorCode, NodeId, Result, SearchRequest, SearchResponse};
-use raftsearch_runtime::{BoxFuture, Instant};
+use raftsearch_runtime::{BoxFuture, Instant, WorkBudget};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
 use crate::quantile::Quantile;
@@ -35,7 +34,7 @@ const MAX_CREDITS: i64 = 64 * LATE_HEDGE_COST;
 
 pub(crate) struct Forwarding {
     hedge_delay: Quantile,
-    credits: Credits,
+    credits: WorkBudget,
     forwarded_searches: Counter,
     hedges: Counter,
 }
@@ -44,7 +43,7 @@ impl Forwarding {
     pub fn new() -> Self {
         Self {
             hedge_delay: Quantile::new(HEDGED_FRACTION, MIN_HEDGE_DELAY, MAX_HEDGE_DELAY),
-            credits: Credits::new(MAX_CREDITS),
+            credits: WorkBudget::new(MAX_CREDITS),
             forwarded_searches: counter!("raftsearch_search_forwarded_total"),
             hedges: counter!("raftsearch_search_forward_hedges_total"),
         }

@@ -14,7 +14,7 @@ use crate::protocol::{LeaderAction, LeaderReply, Refusal, Request, Response};
 use crate::routes::Placement;
 use crate::{CallError, Coordinator};
 
-/// The first and the longest backoff after the calls to all replicas have failed.
+/// The first backoff after the calls to all replicas have failed, and the longest while the retry budget lasts.
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(20);
 /// The wait before an entry is offered again to a leader whose builds are behind, or a quarter of the wait so far if
@@ -115,7 +115,7 @@ impl Coordinator {
                     break LeaderFailure::NoQuorum;
                 }
                 self.runtime.clock.sleep_until(deadline.min(self.runtime.now() + backoff)).await;
-                backoff = MAX_BACKOFF.min(backoff * 2);
+                backoff = self.retry_budget.compute_next_backoff(backoff, MAX_BACKOFF);
                 asked.clear();
                 may_have_leader = false;
                 continue;
@@ -163,19 +163,27 @@ impl Coordinator {
     ) -> Result<LeaderReply, LeaderFailure> {
         let is_read = matches!(action, LeaderAction::ReadIndex | LeaderAction::ReadHistory(_) | LeaderAction::Get(_));
         let max_silence = if is_read { Duration::MAX } else { MAX_WRITE_SILENCE };
+        let mut backoff = MAX_BACKOFF;
         loop {
             // The node may resume during the call.
             let was_silent = self.has_silent_node(route, max_silence);
             match self.call_leader(route, action.clone(), deadline).await {
                 Err(LeaderFailure::NoQuorum)
                     if (was_silent || self.has_silent_node(route, max_silence))
-                        && self.runtime.now() + MAX_BACKOFF + MAX_RETRY_MARGIN < deadline =>
+                        && self.runtime.now() + backoff + MAX_RETRY_MARGIN < deadline =>
                 {
-                    self.runtime.sleep(MAX_BACKOFF).await
+                    self.runtime.sleep(backoff).await;
+                    backoff = self.retry_budget.compute_next_backoff(backoff, MAX_BACKOFF);
                 }
                 result => return result,
             }
         }
+    }
+
+    /// Returns whether more than half of the nodes of `route` are alive.
+    pub fn has_live_majority(&self, route: &GroupRoute) -> bool {
+        let nodes = &route.get_placement().nodes;
+        nodes.iter().filter(|&&node| self.cluster.is_node_alive(node)).count() * 2 > nodes.len()
     }
 
     /// Returns whether a node of `route` is still connected, and has been silent for less than `max_silence`.

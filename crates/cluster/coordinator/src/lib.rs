@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
-use raftsearch_runtime::{BoxFuture, Instant, Runtime};
+use raftsearch_runtime::{BoxFuture, Instant, Runtime, WorkBudget};
 
 pub use deletion::{DeletionProgress, DeletionRecords};
 pub use generation::{Generation, is_fenced};
@@ -107,6 +107,10 @@ pub trait Cluster: Send + Sync {
     fn get_known_leader(&self, group: u64) -> Option<NodeId>;
 }
 
+/// The burst lets 512 requests retry every 20 ms during an election of 80 ms.
+const MAX_RETRY_BURST: i64 = 512 * 4;
+const RETRIES_PER_SECOND: u32 = 200;
+
 /// One node's coordinator.
 pub struct Coordinator {
     runtime: Runtime,
@@ -116,6 +120,8 @@ pub struct Coordinator {
     session: u64,
     attempt_sequence: attempts::Sequence,
     health: NodeHealth,
+    /// Keeps the backoff short for requests whose replicas have all failed.
+    retry_budget: WorkBudget,
     slots: slots::TimeSlots,
     forwarding: forward::Forwarding,
     page_groupings: page_groupings::PageGroupings,
@@ -132,6 +138,7 @@ impl Coordinator {
         Self {
             session: runtime.random.generate_u64(),
             bulk_throttle: Throttle::new(runtime.clone()),
+            retry_budget: WorkBudget::with_refill(MAX_RETRY_BURST, RETRIES_PER_SECOND, &runtime.clock),
             runtime,
             cluster,
             node_id,

@@ -81,7 +81,7 @@ impl BodyPool {
 }
 
 /// Applies the `timeout_ms` of the JSON in `body`, if it has one, to a request that must wait before it is parsed.
-fn peek_timeout(body: &[u8]) {
+pub(crate) fn peek_timeout(body: &[u8]) {
     if body.len() <= MAX_PEEKED_BYTES {
         json::decode(body).map(TimeoutField::apply_to_request).ok();
     }

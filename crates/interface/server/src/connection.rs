@@ -29,7 +29,7 @@ use raftsearch_model::limits::check_limit;
 use raftsearch_model::{Error, ErrorCode};
 use raftsearch_node::{Node, RequestProgress};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -44,13 +44,13 @@ use crate::connection_memory::{ConnectionMemory, MAX_BUFFER_BYTES};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
 use crate::delivery::LargeBody;
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
+use crate::refusals::RefusalPacer;
 use crate::request_log::{REQUEST_ID, RequestLog};
 use crate::response::ApiError;
 use crate::routes::{PlainWrite, create_router, match_plain_search, serve_plain_search};
 use crate::state::ServerState;
 use crate::suspension::{SuspensionDetector, TICK_INTERVAL};
 
-const LISTEN_BACKLOG: u32 = 4096;
 /// The read buffer of a connection past the limit, which is the least that hyper accepts.
 const EXCESS_BUFFER_BYTES: usize = 8 << 10;
 /// The first byte that a TLS client sends.
@@ -67,14 +67,6 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_millis(50);
 /// itself, so no proxy has sent it to another node before.
 const CLIENT_ADDRESS: HeaderName = HeaderName::from_static("raftsearch-client-address");
 
-/// Starts listening on `address`. Call it in a Tokio runtime.
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
 /// Serves the routes of `node` until `stop` resolves, then lets the requests in progress finish and returns the
 /// output of `stop`.
 pub async fn serve<T>(
@@ -88,7 +80,8 @@ pub async fn serve<T>(
     let descriptors = Arc::new(Semaphore::new(config.max_connections + config.max_excess_connections));
     let bodies = BodyPool::new(node.get_runtime().clone());
     let suspension = SuspensionDetector::new(node.clone(), config.client_timeout);
-    let state = Arc::new(ServerState { config, node, recorder, bodies, suspension });
+    let refusals = RefusalPacer::new(node.get_runtime().clone());
+    let state = Arc::new(ServerState { config, node, recorder, bodies, refusals, suspension });
     let server = Arc::new(HttpServer {
         router: create_router(state.clone()),
         connections: Semaphore::new(state.config.max_connections),
@@ -359,6 +352,7 @@ impl HttpServer {
         } else {
             self.router.clone().call(request).await?
         };
+        self.state.refusals.pace_response(response.status()).await;
         Ok(match response.extensions_mut().remove::<LargeBody>() {
             Some(body) => Box::pin(body.attach_to(response, &self.state, connection.deadline.clone())).await,
             None => response,

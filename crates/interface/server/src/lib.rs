@@ -21,6 +21,7 @@ mod deadline;
 mod delivery;
 mod extract;
 mod monitoring;
+mod refusals;
 mod request_log;
 mod response;
 mod routes;
@@ -29,6 +30,6 @@ mod suspension;
 
 pub use authentication::AdminKeys;
 pub use config::{Security, ServerConfig};
-pub use connection::{bind_listener, serve};
+pub use connection::serve;
 pub use monitoring::MetricsRecorder;
 pub use routes::generate_openapi;

@@ -8,6 +8,7 @@ use raftsearch_node::Node;
 use crate::body::BodyPool;
 use crate::config::ServerConfig;
 use crate::monitoring::MetricsRecorder;
+use crate::refusals::RefusalPacer;
 use crate::suspension::SuspensionDetector;
 
 /// The extractor of the [`ServerState`].
@@ -18,5 +19,6 @@ pub(crate) struct ServerState {
     pub node: Node,
     pub recorder: MetricsRecorder,
     pub bodies: BodyPool,
+    pub refusals: RefusalPacer,
     pub suspension: SuspensionDetector,
 }

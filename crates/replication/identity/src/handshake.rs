@@ -18,8 +18,6 @@ use crate::state::{NextStep, PeerState};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// With many peers missing, the longest interval grows by this much for each, which bounds a node's rate of attempts.
-const RETRY_INTERVAL_PER_MISSING_PEER: Duration = Duration::from_millis(20);
 /// The timeout doubles after each exchange that timed out.
 const MIN_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -128,16 +126,16 @@ impl Boot {
             }
             let deadline = self.runtime.now() + attempts.retry_interval;
             self.runtime.sleep(MIN_RETRY_INTERVAL).await;
-            attempts.retry_interval = match self.runtime.timeout_at(deadline, wake.notified()).await {
-                Ok(()) => MIN_RETRY_INTERVAL,
-                Err(_) => self.get_max_retry_interval().min(attempts.retry_interval * 2),
+            let backoff = async {
+                self.runtime.clock.sleep_until(deadline).await;
+                self.transport.wait_for_redial_credit().await;
+            };
+            attempts.retry_interval = tokio::select! {
+                biased;
+                () = wake.notified() => MIN_RETRY_INTERVAL,
+                () = backoff => MAX_RETRY_INTERVAL.min(attempts.retry_interval * 2),
             };
         }
-    }
-
-    fn get_max_retry_interval(&self) -> Duration {
-        let missing_count = self.state.lock().peers.keys().filter(|&&node| !self.transport.is_connected(node)).count();
-        MAX_RETRY_INTERVAL.max(RETRY_INTERVAL_PER_MISSING_PEER * missing_count as u32)
     }
 
     /// Runs until any member has been verified, and a copy has been checked by all.

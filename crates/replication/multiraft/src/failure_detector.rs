@@ -11,6 +11,11 @@ const DELAY_MEMORY_QUORUM_TIMEOUTS: u64 = 10;
 /// A peer counts as slow after this many delays. Fewer are separate faults, which must not slow down the next failover.
 const REPEATED_DELAY_COUNT: usize = 4;
 
+/// A frame that is this many ticks late has waited in a long queue, or for a retransmission.
+const MIN_NETWORK_DELAY_TICKS: u64 = 4;
+/// Such a frame is a sign of congestion for this many quorum timeouts.
+const CONGESTION_MEMORY_QUORUM_TIMEOUTS: u64 = 2;
+
 /// The timeouts of [`Tuning`], in ticks.
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts {
@@ -41,16 +46,18 @@ pub(crate) struct FailureDetector {
     timeouts: Timeouts,
     /// The tick by which the peer's next frame is due.
     due_tick: u64,
+    /// The tick of the last probe.
+    pub probe_tick: u64,
     /// The ticks by which the peer's other traffic has postponed `due_tick` since its last frame.
     postponed_ticks: u64,
     /// The count of that traffic, once a frame is overdue.
     traffic_count: Option<u32>,
     /// The tick since which frames have not flowed in both directions.
     contact_tick: u64,
-    /// Whether the peer's last frame announced the idle interval.
-    is_idle: bool,
     /// Whether the peer's last frame said that it hears nothing from this node.
     is_unheard: bool,
+    /// The tick until which a late frame of the peer is a sign of congestion.
+    late_frame_expiry_tick: u64,
     /// The longest recent delays of frames, each with the tick at which it is forgotten.
     longest_delays: [(u64, u64); REPEATED_DELAY_COUNT],
 }
@@ -60,11 +67,12 @@ impl FailureDetector {
         Self {
             timeouts,
             due_tick: tick,
+            probe_tick: 0,
             postponed_ticks: 0,
             traffic_count: None,
             contact_tick: tick,
-            is_idle: false,
             is_unheard: false,
+            late_frame_expiry_tick: 0,
             longest_delays: Default::default(),
         }
     }
@@ -74,6 +82,9 @@ impl FailureDetector {
     pub fn record_frame(&mut self, tick: u64, is_idle: bool, is_unheard: bool) {
         let delay = tick.saturating_sub(self.due_tick) + std::mem::take(&mut self.postponed_ticks);
         self.traffic_count = None;
+        if delay >= MIN_NETWORK_DELAY_TICKS {
+            self.late_frame_expiry_tick = tick + CONGESTION_MEMORY_QUORUM_TIMEOUTS * self.timeouts.quorum_ticks;
+        }
         // A longer delay is an outage, which says nothing about the peer's usual delays.
         if (2..=self.timeouts.get_max_ticks()).contains(&delay)
             && let Some(shortest) = self
@@ -90,7 +101,7 @@ impl FailureDetector {
         } else if !self.is_unheard {
             self.contact_tick = self.contact_tick.min(self.due_tick.saturating_sub(self.timeouts.get_report_ticks()));
         }
-        (self.is_idle, self.is_unheard) = (is_idle, is_unheard);
+        self.is_unheard = is_unheard;
     }
 
     /// Postpones the timeout of an overdue peer, up to the longest one, while `count_traffic` keeps changing. On a
@@ -115,17 +126,26 @@ impl FailureDetector {
         self.get_timeout_ticks(tick) + self.postponed_ticks
     }
 
-    /// Makes a frame of an idle peer due since `tick`. Returns whether the peer must be asked for that frame.
-    pub fn expect_frame(&mut self, tick: u64) -> bool {
-        self.due_tick = self.due_tick.min(tick);
+    /// Returns whether a probe at `tick` would shorten the timeout: the peer is idle, and no frame of it is due yet.
+    pub fn needs_probe(&self, tick: u64) -> bool {
+        tick < self.due_tick
+    }
+
+    /// Makes a frame of the peer due since `tick`.
+    pub fn record_probe(&mut self, tick: u64) {
+        (self.due_tick, self.probe_tick) = (tick, tick);
         self.contact_tick = self.contact_tick.min(tick);
-        self.is_idle
     }
 
     /// Returns the longest delay that the peer has lately reached [`REPEATED_DELAY_COUNT`] times.
     fn get_repeated_delay(&self, tick: u64) -> u64 {
         let delays = self.longest_delays.iter().map(|&(delay, expiry_tick)| if tick < expiry_tick { delay } else { 0 });
         delays.min().unwrap_or(0)
+    }
+
+    /// Returns whether a recent frame of the peer arrived late. The frames of a failed peer do not arrive at all.
+    pub fn has_late_frame(&self, tick: u64) -> bool {
+        tick < self.late_frame_expiry_tick
     }
 
     /// Returns the election timeout, or a longer one for a peer that has lately been slow.
@@ -175,7 +195,9 @@ mod tests {
         let mut detector = create_detector([]);
         detector.record_frame(0, true, false);
         assert_eq!(find_last_live_tick(&detector, 0), IDLE_INTERVAL_TICKS + 7);
-        assert!(detector.expect_frame(2) && detector.expect_frame(3));
+        assert!(detector.needs_probe(2));
+        detector.record_probe(2);
+        assert!(!detector.needs_probe(3));
         assert_eq!(find_last_live_tick(&detector, 3), 9);
     }
 

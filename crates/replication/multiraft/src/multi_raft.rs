@@ -192,7 +192,12 @@ impl MultiRaft {
     /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without
     /// this its silence is noticed late.
     pub fn probe_node(&self, node: NodeId) {
-        self.registry.probed_nodes.lock().insert(node);
+        self.registry.late_nodes.lock().entry(node).or_insert_with(|| self.get_transport().count_received_frames(node));
+    }
+
+    /// Returns whether the frames of several peers have lately arrived late.
+    pub fn is_network_congested(&self) -> bool {
+        self.registry.is_network_congested.load(Ordering::Relaxed)
     }
 
     /// Returns whether this process has just resumed from a pause, or has heard its first peer after an isolation. Its

@@ -1,10 +1,11 @@
 //! The liveness of other nodes, and the frames that are being assembled for them.
 
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_identity::{NodeIdentity, WATERMARK_BYTES};
 use raftsearch_model::NodeId;
-use raftsearch_runtime::{HashMap, HashSet};
+use raftsearch_runtime::{HashMap, HashSet, Runtime, WorkBudget};
 use raftsearch_transport::Lane;
 
 use crate::failure_detector::{FailureDetector, IDLE_INTERVAL_TICKS, Timeouts};
@@ -17,6 +18,11 @@ const FRAME_FLUSH_BYTES: usize = 1 << 20;
 const MAX_PEERS_WITHOUT_IDLING: usize = 4;
 /// A peer that has had no control message for this many ticks is idle.
 const IDLE_DELAY_TICKS: u64 = 10;
+/// The probes that a node may send at once, as when a zone falls silent, and their lasting rate.
+const MAX_PROBE_BURST: i64 = 32;
+const PROBES_PER_SECOND: u32 = 10;
+/// The network is congested while this many peers have lately sent a late frame.
+const MIN_CONGESTED_PEERS: usize = 4;
 /// A process flaps if it returns from two outages within this many quorum timeouts.
 const FLAPPING_WINDOW_QUORUM_TIMEOUTS: u64 = 10;
 /// It is stable again this many quorum timeouts after its last outage.
@@ -65,16 +71,18 @@ pub(crate) struct Peers {
     tick: u64,
     clock_tick: u64,
     timeouts: Timeouts,
+    probe_budget: WorkBudget,
     /// What this node reports about itself.
     pub own_health: ReportedHealth,
     pub has_read_backlog: bool,
     pub has_liveness_changed: bool,
+    pub is_network_congested: bool,
     frame_counter: metrics::Counter,
     message_counter: metrics::Counter,
 }
 
 impl Peers {
-    pub fn new(identity: NodeIdentity, tuning: &Tuning) -> Self {
+    pub fn new(identity: NodeIdentity, tuning: &Tuning, runtime: &Runtime) -> Self {
         Self {
             identity,
             peers: HashMap::default(),
@@ -85,9 +93,11 @@ impl Peers {
             tick: 0,
             clock_tick: 0,
             timeouts: Timeouts::new(tuning),
+            probe_budget: WorkBudget::with_refill(MAX_PROBE_BURST, PROBES_PER_SECOND, &runtime.clock),
             own_health: ReportedHealth::default(),
             has_read_backlog: false,
             has_liveness_changed: false,
+            is_network_congested: false,
             frame_counter: metrics::counter!("raftsearch_raft_frames_sent_total"),
             message_counter: metrics::counter!("raftsearch_raft_messages_sent_total"),
         }
@@ -209,6 +219,8 @@ impl Peers {
     pub fn advance_tick(&mut self, tick: u64, clock_tick: u64) -> Vec<NodeId> {
         self.tick = tick;
         let mut expired = Vec::new();
+        let late_count = self.peers.values().filter(|peer| peer.detector.has_late_frame(tick)).count();
+        self.is_network_congested = late_count >= MIN_CONGESTED_PEERS;
         for (&node, peer) in &mut self.peers {
             peer.detector.check_traffic(tick, || self.identity.get_transport().count_received_frames(node));
             if peer.is_live && !peer.detector.is_live(tick) {
@@ -233,10 +245,20 @@ impl Peers {
         expired
     }
 
-    /// Asks `node` for a frame if it is idle, so that it times out as soon as a peer that shares a group would.
-    pub fn probe_node(&mut self, node: NodeId) {
-        let peer = self.peers.get_mut(&node).filter(|peer| peer.is_live);
-        if peer.is_some_and(|peer| peer.detector.expect_frame(self.tick)) {
+    /// Asks the idle peers among `late_nodes` for a frame, so that they time out as soon as a peer that shares a group would.
+    ///
+    /// Each node comes with its count of received frames at the time of its late call. A peer that has sent anything since
+    /// is only slow. Among the others, the budget goes first to the least recently probed.
+    pub fn probe_nodes(&mut self, late_nodes: BTreeMap<NodeId, u32>) {
+        let get_probe_tick = |(node, frame_count)| {
+            let peer = self.get_live_peer(node).filter(|peer| peer.detector.needs_probe(self.tick))?;
+            let is_silent = self.identity.get_transport().count_received_frames(node) == frame_count;
+            is_silent.then_some((peer.detector.probe_tick, node))
+        };
+        let candidates = BTreeSet::from_iter(late_nodes.into_iter().filter_map(get_probe_tick));
+        for (_, node) in candidates {
+            let Some(peer) = self.peers.get_mut(&node).filter(|_| self.probe_budget.try_withdraw(1)) else { break };
+            peer.detector.record_probe(self.tick);
             self.outboxes.entry(node).or_default().is_probing = true;
             self.send_empty_frame(node);
         }
@@ -255,10 +277,15 @@ impl Peers {
     }
 
     pub fn send_to_node(&mut self, node: NodeId, lane: Lane, envelope: &Envelope) {
-        self.message_counter.increment(1);
         if lane == Lane::Control {
             self.outboxes.entry(node).or_default().last_control_tick = self.tick;
         }
+        self.send_without_ending_idleness(node, lane, envelope);
+    }
+
+    /// Like [`Peers::send_to_node`], but an idle peer gets one frame, and not one in each of the next [`IDLE_DELAY_TICKS`].
+    pub fn send_without_ending_idleness(&mut self, node: NodeId, lane: Lane, envelope: &Envelope) {
+        self.message_counter.increment(1);
         let frame = self.open_frame(node, lane);
         envelope.encode_into(frame);
         if frame.len() >= FRAME_FLUSH_BYTES {

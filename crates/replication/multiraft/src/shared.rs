@@ -1,9 +1,9 @@
 //! The state that the driver shares with handles, appliers and snapshot transfers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -75,8 +75,9 @@ pub(crate) struct Registry {
     /// The live peers whose disks are full.
     pub full_peers: Mutex<BTreeSet<NodeId>>,
     pub problems: Mutex<NodeProblems>,
-    /// The nodes that the next tick probes.
-    pub probed_nodes: Mutex<BTreeSet<NodeId>>,
+    pub is_network_congested: AtomicBool,
+    /// The nodes that the next tick may probe, each with its count of received frames when a call to it was late.
+    pub late_nodes: Mutex<BTreeMap<NodeId, u32>>,
     /// When the driver last ticked, in nanoseconds of the monotonic clock.
     pub tick_time_ns: AtomicU64,
     /// Until when the peers may still be reconnecting after a stall or an isolation of this node.

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use raftsearch_runtime::{Connection, Instant};
 
@@ -109,14 +110,21 @@ pub(crate) async fn maintain_connections(shared: Arc<Shared>, peer: Arc<Peer>) {
             dial_timeout = MAX_DIAL_TIMEOUT.min(dial_timeout * 2);
         }
         runtime.sleep(shared.connect_times.get_retry_delay(runtime.now())).await;
-        let is_changed = runtime.timeout_at(runtime.now() + retry_interval, peer.changed.notified()).await.is_ok();
-        retry_interval = if is_changed { MIN_RETRY_INTERVAL } else { MAX_RETRY_INTERVAL.min(retry_interval * 2) };
+        // A peer that returns announces itself, which ends the wait for the budget too.
+        retry_interval = tokio::select! {
+            biased;
+            () = peer.changed.notified() => MIN_RETRY_INTERVAL,
+            () = runtime.sleep(retry_interval).then(|()| shared.budgets.redials.wait_for_credit()) => {
+                MAX_RETRY_INTERVAL.min(retry_interval * 2)
+            }
+        };
     }
 }
 
 async fn wait_for_direct_link(shared: &Shared, address: &str) {
     loop {
         shared.runtime.sleep(DIRECT_PROBE_INTERVAL).await;
+        shared.budgets.redials.wait_for_credit().await;
         if probe_address(shared, address, MAX_DIAL_TIMEOUT).await {
             return;
         }

@@ -24,9 +24,10 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const SIMULTANEOUS_DIAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns after how many idle ticks a lane sends a ping, and after how many silent ticks it is closed. The control
-/// lane detects a partition for all lanes. The others allow for a large frame on a slow network.
-fn get_idle_ticks(lane: Lane) -> (u32, u32) {
-    if lane == Lane::Control { (7, 13) } else { (60, 180) }
+/// lane detects a partition for all lanes. The others allow for a large frame on a slow network. Their intervals differ
+/// by `peer`, because the pings of all pairs of nodes at once would congest a large cluster.
+fn get_idle_ticks(lane: Lane, peer: NodeId) -> (u32, u32) {
+    if lane == Lane::Control { (7, 13) } else { (48 + (peer % 25) as u32, 180) }
 }
 
 /// A node that this one keeps connections to.
@@ -100,7 +101,7 @@ impl Peer {
     /// Sends pings on idle lanes, and closes all lanes if one has been silent for too long.
     pub fn advance_tick(self: &Arc<Self>, shared: &Arc<Shared>) {
         for channel in self.list_channels() {
-            let (ping_ticks, timeout_ticks) = get_idle_ticks(channel.lane);
+            let (ping_ticks, timeout_ticks) = get_idle_ticks(channel.lane, self.id);
             let silent_ticks = channel.advance_tick(ping_ticks);
             if silent_ticks <= 1 && channel.received_frame_count.load(Ordering::Relaxed) > 0 {
                 shared.silences.record_contact(self.id);

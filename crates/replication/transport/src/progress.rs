@@ -89,6 +89,7 @@ pub(crate) fn start_measurement(shared: &Arc<Shared>, peer: &Arc<Peer>, channel:
 async fn detect_stall(shared: &Arc<Shared>, channel: &Channel) -> Result<bool, CallError> {
     let (mut last_sample, mut stalled_counts) = (None, [0; 2]);
     loop {
+        shared.budgets.progress_samples[usize::from(last_sample.is_some())].wait_for_credit().await;
         let own = read_counters(channel);
         let response = shared.call_control(channel.peer, PROGRESS_SERVICE, &[channel.lane as u8], SAMPLE_TIMEOUT);
         let sample: [Counters; 2] = [own, postcard::from_bytes(&response.await?).map_err(|_| CallError::Lost)?];

@@ -86,7 +86,7 @@ pub(crate) async fn close_broken_link(shared: Arc<Shared>, peer: Arc<Peer>) {
     let Some(address) = peer.address.lock().clone() else { return };
     let frame_count = peer.count_received_frames();
     let is_silent = || peer.is_connected() && peer.count_received_frames() == frame_count;
-    while is_silent() && find_relay(&shared, peer.id).await.is_none() {
+    while is_silent() && !(shared.budgets.link_checks.try_withdraw(1) && find_relay(&shared, peer.id).await.is_some()) {
         shared.runtime.sleep(TICK_INTERVAL).await;
     }
     if is_silent() && !probe_address(&shared, &address, MIN_DIAL_TIMEOUT).await && is_silent() {

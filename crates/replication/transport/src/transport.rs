@@ -14,7 +14,7 @@ use raftsearch_runtime::{BoxFuture, HashMap, Instant, Runtime};
 use tokio::sync::oneshot;
 
 use crate::channel::{Channel, LaneMetrics, PendingCall};
-use crate::congestion::ConnectTimes;
+use crate::congestion::{Budgets, ConnectTimes, REDIAL_CREDITS_PER_CONNECTION};
 use crate::dialer::{self, Route};
 use crate::frame::{MessageHeader, MessageKind};
 use crate::handshake::{Answer, Hello};
@@ -40,6 +40,7 @@ pub(crate) struct Shared {
     pub uses_relays: AtomicBool,
     pub connect_times: ConnectTimes,
     pub silences: PeerSilences,
+    pub budgets: Budgets,
     pub io_thread: IoThread,
     pub peers: ArcSwap<HashMap<NodeId, Arc<Peer>>>,
     /// Indexed by service id.
@@ -123,6 +124,7 @@ impl Shared {
             PeerEvent::Connected(peer) => {
                 tracing::debug!(peer, "connected to a peer");
                 self.connected_peers.increment(1);
+                self.budgets.redials.deposit(REDIAL_CREDITS_PER_CONNECTION);
             }
             PeerEvent::Disconnected(peer) => {
                 tracing::info!(peer, "disconnected from a peer");
@@ -170,6 +172,7 @@ impl Transport {
             uses_relays: AtomicBool::new(false),
             connect_times: ConnectTimes::default(),
             silences: PeerSilences::new(runtime.clone()),
+            budgets: Budgets::new(&runtime),
             io_thread: IoThread::start(&runtime),
             peers: ArcSwap::default(),
             handlers: (0..=ServiceId::MAX).map(|_| ArcSwapOption::empty()).collect(),
@@ -352,6 +355,11 @@ impl Transport {
     /// Returns the pause that a caller adds before it dials an address again. It is long while connections open slowly.
     pub fn get_retry_delay(&self) -> Duration {
         self.shared.connect_times.get_retry_delay(self.shared.runtime.now())
+    }
+
+    /// Waits until this node may repeat a connection attempt. The attempts at all addresses share one budget.
+    pub async fn wait_for_redial_credit(&self) {
+        self.shared.budgets.redials.wait_for_credit().await;
     }
 
     /// Returns whether all lanes to `peer` are connected.

@@ -42,7 +42,7 @@ use rand::SeedableRng;
 pub use disk::{DiskImage, DiskOperation, SimulatedDisk};
 pub use host::Host;
 pub use logging::initialize_logging;
-pub use network::{LinkConditions, SimulatedNetwork};
+pub use network::{LinkConditions, NetworkCapacity, SimulatedNetwork};
 pub use process::Exit;
 
 use scheduler::Scheduler;

@@ -25,6 +25,7 @@ pub use allocator::Allocator;
 pub use exit::start_memory_holder;
 pub use log_output::LogOutput;
 pub use memory::{read_resident_bytes, read_spare_memory};
+pub use network::bind_listener;
 pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 

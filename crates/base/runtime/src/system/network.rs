@@ -1,20 +1,37 @@
 //! Connections over plain TCP.
 
 use std::io;
+use std::net::SocketAddr;
 
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 use super::framing::{FramedConnection, Stream};
 use super::resolver::connect_socket;
 use crate::{BoxFuture, Connection, Listener, Network};
+
+/// The connections that may wait to be accepted. Each of 1,000 peers opens four to a node that has started.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Starts listening on `address`. Call it in a Tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
 
 pub(super) struct TcpNetwork;
 
 impl Network for TcpNetwork {
     fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
         let address = address.to_owned();
-        Box::pin(async move { Ok(Box::new(TcpListener::bind(address).await?) as Box<dyn Listener>) })
+        Box::pin(async move {
+            let no_address = Err(io::ErrorKind::AddrNotAvailable.into());
+            let addresses = lookup_host(address).await?;
+            let listener = addresses.fold(no_address, |result, address| result.or_else(|_| bind_listener(address)))?;
+            Ok(Box::new(listener) as Box<dyn Listener>)
+        })
     }
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Connection>>> {

@@ -57,6 +57,8 @@ pub(super) struct HedgedCalls<'a, T> {
     shard_count: u32,
     times: CallTimes,
     progress: StepProgress,
+    /// The further calls that hedges have paid for. It is `None` before the first hedge.
+    prepaid_call_count: Option<u64>,
     responses: FuturesUnordered<BoxFuture<'a, Completion>>,
 }
 
@@ -68,6 +70,7 @@ impl<'a, T> HedgedCalls<'a, T> {
             shard_count: routes.settings.shards,
             times,
             progress: StepProgress::new(now.max(times.send_by)),
+            prepaid_call_count: None,
             responses: FuturesUnordered::new(),
         }
     }
@@ -78,6 +81,12 @@ impl<'a, T> HedgedCalls<'a, T> {
         let sent_at = now.max(times.send_by);
         health.record_request(node, sent_at);
         self.progress.record_call();
+        // The shards of one late node go to several others, and each of those calls costs as much as the hedge.
+        match &mut self.prepaid_call_count {
+            Some(0) => health.charge_hedge(),
+            Some(count) => *count -= 1,
+            None => {}
+        }
         let searched_count = if let Request::Search(call) = &request { call.shards.len() } else { 0 };
         let share = searched_count as f64 / f64::from(self.shard_count);
         self.sent.push(Call {
@@ -156,6 +165,9 @@ impl<'a, T> HedgedCalls<'a, T> {
             hedge_count += u64::from(call.state == CallState::Hedged);
         }
         search_metrics.hedges.increment(hedge_count);
+        if hedge_count > 0 {
+            *self.prepaid_call_count.get_or_insert(0) += hedge_count;
+        }
         hedge_count > 0
     }
 }

@@ -20,6 +20,7 @@ use crate::protocol::{AT_ONCE, CallTimes, MinimumIndex, Omission, Pin, Request, 
 const FIRST_INDEX_WAIT: Duration = Duration::from_millis(8);
 /// The wait before the replicas of a shard are asked again after all have failed. It doubles with each retry.
 const FIRST_BACKOFF: Duration = Duration::from_millis(4);
+const MAX_BACKOFF: Duration = Duration::from_millis(64);
 const MAX_DOUBLINGS: u32 = 4;
 /// The retries after which a partial search leaves out a shard whose replicas all refuse.
 const PARTIAL_RETRY_COUNT: u32 = 2;
@@ -45,6 +46,7 @@ struct Gathering<'s, 'a> {
     /// When the shards whose replicas have all failed are tried again.
     retry_at: Option<Instant>,
     retry_count: u32,
+    backoff: Duration,
     has_hedged: bool,
     /// The requests that were refused as overloaded, except by nodes that are known to be slow.
     refusal_count: usize,
@@ -78,6 +80,7 @@ impl Search<'_> {
             diverted_nodes: SmallVec::new(),
             retry_at: None,
             retry_count: 0,
+            backoff: FIRST_BACKOFF,
             has_hedged: false,
             refusal_count: 0,
             was_interrupted: false,
@@ -233,7 +236,7 @@ impl Gathering<'_, '_> {
             self.send_request(node, shards, query, None);
         }
         if !exhausted_shards.is_empty() {
-            self.retry_at = self.retry_at.or(Some(now + self.scale_by_retries(FIRST_BACKOFF)));
+            self.retry_at = self.retry_at.or(Some(now + self.backoff));
         }
         if self.retry_count >= PARTIAL_RETRY_COUNT {
             exhausted_shards.retain(|&shard| self.search.is_optional(shard) && !self.is_hedged(shard, |_| true));
@@ -262,6 +265,7 @@ impl Gathering<'_, '_> {
     fn handle_timers(&mut self, now: Instant) {
         if self.retry_at.take_if(|retry_at| *retry_at <= now).is_some() {
             self.retry_count += 1;
+            self.backoff = self.search.coordinator.retry_budget.compute_next_backoff(self.backoff, MAX_BACKOFF);
             self.search.failures.values_mut().for_each(|failures| failures.nodes.clear());
             self.has_unassigned_shards = true;
         }

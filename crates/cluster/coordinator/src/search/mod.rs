@@ -302,6 +302,7 @@ impl Search<'_> {
         let mut leaderless_shards = self.try_require_read_indexes(shards).await?;
         // A node may resume between an attempt and the check, so one more attempt follows the last check.
         let mut has_silent_node = true;
+        let mut backoff = SILENT_NODE_RETRY_INTERVAL;
         while has_silent_node && runtime.now() < self.deadline {
             let required_shards = Vec::from_iter(leaderless_shards.iter().filter(|&&shard| !self.is_optional(shard)));
             if required_shards.is_empty() {
@@ -311,7 +312,8 @@ impl Search<'_> {
                 .into_iter()
                 .any(|&shard| self.coordinator.has_silent_node(self.routes.get_group(shard), Duration::MAX));
             if has_silent_node {
-                runtime.clock.sleep_until(self.deadline.min(runtime.now() + SILENT_NODE_RETRY_INTERVAL)).await;
+                runtime.clock.sleep_until(self.deadline.min(runtime.now() + backoff)).await;
+                backoff = self.coordinator.retry_budget.compute_next_backoff(backoff, SILENT_NODE_RETRY_INTERVAL);
             }
             leaderless_shards = self.try_require_read_indexes(&leaderless_shards).await?;
         }

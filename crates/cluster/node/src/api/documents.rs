@@ -27,7 +27,7 @@ impl Node {
     /// Commits one write.
     pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let _permit = context.admit_request(collection, &operation.key.tenant).await?;
+        let permit = context.admit_request(collection, &operation.key.tenant).await?;
         let (operation, origin) = (&operation, &WriteOrigin::new(collection));
         let key = options.idempotency_key.as_deref().map(|text| RequestKey { text, origin });
         let write = |entry: Entry| async move {
@@ -41,7 +41,8 @@ impl Node {
                     .unwrap_or(error)
             })
         };
-        context.run_on_collection(collection, |_| false, write).await?
+        let result = context.run_on_collection(collection, |_| false, write).await;
+        result.map_err(|error| context.report_error(&permit, collection, error))?
     }
 
     /// Commits many writes, and returns the result of each in order.
@@ -123,13 +124,14 @@ impl Node {
     /// Reads a document linearizably.
     pub async fn get_document(&self, collection: &str, key: DocumentKey, timeout: Duration) -> Result<Document> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = context.admit_request(collection, &key.tenant).await?;
+        let permit = context.admit_request(collection, &key.tenant).await?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
             member.coordinator.get_document(&entry.routes, key, deadline).await
         };
-        context.run_on_collection(collection, |_| false, read).await
+        let result = context.run_on_collection(collection, |_| false, read).await;
+        result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
     /// Like [`Node::get_document`], and also returns the position of the read.
@@ -153,15 +155,15 @@ impl Node {
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
         context.wait_for_text_settings(&request).await?;
-        let permit = context.admit_request(collection, &request.tenant).await?;
+        let mut permit = context.admit_request(collection, &request.tenant).await?;
         let request = &request;
         let search = |entry: Entry| async move {
             entry.routes.settings.check_search(request)?;
             member.coordinator.search(&entry.routes, request, deadline).await
         };
         let result = context.run_on_collection(collection, |_| false, search).await;
-        permit.finish_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
-        result
+        permit.record_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
+        result.map_err(|error| context.report_error(&permit, collection, error))
     }
 }
 

@@ -14,6 +14,7 @@ mod reindex;
 mod requests;
 mod restores;
 mod synonyms;
+mod timeouts;
 mod upgrade;
 
 use std::future::Future;

@@ -60,7 +60,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     ignore_hangups()?;
     let mut signals = StopSignals::install()?;
     let (id, http_address) = (node_config.id, arguments.http_addr);
-    let listener = raftsearch_server::bind_listener(http_address)
+    let listener = raftsearch_runtime::system::bind_listener(http_address)
         .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
     permissions::restrict_access(&node_config.data_directory);
     let cache = node_config.tuning.index.block_cache.clone();

@@ -8,11 +8,11 @@ use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
 use raftsearch_model::{Action, Consistency, SearchRequest};
-use raftsearch_node::Access;
+use raftsearch_node::{Access, RequestProgress};
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
-use crate::body::{RequestBody, RequestStream};
+use crate::body::{RequestBody, RequestStream, peek_timeout};
 use crate::extract::PathParameters;
 use crate::request_log::LogEntry;
 use crate::response::{ApiError, JsonBody};
@@ -61,7 +61,12 @@ async fn run_search(
     caller.authorize_collection(&[Action::Search], collection)?;
     if let Some(tenant) = json::peek_search_tenant(body.get_bytes()) {
         caller.authorize_read(tenant)?;
-        state.node.check_admission(collection, tenant, Access::Read)?;
+        state.node.check_admission(collection, tenant, Access::Read).inspect_err(|_| {
+            if state.refusals.is_delaying() {
+                RequestProgress::set_timeout(SearchRequest::default().timeout);
+                peek_timeout(body.get_bytes());
+            }
+        })?;
     }
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?, &state.node)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));

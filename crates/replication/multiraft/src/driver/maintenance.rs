@@ -116,8 +116,8 @@ impl Driver {
         self.context.transfer_budget = TRANSFERS_PER_TICK;
         self.measure_wal();
         self.update_own_health();
-        let probed_nodes = std::mem::take(&mut *self.registry.probed_nodes.lock());
-        probed_nodes.into_iter().for_each(|node| self.context.peers.probe_node(node));
+        let late_nodes = std::mem::take(&mut *self.registry.late_nodes.lock());
+        self.context.peers.probe_nodes(late_nodes);
         let clock_tick = self.context.shared.tuning.count_ticks(Duration::from_nanos(self.context.now.as_nanos()));
         for node in self.context.peers.advance_tick(self.context.tick, clock_tick) {
             tracing::info!(node, "a peer has timed out");
@@ -127,6 +127,7 @@ impl Driver {
             self.registry.silences.lock().insert(node, (self.context.now, silence));
             self.update_all_groups(|group, _| group.handle_node_timeout(node));
         }
+        self.registry.is_network_congested.store(self.context.peers.is_network_congested, Relaxed);
         self.update_all_groups(Group::tick);
         let writer = &self.context.writer;
         let durable_waiters = self.maintenance.sync_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));

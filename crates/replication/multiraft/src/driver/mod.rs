@@ -75,7 +75,7 @@ impl Driver {
         let (tuning, now) = (&shared.tuning, shared.runtime.now());
         let context = Context {
             writer: LogWriter::new(shared.runtime.clone(), identity.get_log().clone()),
-            peers: Peers::new(identity.clone(), tuning),
+            peers: Peers::new(identity.clone(), tuning, &shared.runtime),
             space: shared.disk_budget.get_status(),
             write_allowance_bytes: None,
             oversized_append: None,

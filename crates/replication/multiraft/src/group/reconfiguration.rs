@@ -181,20 +181,25 @@ impl Group {
         self.raft.become_follower(self.raft.term, INVALID_ID);
     }
 
-    /// Asks every node that may lead the group. A leader sends nothing to a replica that it has removed.
+    /// Asks the nodes that may lead the group. A leader sends nothing to a replica that it has removed.
     pub(super) fn inquire_about_removal(&mut self, context: &mut Context) {
+        /// Every node is a learner of the metadata group, so learners are asked in turn.
+        const MAX_LEARNERS_PER_INQUIRY: usize = 3;
         if context.tick < self.election.inquiry_tick + context.election_ticks {
             return;
         }
         self.election.inquiry_tick = context.tick;
-        let mut nodes: Vec<NodeId> = self.configuration.iter_members().map(|member| member.node).collect();
+        let batches = self.configuration.learners.chunks(MAX_LEARNERS_PER_INQUIRY);
+        let batch_index = (context.tick / context.election_ticks) as usize % batches.len().max(1);
+        let learners = batches.skip(batch_index).take(1).flatten();
+        let mut nodes = Vec::from_iter(self.configuration.iter_voters().chain(learners).map(|member| member.node));
         nodes.extend(&self.get_target().voters);
         nodes.sort_unstable();
         nodes.dedup();
         let envelope = self.create_envelope(INVALID_ID, Body::RemovalInquiry);
         for node in nodes {
             if context.peers.get_live_peer(node).is_some() {
-                context.peers.send_to_node(node, Lane::Control, &envelope);
+                context.peers.send_without_ending_idleness(node, Lane::Control, &envelope);
             }
         }
     }

@@ -67,11 +67,11 @@ impl Pipe {
         }
     }
 
-    /// Sends `frames` under the conditions of the link.
-    fn transmit(self: &Arc<Self>, frames: &[Bytes]) {
+    /// Sends `frames` under the conditions of the link, with `queue_delay` added to its latency.
+    fn transmit(self: &Arc<Self>, frames: &[Bytes], queue_delay: Duration) {
         let (scheduler, conditions) = (&self.network.scheduler, self.network.get_conditions(self.link));
         let sample_delay = || scheduler.sample_duration(&(Duration::ZERO..=conditions.max_reorder_delay));
-        let latency = scheduler.sample_duration(&conditions.latency);
+        let latency = queue_delay + scheduler.sample_duration(&conditions.latency);
         self.network.state.lock().sent_frame_count += frames.len() as u64;
         let state = &mut *self.state.lock();
         for frame in frames {
@@ -183,8 +183,9 @@ impl Endpoint {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
         poll_fn(|context| self.outgoing.poll_capacity(context)).await?;
+        let queue_delay = self.outgoing.network.enter_queue().await;
         if !self.outgoing.state.lock().is_receiver_closed {
-            self.outgoing.transmit(frames);
+            self.outgoing.transmit(frames, queue_delay);
         } else if self.outgoing.network.is_answering(self.outgoing.link) {
             let reset_time = self.incoming.end_stream();
             self.outgoing.state.lock().reset_time = Some(reset_time);

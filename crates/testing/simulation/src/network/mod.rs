@@ -1,5 +1,6 @@
 //! The network: links between hosts, their faults, listeners and connection set-up.
 
+mod capacity;
 mod connection;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,8 @@ use parking_lot::Mutex;
 use raftsearch_runtime::{BoxFuture, Connection, Listener, Network};
 use tokio::sync::mpsc;
 
+pub use capacity::NetworkCapacity;
+use capacity::{SharedQueue, compute_retransmission_timeout};
 pub(crate) use connection::Endpoint;
 
 use crate::Host;
@@ -82,7 +85,9 @@ struct State {
     blocked_wakers: Vec<Waker>,
     unpowered_hosts: BTreeSet<usize>,
     listeners: BTreeMap<String, Registration>,
+    queue: SharedQueue,
     sent_frame_count: u64,
+    connection_attempt_count: u64,
 }
 
 /// The controls of the network. Cloning is cheap.
@@ -105,6 +110,11 @@ impl SimulatedNetwork {
     /// Sets the conditions of the frames from `source` to `target`.
     pub fn set_link_conditions(&self, source: &Host, target: &Host, conditions: LinkConditions) {
         self.state.lock().link_conditions.insert((source.get_index(), target.get_index()), conditions);
+    }
+
+    /// Limits the frames of all links together, or removes that limit.
+    pub fn set_capacity(&self, capacity: Option<NetworkCapacity>) {
+        self.state.lock().queue.capacity = capacity;
     }
 
     /// Holds all frames from `source` to `target` until [`SimulatedNetwork::heal`], as TCP retransmission does, and
@@ -138,6 +148,11 @@ impl SimulatedNetwork {
         self.state.lock().sent_frame_count
     }
 
+    /// Returns the number of connections that all processes have tried to open.
+    pub fn get_connection_attempt_count(&self) -> u64 {
+        self.state.lock().connection_attempt_count
+    }
+
     pub(crate) fn set_powered(&self, host_index: usize, is_powered: bool) {
         let hosts = &mut self.state.lock().unpowered_hosts;
         if is_powered {
@@ -156,6 +171,18 @@ impl SimulatedNetwork {
     fn get_conditions(&self, link: Link) -> LinkConditions {
         let state = self.state.lock();
         state.link_conditions.get(&link).unwrap_or(&state.default_conditions).clone()
+    }
+
+    /// Repeats a frame until the shared queue takes it, and returns its delay in that queue.
+    async fn enter_queue(&self) -> Duration {
+        let mut drop_count = 0;
+        loop {
+            if let Some(delay) = self.state.lock().queue.enqueue_frame(self.scheduler.get_time()) {
+                return delay;
+            }
+            self.scheduler.sleep(compute_retransmission_timeout(drop_count)).await;
+            drop_count += 1;
+        }
     }
 
     fn sample_latency(&self, link: Link) -> Duration {
@@ -203,9 +230,11 @@ impl SimulatedNetwork {
 
     async fn connect(&self, process: &Arc<Process>, address: &str) -> io::Result<Box<dyn Connection>> {
         let source = process.get_host_index();
+        self.state.lock().connection_attempt_count += 1;
         for attempt in 0..MAX_CONNECT_ATTEMPTS {
             let target = self.state.lock().listeners.get(address).map_or(source, |listener| listener.host_index);
-            self.scheduler.sleep(self.sample_latency((source, target)) + self.sample_latency((target, source))).await;
+            let round_trip = self.sample_latency((source, target)) + self.sample_latency((target, source));
+            self.scheduler.sleep(self.enter_queue().await + round_trip).await;
             if self.is_answering((source, target)) {
                 return self.establish_connection(process, address).ok_or(io::ErrorKind::ConnectionRefused.into());
             }

@@ -1,0 +1,42 @@
+//! Tells the timeouts of an overload from those of a failure, and reports the former to admission control.
+
+use raftsearch_admission::{Bottleneck, Permit};
+use raftsearch_model::{Error, ErrorCode};
+
+use super::Context;
+
+impl Context<'_> {
+    /// Returns the error for the client. If `error` is a timeout that an overload explains, that is `overloaded`, unless
+    /// the request may have had an effect.
+    pub(super) fn report_error(&self, permit: &Permit, collection: &str, error: Error) -> Error {
+        let Self { member, deadline, .. } = *self;
+        if !matches!(error.code, ErrorCode::ShardsUnreachable | ErrorCode::NoQuorum | ErrorCode::OutcomeUnknown)
+            || member.runtime.now() < deadline
+            || member.multiraft.is_resuming()
+        {
+            return error;
+        }
+        let has_live_majorities = self.has_live_majorities(collection, &error);
+        let is_overload = match member.multiraft.is_network_congested() {
+            // Live nodes may seem dead, so the timeout counts in any case.
+            true => permit.record_timeout(Bottleneck::Network) && has_live_majorities,
+            false => has_live_majorities && permit.record_timeout(Bottleneck::Nodes),
+        };
+        if is_overload && error.code != ErrorCode::OutcomeUnknown {
+            return Error::new(ErrorCode::Overloaded, "the request has waited for overloaded nodes until its deadline");
+        }
+        error
+    }
+
+    /// Returns whether every group that may have caused `error` has a live majority.
+    fn has_live_majorities(&self, collection: &str, error: &Error) -> bool {
+        let member = self.member;
+        let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { return false };
+        let mut shards = 0..entry.routes.settings.shards;
+        let has_live_majority = |shard| member.coordinator.has_live_majority(entry.routes.get_group(shard));
+        if error.unreachable_shards.is_empty() {
+            return member.coordinator.has_live_majority(&member.metadata_route) && shards.all(has_live_majority);
+        }
+        error.unreachable_shards.iter().all(|shard| shards.contains(shard) && has_live_majority(*shard))
+    }
+}

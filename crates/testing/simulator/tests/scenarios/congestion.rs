@@ -1,0 +1,115 @@
+//! Reactions to slowness stay within their budgets, so that a cluster recovers while its load continues.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_model::{Change, Consistency, Content, ErrorCode, Operation, SearchRequest, Text, WriteOptions};
+use raftsearch_node::Tuning;
+use raftsearch_simulation::{NetworkCapacity, Simulation};
+use raftsearch_simulator::Cluster;
+
+use crate::harness::*;
+
+const NODE_COUNT: u64 = 36;
+const COLLECTION: (u32, u32) = (NODE_COUNT as u32, 3);
+const TICKET_COUNT: usize = 10;
+const REQUESTS_PER_SECOND: u32 = 400;
+/// One of this many requests is a write.
+const WRITE_INTERVAL: usize = 5;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The latency of a request that has succeeded, or its error.
+type Outcome = Result<Duration, ErrorCode>;
+
+fn create_cluster(simulation: Simulation) -> Cluster {
+    Cluster::new(simulation, NODE_COUNT, 3, Tuning::default())
+}
+
+fn select_seconds(outcomes: &[Outcome], seconds: Range<usize>) -> &[Outcome] {
+    &outcomes[seconds.start * REQUESTS_PER_SECOND as usize..seconds.end * REQUESTS_PER_SECOND as usize]
+}
+
+impl Harness<'_> {
+    /// Starts searches and writes at a fixed rate through all nodes, and returns their outcomes in that order.
+    async fn offer_load(&self, second_count: u32) -> Vec<Outcome> {
+        let (members, simulation) = (self.cluster.list_members(), &self.cluster.simulation);
+        let send_request = async |index: usize| {
+            simulation.sleep(SECOND * index as u32 / REQUESTS_PER_SECOND).await;
+            let (member, start_time) = (&members[index % members.len()], simulation.get_elapsed());
+            let result = if index.is_multiple_of(WRITE_INTERVAL) {
+                // The searches find none of these documents, so they cost the same throughout.
+                let content = Content { text: Some(Text::Plain("note".into())), ..Content::default() };
+                let operation = Operation { change: Change::Put(content), ..create_delete(TICKET_COUNT + index) };
+                self.write(member, operation, WriteOptions::default()).await.unwrap().map(drop)
+            } else {
+                let request = SearchRequest { limit: 10, ..create_search(Consistency::Validated) };
+                self.search(member, request).await.unwrap().map(drop)
+            };
+            result.map(|()| simulation.get_elapsed() - start_time).map_err(|error| error.code)
+        };
+        join_all((0..(second_count * REQUESTS_PER_SECOND) as usize).map(send_request)).await
+    }
+
+    /// Measures the frame rate for a second. Then sets the capacity to each multiple of that rate in turn, for a second.
+    async fn limit_capacity(&self, multiples: &[f64], max_queue_delay: Duration) {
+        let network = self.cluster.simulation.get_network();
+        let initial_count = network.get_sent_frame_count();
+        self.sleep_millis(1000).await;
+        let steady_rate = (network.get_sent_frame_count() - initial_count) as f64;
+        for multiple in multiples {
+            network.set_capacity(Some(NetworkCapacity { frames_per_second: multiple * steady_rate, max_queue_delay }));
+            self.sleep_millis(1000).await;
+        }
+    }
+}
+
+/// For one second the network carries 0.3 times the steady frame rate, and then twice that rate. Five seconds later, 99% of
+/// the requests must succeed within 100 ms.
+fn check_recovery(max_queue_delay: Duration) {
+    run_scenario_on(0..1, create_cluster, COLLECTION, async |harness| {
+        harness.commit(&harness.cluster.get_member(1), (0..TICKET_COUNT).map(|id| create_put(id, "open"))).await;
+        harness.sleep_millis(2000).await;
+        let (outcomes, ()) =
+            futures::join!(harness.offer_load(9), harness.limit_capacity(&[0.3, 2.0], max_queue_delay));
+        let outcomes = select_seconds(&outcomes, 7..9);
+        let timely_count = outcomes.iter().flatten().filter(|&&latency| latency < SECOND / 10).count();
+        assert!(timely_count * 100 >= outcomes.len() * 99, "{timely_count} of {} requests are timely", outcomes.len());
+        harness.cluster.simulation.get_network().set_capacity(None);
+    });
+}
+
+#[test]
+fn cluster_recovers_under_load_from_congestion_that_drops_frames() {
+    check_recovery(Duration::from_millis(15));
+}
+
+#[test]
+fn cluster_recovers_under_load_from_congestion_that_delays_frames() {
+    check_recovery(Duration::from_millis(500));
+}
+
+#[test]
+fn dead_zone_is_dialed_within_the_budget_and_reconnects_at_once() {
+    run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
+        let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+        let zone = Vec::from_iter(members.iter().step_by(3));
+        zone.iter().for_each(|member| member.host.kill());
+        let outage =
+            join_all(zone.iter().map(|member| harness.cluster.keep_stopped(member, harness.sleep_millis(5000))));
+        let count_attempts = async {
+            harness.sleep_millis(4000).await;
+            let initial_count = network.get_connection_attempt_count();
+            harness.sleep_millis(1000).await;
+            (network.get_connection_attempt_count() - initial_count) / (members.len() - zone.len()) as u64
+        };
+        let (_, attempt_count) = futures::join!(outage, count_attempts);
+        assert!(attempt_count <= 60, "each live node made {attempt_count} connection attempts in a second");
+        harness.sleep_millis(500).await;
+        for member in &members {
+            let node = member.get_node().unwrap();
+            let peers = node.get_multiraft().unwrap().get_transport().list_connected_peers();
+            assert_eq!(peers.len(), members.len() - 1, "node {} is connected to {peers:?}", member.id);
+        }
+    });
+}

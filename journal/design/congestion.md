@@ -1,0 +1,3 @@
+# Congestion and floods
+
+## What lost
