@@ -9,7 +9,7 @@ from support.cluster import Cluster
 from support.disks import copy_stopped_directory
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.system import run_command
+from support.system import get_release_binary, run_command
 
 
 @pytest.mark.parametrize("new_write_count", [10, 30], ids=["equal log length", "longer log"])
@@ -247,3 +247,32 @@ def test_delayed_reembedding_write_does_not_revive_a_document_in_a_restored_clus
         assert json.loads(delayed.body)["op"] == "put"
         restored_cluster.send(1, delayed.method, delayed.path, delayed.body)
         assert target.get("1") is None
+
+
+def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade():
+    with Cluster(binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()) as client:
+        path, session = cluster.create_collection(shards=2), client.open_collection("tickets").start_session()
+        cursor = None
+        for upgraded_node in (1, 2, 3, None):
+            cluster.replace_binary(upgraded_node) if upgraded_node else cluster.wait_until_upgraded()
+            for node in (1, 3, 2, 3):
+                session.put(id := f"{upgraded_node}-{node}")
+                for expected_ids in ([id], []):
+                    page = cluster.send_checked(node, "POST", f"{path}/changes", {"cursor": cursor})
+                    assert [change["id"] for change in page["changes"]] == expected_ids
+                    cursor = page["cursor"]
+                cluster.send_checked(node, "POST", f"{path}/resolve_tokens", {"tokens": session.tokens})
+        assert len(session.tokens) > 2
+        assert session.count() == 12
+        assert len(session.tokens) == 2
+
+
+def test_lost_cursor_of_version_3_expires_after_an_upgrade(tmp_path):
+    with Cluster(1, binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()) as client:
+        cluster.create_collection()
+        collection, pages = client.open_collection("tickets"), []
+        repeat_version(cluster, collection, tmp_path / "copy", lambda: pages.append(collection.read_changes()))
+        cluster.replace_binary(1)
+        cluster.wait_until_upgraded()
+        with pytest.raises(CursorExpiredError):
+            collection.read_changes(pages[0].cursor)

@@ -130,3 +130,19 @@ fn insert_token(tokens: &mut SessionTokens, token: Token) {
     // No token stands for one from before a forced recovery, whose write may be lost.
     newest.index = max_by_key(newest.index, token.index, |&index| (Reverse(get_epoch(index)), index));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_supersedes_one_of_another_leadership_only_after_a_search_has_accepted_both() {
+        let [old, other_shard, new, unchecked] =
+            [(1, 0, 5), (2, 1, 1), (3, 0, 7), (4, 0, 9)].map(|(issuer, shard, index)| Token { issuer, shard, index });
+        let mut tokens = SessionTokens::default();
+        [old, other_shard, new, unchecked].into_iter().for_each(|token| insert_token(&mut tokens, token));
+        assert_eq!(tokens.newest.len(), 4);
+        remove_superseded_tokens(&mut tokens, &mut [old, other_shard, new]);
+        assert_eq!(Vec::from_iter(tokens.newest.into_values()), [other_shard, new, unchecked]);
+    }
+}
