@@ -24,8 +24,11 @@ A position is a log index and a 32-bit leadership id. A leadership is a run of c
 machine does not see, so a gap in the indexes begins a new one. Its id is a hash of its first entry's index and stamp, which already had the random id and the time of the
 leader's process. Entries thus need no new field, and every replica derives the same history.
 
-`History::contains` accepts a position if the history has exactly that position at its index, in the shard's current epoch. A token of version 3 has the id 0, which is
-the id of the log before the first leadership, so it needs no case of its own. A truncated history yields 0 too, so it refuses old positions instead of passing them.
+`History::contains` accepts a position if the history has exactly that position at its index, in the shard's current epoch. A truncated history has no such position, so it
+refuses old ones instead of passing them. A token of version 3 has the id 0, and only its index is checked.
+
+At first, the id 0 was valid only before a shard's first leadership, which needed no case of its own. Three tests of `raftsearch export` then failed: that command, also
+in release 0.3.0, builds a token from the index in a feed cursor. A new cursor format was dropped too, because the Rust client of 0.3.0 decodes cursors.
 
 A reindex stores each old shard's history in the lineage. A frozen shard records no entry, or else a read during the switch could get a token beyond the reported history.
 A split can copy the parent's history into both children, as any other state: they continue its log, so `contains` holds for the parent's tokens.
@@ -42,6 +45,20 @@ A split can copy the parent's history into both children, as any other state: th
 | Rows that an import skips | Fetch the shards' positions after each batch, which a rollback can precede. Or a token in the conflict | `error.token`. The import now sends no request besides its batches, where it sent one more for each |
 | Copy generations | Requiring the shard's own generation fails when two clusters reach the same metadata index, and makes clients of 0.3.0 loop | `begin_copy` returns a token, which each bulk request carries |
 | How a feed page is checked | In each call to a replica, as the hashes were. Or once for each shard after the page | After the page, by the leader's history. The loop that fills a page knows nothing of it, and the deleted versions use the same function |
+
+## Cost
+
+| Subject | Cost |
+|---|---|
+| A token's length | Unchanged. A search call has 5 more bytes for each token |
+| Checking a token of the current leadership | 1.6 to 3.8 ns: two atomic loads |
+| Checking an earlier one | 19 to 24 ns among 100 leaderships, and 36 to 45 ns among 65,536: a lock and a binary search |
+| A feed cursor | 1 more byte for each shard |
+| A feed page | One more call for each shard that had changes. At cluster version 3, two more for every shard |
+| A deletion by query, the first page of an export, a get with `include_token` | One more call for each shard |
+| A checkpoint | About 10 to 15 bytes for each leadership |
+
+The times are three runs of a loop on one core of a busy machine, in a standalone copy of the check with the standard library's mutex. Whole searches were not timed.
 
 ## What stays
 

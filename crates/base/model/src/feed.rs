@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_SHARDS;
 use crate::{CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId};
 
-/// The first byte of a cursor that ends with [`FeedCursor::last_entries`], and of one of cluster version 2 or 3.
-const CURSOR_FORMAT: u8 = 2;
-const VERSION_3_CURSOR_FORMAT: u8 = 1;
+const CURSOR_FORMAT: u8 = 1;
 
 /// The sort key of a change within its shard: its version, and the hash of its document's key.
 pub type ChangeOrder = (LogIndex, u64);
@@ -186,19 +184,16 @@ pub struct FeedCursor {
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = match (&self.last_entries[..], &self.version_3_hashes[..]) {
-            ([], []) => postcard::to_stdvec(&(VERSION_3_CURSOR_FORMAT, self)),
-            ([], hashes) => postcard::to_stdvec(&(VERSION_3_CURSOR_FORMAT, self, hashes)),
-            (entries, _) => {
-                // An entry's index is close to its position's, so their difference is shorter.
-                let shorten = |(entry, position): (&Option<Position>, &FeedPosition)| {
-                    entry.map(|it| (it.index.wrapping_sub(position.version) as i64, it.leadership.to_le_bytes()))
-                };
-                let entries = Vec::from_iter(entries.iter().zip(&self.positions).map(shorten));
-                postcard::to_stdvec(&(CURSOR_FORMAT, self, entries))
-            }
-        };
-        let mut bytes = bytes.map_err(|_| fmt::Error)?;
+        let mut bytes = postcard::to_stdvec(&(CURSOR_FORMAT, self)).map_err(|_| fmt::Error)?;
+        let mut records = self.version_3_hashes.clone();
+        if !self.last_entries.is_empty() {
+            // One record more than there are shards tells these from hashes.
+            let entries = self.last_entries.iter().zip(&self.positions).map(encode_last_entry);
+            records = entries.chain([FeedHistory::default()]).collect();
+        }
+        if !records.is_empty() {
+            bytes = postcard::to_extend(&records, bytes).map_err(|_| fmt::Error)?;
+        }
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -219,23 +214,32 @@ fn decode_cursor(text: &str) -> Option<FeedCursor> {
     let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
     let (body, checksum) = bytes.split_last_chunk()?;
     let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(body).ok()?;
-    match format {
-        VERSION_3_CURSOR_FORMAT if remainder.is_empty() => {}
-        VERSION_3_CURSOR_FORMAT => cursor.version_3_hashes = postcard::from_bytes(remainder).ok()?,
-        CURSOR_FORMAT => {
-            let expand = |(entry, position): (Option<(i64, [u8; 4])>, &FeedPosition)| {
-                let (offset, id) = entry?;
-                Some(Position {
-                    index: position.version.wrapping_add_signed(offset),
-                    leadership: u32::from_le_bytes(id),
-                })
-            };
-            let entries: Vec<_> = postcard::from_bytes(remainder).ok()?;
-            cursor.last_entries = entries.into_iter().zip(&cursor.positions).map(expand).collect();
-        }
-        _ => return None,
+    let records: Vec<FeedHistory> =
+        if remainder.is_empty() { Vec::new() } else { postcard::from_bytes(remainder).ok()? };
+    match records.len() > cursor.positions.len() {
+        true => cursor.last_entries = records.iter().zip(&cursor.positions).map(decode_last_entry).collect(),
+        false => cursor.version_3_hashes = records,
     }
-    (crc32fast::hash(body).to_le_bytes() == *checksum).then_some(cursor)
+    (crc32fast::hash(body).to_le_bytes() == *checksum && format == CURSOR_FORMAT).then_some(cursor)
+}
+
+/// Packs a last entry into a record of version 3, because the Rust client of release 0.3.0 decodes and re-encodes cursors.
+/// Its index is close to the position's, so the record has their difference, in zigzag encoding and plus 1.
+fn encode_last_entry((entry, position): (&Option<Position>, &FeedPosition)) -> FeedHistory {
+    let Some(entry) = entry else { return FeedHistory::default() };
+    let offset = entry.index.abs_diff(position.version) << 1 | u64::from(entry.index >= position.version);
+    let [low_byte, other_bytes @ ..] = entry.leadership.to_le_bytes();
+    FeedHistory { index_offset: offset << 8 | u64::from(low_byte), hash: HistoryHash(other_bytes) }
+}
+
+fn decode_last_entry((record, position): (&FeedHistory, &FeedPosition)) -> Option<Position> {
+    let (offset, HistoryHash([second, third, fourth])) = (record.index_offset >> 8, record.hash);
+    let index = match offset % 2 {
+        0 => position.version.wrapping_sub(offset / 2),
+        _ => position.version.wrapping_add(offset / 2),
+    };
+    (offset > 0)
+        .then(|| Position { index, leadership: u32::from_le_bytes([record.index_offset as u8, second, third, fourth]) })
 }
 
 /// Where a page of changes begins.
@@ -295,4 +299,25 @@ pub struct ChangesPage {
     pub cursor: FeedCursor,
     /// If false, the reader has every write that was acknowledged before the request.
     pub has_more: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_keeps_its_last_entries() {
+        let entries = [(0, 0), (99, 1), (100, 0), (100, u32::MAX), (1 << 51, 256)];
+        let entries = entries.map(|(index, leadership)| Some(Position { index, leadership }));
+        let cursor = FeedCursor {
+            collection: 1,
+            first_group: 2,
+            tenant: None,
+            next_shard: 0,
+            positions: vec![FeedPosition::after_version(100); 6],
+            last_entries: entries.into_iter().chain([None]).collect(),
+            version_3_hashes: Vec::new(),
+        };
+        assert_eq!(cursor.to_string().parse(), Ok(cursor));
+    }
 }

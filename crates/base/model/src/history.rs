@@ -68,10 +68,11 @@ impl History {
     pub const MAX_INHERITED_LENGTH: usize = 1 << 18;
 
     /// Returns whether the log that ends at `last_index` includes `position`. A forced recovery excludes all earlier ones.
+    /// A position without a leadership, as in a token of version 3, has only its index to check.
     pub fn contains(&self, position: Position, last_index: LogIndex) -> bool {
         position.index <= last_index
             && get_epoch(position.index) == get_epoch(last_index)
-            && self.find_position(position.index) == position
+            && (position.leadership == NO_LEADERSHIP || self.find_position(position.index) == position)
     }
 
     /// Returns the position of the last entry through `index`, or `index` itself if its epoch has no such entry. Raft's own
@@ -148,10 +149,10 @@ mod tests {
     }
 
     #[test]
-    fn a_position_without_a_leadership_is_valid_only_before_the_first_one() {
+    fn a_position_without_a_leadership_is_checked_by_its_index() {
         let mut history = History::default();
-        history.record_entry(5, || NO_LEADERSHIP);
-        assert_eq!([4, 5].map(|index| history.contains(index.into(), 9)), [true, false]);
+        assert_ne!(history.record_entry(5, || NO_LEADERSHIP).leadership, NO_LEADERSHIP);
+        assert_eq!([4, 5, 10].map(|index| history.contains(index.into(), 9)), [true, true, false]);
     }
 
     #[test]

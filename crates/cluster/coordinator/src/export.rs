@@ -42,7 +42,9 @@ impl Coordinator {
                 let summary = self.fetch_history(routes, shard, earlier.index, has_leadership, deadline).await?;
                 let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
                 nodes.sort_by_key(|&node| node != self.node_id);
-                let since_index = if summary.contains(earlier) { earlier.index } else { 0 };
+                // Ignoring `since` only costs time, so it must have its leadership if there is one.
+                let is_certain = summary.contains(earlier) && summary.history.find_position(earlier.index) == earlier;
+                let since_index = if is_certain { earlier.index } else { 0 };
                 (ExportStart::New { minimum_index: summary.read_index }, nodes, since_index, None)
             }
         };

@@ -85,15 +85,10 @@ impl Coordinator {
         translated.sort_unstable_by_key(|token| (token.shard, Reverse(token.index)));
         let resolve = async |shard_tokens: &[Token]| {
             let summary = self.wait_for_history(routes, shard_tokens, deadline).await?;
-            let find_position = |token: &Token| summary.history.find_position(token.index);
-            // The metadata has decided on the tokens of replaced shards, whose translations have no leadership.
-            let is_valid = |token: &&Token| {
-                summary.contains(token.get_position(routes.id))
-                    || (summary.contains(find_position(token)) && !tokens.contains(token))
-            };
-            match shard_tokens.iter().find(|token| !is_valid(token)) {
+            let Token { shard, index, .. } = shard_tokens[0];
+            match shard_tokens.iter().find(|token| !summary.contains(token.get_position(routes.id))) {
                 Some(lost) => Err(lost.create_loss_error()),
-                None => Ok(Token::new(routes.id, shard_tokens[0].shard, find_position(&shard_tokens[0]))),
+                None => Ok(Token::new(routes.id, shard, summary.history.find_position(index))),
             }
         };
         let mut resolutions = Vec::new();

@@ -139,7 +139,8 @@ async fn pin_collection(
         let request = ChangesRequest { start: FeedStart::Now, tenant, include_deletions: false, ..Default::default() };
         match client.open_collection(name).read_changes(&request).await.map(|page| page.cursor) {
             Ok(cursor) => {
-                let token = Token { issuer: cursor.collection, shard: 0, index: cursor.positions[0].version };
+                let position = cursor.last_entries.first().copied().flatten();
+                let token = Token::new(cursor.collection, 0, position.unwrap_or(cursor.positions[0].version.into()));
                 return Ok((name.to_owned(), vec![token]));
             }
             Err(error) if error.is_transient() => return Err(error),
