@@ -1,4 +1,4 @@
-//! Removes the local replicas that a forced recovery has replaced.
+//! Halts the local replicas that a forced recovery has replaced.
 //!
 //! Raft messages do that only if the new epoch contacts the replica. If all of a shard's voters were declared lost, they
 //! need nobody else to elect a leader, and would acknowledge writes until then.
@@ -59,7 +59,7 @@ pub async fn follow_epochs(service: &RecoveryService) -> Infallible {
     }
 }
 
-/// Removes each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`, and stops serving
+/// Halts each replica whose shard has a later epoch in the newest metadata of the catalog and `nodes`, and stops serving
 /// those that it has dropped. Their files stay, because a recovery with `source_node` may still keep them.
 async fn check_epochs(service: &RecoveryService, nodes: impl IntoIterator<Item = NodeId>) {
     let states = join_all(nodes.into_iter().map(|node| fetch_state(service, node))).await;
@@ -71,10 +71,10 @@ async fn check_epochs(service: &RecoveryService, nodes: impl IntoIterator<Item =
         for (group, placement) in collection.iter_groups().filter(|(_, it)| it.get_epoch() > collection.first_epoch) {
             if let Some(handle) = service.member.multiraft.get_replica(group)
                 && get_epoch(handle.get_configuration().index) < placement.get_epoch()
+                && !handle.is_halted()
             {
-                tracing::warn!(%group, "a forced recovery has replaced this replica; it will be deleted");
-                service.member.multiraft.remove_replica(group, handle.get_replica_id());
-                // It fails once the replica is closed.
+                service.member.multiraft.halt_superseded_replica(group, handle.get_replica_id());
+                // It fails once the replica is halted.
                 handle.wait_until_applied(LogIndex::MAX).await.ok();
             }
         }

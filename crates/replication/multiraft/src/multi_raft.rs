@@ -248,9 +248,9 @@ impl MultiRaft {
         receiver.await.unwrap_or_default()
     }
 
-    /// Enqueues the removal of the local `replica` and its files. It must no longer be a member of `group`.
-    pub fn remove_replica(&self, group: GroupId, replica: crate::ReplicaId) {
-        self.shared.send(Command::RemoveReplica(group, replica));
+    /// Enqueues the halt of the local `replica`, whose `group` has a later epoch. That epoch decides when it is deleted.
+    pub fn halt_superseded_replica(&self, group: GroupId, replica: crate::ReplicaId) {
+        self.shared.send(Command::HaltSupersededReplica(group, replica));
     }
 
     /// Sets the membership that the local replica works toward whenever it leads. An older version is ignored.

@@ -61,7 +61,7 @@ pub(crate) enum Command {
     },
     DestroyGroup(GroupId),
     ListDestroyedGroups(oneshot::Sender<Vec<GroupId>>),
-    RemoveReplica(GroupId, ReplicaId),
+    HaltSupersededReplica(GroupId, ReplicaId),
     SetTarget(GroupId, Box<Target>),
     ForceRecovery {
         group: GroupId,

@@ -185,6 +185,10 @@ impl Driver {
         let mut own_snapshot = None;
         let local_files = match self.groups.get_mut(&id) {
             None => LocalFiles::Absent,
+            // A diverged replica can have other content under the same file names.
+            Some(group) if is_superseded_by(group.get_replica_id(), request.replica) => {
+                group.handle.get_reader().map(|_| LocalFiles::Absent)?
+            }
             Some(group) if group.get_replica_id() != request.replica => return None,
             Some(group) if group.handle.is_damaged() => {
                 min_index = min_index.max(group.get_min_snapshot_index());
@@ -235,6 +239,11 @@ impl Driver {
             tracing::debug!(group = %id, index, "installed a snapshot");
             self.fetches.installations.increment(1);
             return;
+        }
+        // The group could otherwise never regain its redundancy.
+        if lacks_space && self.groups.get(&id).is_some_and(|it| is_superseded_by(it.get_replica_id(), fetch.replica)) {
+            tracing::warn!(group = %id, "deleting a superseded replica to make room for its successor");
+            self.remove_replica(id);
         }
         // Each attempt without space may cost the source a checkpoint.
         self.fetches.failure_ticks.insert(id, tick + if lacks_space { self.context.quorum_ticks } else { 0 });

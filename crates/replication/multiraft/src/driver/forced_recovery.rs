@@ -1,9 +1,9 @@
-//! Starts a new epoch of a group, with this node as its only voter.
+//! Starts a new epoch of a group, with this node as its only voter, and halts the replicas that it supersedes.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::Pool;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
@@ -12,6 +12,7 @@ use super::command::ForcedRecoverySender;
 use crate::group::{check_next_epoch, create_epoch_checkpoint};
 use crate::record::StoredCheckpoint;
 use crate::snapshot::Snapshot;
+use crate::wire::{Body, Envelope};
 use crate::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle, Target};
 
 /// A recovery that waits for its checkpoint, and then for the verification of that checkpoint's files.
@@ -88,6 +89,28 @@ impl Driver {
         }
         let checkpoint = create_epoch_checkpoint(&self.context.shared, start, None, target);
         self.start_epoch(id, descriptor, checkpoint, 0, sender);
+    }
+
+    pub(super) fn halt_superseded_replica(&mut self, id: GroupId) {
+        self.update_group(id, |group, context| {
+            group.halt_as_superseded(context);
+            true
+        });
+    }
+
+    /// Handles a message from a replica on `node` that supersedes the local one.
+    pub(super) fn receive_from_later_epoch(&mut self, node: NodeId, envelope: &Envelope) {
+        let id = envelope.group;
+        let Some(group) = self.groups.get(&id) else { return };
+        let is_removed = matches!(envelope.body, Body::Removed) && envelope.to == group.get_replica_id();
+        // No recovery keeps a damaged replica.
+        if is_removed || group.handle.is_damaged() {
+            return self.remove_replica(id);
+        }
+        self.halt_superseded_replica(id);
+        if let Body::Heartbeat { snapshot: Some(advice), .. } = envelope.body {
+            self.request_fetch(id, envelope.to, advice, Some(node));
+        }
     }
 
     fn start_epoch(

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::{Driver, queue_group};
 use crate::applier::run_applier;
-use crate::group::Group;
+use crate::group::{Group, is_superseded_by};
 use crate::log::ReplicaLog;
 use crate::log_writer::BatchNumber;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint, WalRecord};
@@ -150,6 +150,11 @@ impl Driver {
     pub(super) fn install_snapshot(&mut self, id: GroupId, replica: ReplicaId, snapshot: Snapshot) -> bool {
         match self.groups.get_mut(&id) {
             None if !self.tombstones.contains(id, replica) => self.start_new_replica(id, replica, snapshot),
+            Some(group) if is_superseded_by(group.get_replica_id(), replica) => {
+                // The new replica must not inherit a target of the earlier epoch.
+                self.close_group(id);
+                self.start_new_replica(id, replica, snapshot);
+            }
             Some(group) if group.get_replica_id() == replica => {
                 let Some((record, log)) = group.prepare_installation(&mut self.context, snapshot.checkpoint) else {
                     return false;

@@ -30,7 +30,7 @@ pub(crate) use self::lifecycle::remove_directories;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub use self::problems::NodeProblems;
-use crate::group::{Action, Context, Group, GroupMetrics};
+use crate::group::{is_superseded_by, Action, Context, Group, GroupMetrics};
 use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
 use crate::shared::{Registry, Shared};
@@ -233,9 +233,9 @@ impl Driver {
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
             Command::ListDestroyedGroups(sender) => _ = sender.send(self.tombstones.list_destroyed_groups()),
-            Command::RemoveReplica(id, replica) => {
+            Command::HaltSupersededReplica(id, replica) => {
                 if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
-                    self.remove_replica(id);
+                    self.halt_superseded_replica(id);
                 }
             }
             Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
@@ -308,11 +308,14 @@ impl Driver {
 
     fn receive_message(&mut self, sender: GroupMember, envelope: Envelope) {
         match (self.groups.get_mut(&envelope.group), &envelope.body) {
+            (Some(group), _) if is_superseded_by(sender.replica, group.get_replica_id()) => {
+                group.answer_superseded_replica(&mut self.context, sender.node, sender.replica);
+            }
+            (Some(group), _) if is_superseded_by(group.get_replica_id(), sender.replica) => {
+                self.receive_from_later_epoch(sender.node, &envelope);
+            }
             (Some(group), Body::RemovalInquiry) => {
                 group.answer_removal_inquiry(&mut self.context, sender.node, sender.replica);
-            }
-            (Some(group), _) if group.is_superseded_replica(sender.replica) => {
-                group.announce_removal(&mut self.context, sender.node, sender.replica);
             }
             (Some(group), _) if group.get_replica_id() == envelope.to => {
                 self.update_group(envelope.group, |group, context| group.receive(context, sender, envelope));

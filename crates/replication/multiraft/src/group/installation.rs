@@ -5,16 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use raftsearch_model::{EPOCH_SHIFT, LogIndex, get_epoch};
 
+use super::supersession::REPLICA_EPOCH_SHIFT;
 use super::{Action, Context, Group};
 use crate::log::ReplicaLog;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
 use crate::shared::Shared;
 use crate::snapshot::Snapshot;
 use crate::wire::SnapshotAdvice;
-use crate::{Checkpoint, Configuration, EpochStart, ForcedRecoveryError, GroupMember, ReplicaId, Target};
+use crate::{Checkpoint, Configuration, EpochStart, ForcedRecoveryError, GroupMember, Target};
 
-/// The replica ids of an epoch start at `epoch << REPLICA_EPOCH_SHIFT`, above any id that a lost leader has allocated.
-const REPLICA_EPOCH_SHIFT: u32 = 24;
 /// Keeps log indexes below 2^60.
 const MAX_EPOCH: u64 = 1 << (60 - EPOCH_SHIFT);
 
@@ -96,12 +95,6 @@ impl Group {
     /// Returns whether the checkpoint of a forced recovery covers the whole log.
     pub fn is_fully_checkpointed(&self) -> bool {
         self.get_checkpoint().index == self.raft.raft_log.last_index()
-    }
-
-    /// Returns whether `replica` belongs to an epoch before this replica's. It may be a leader that has returned with
-    /// a majority of the old epoch, so it would never ask about its removal.
-    pub fn is_superseded_replica(&self, replica: ReplicaId) -> bool {
-        replica >> REPLICA_EPOCH_SHIFT < self.raft.id >> REPLICA_EPOCH_SHIFT && self.raft.leader_id != raft::INVALID_ID
     }
 }
 

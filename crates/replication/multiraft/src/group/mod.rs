@@ -17,6 +17,7 @@ mod requests;
 mod rollback_guard;
 mod space;
 mod stalls;
+mod supersession;
 mod survivor;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,7 @@ use raftsearch_runtime::{Instant, SpaceStatus};
 use self::compaction::Checkpoints;
 pub(crate) use self::compaction::CompactionLimits;
 use self::election::Election;
+pub(crate) use self::supersession::is_superseded_by;
 pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
 use self::messages::HeldMessage;
@@ -395,14 +397,21 @@ impl Group {
 
     /// Stops the group on this node until a forced recovery, and tells the other replicas to do the same.
     fn halt(&mut self, context: &mut Context, reason: &str) {
-        if self.handle.is_halted.swap(true, Release) {
-            return;
+        if self.enter_halted_state(context) {
+            tracing::error!(group = %self.id, "the group is halted until a forced recovery, because {reason}");
         }
-        tracing::error!(group = %self.id, "the group is halted until a forced recovery, because {reason}");
+    }
+
+    /// Returns false if the replica was halted already.
+    fn enter_halted_state(&mut self, context: &mut Context) -> bool {
+        if self.handle.is_halted.swap(true, Release) {
+            return false;
+        }
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
         self.set_ready_index(context, ABSENT);
         self.handle.wake_all();
         self.write_replica_record(context, false);
+        true
     }
 
     /// Closes the handle, and refuses the requests that were not appended.

@@ -227,12 +227,7 @@ impl Group {
     /// Confirms a removal once no election can need the removed replica's vote.
     pub fn answer_removal_inquiry(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
         if self.configuration.is_removed(replica) && self.handle.is_configuration_durable(&self.configuration) {
-            self.announce_removal(context, node, replica);
+            context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, Body::Removed));
         }
-    }
-
-    /// Makes `replica` on `node` delete itself.
-    pub fn announce_removal(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
-        context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, Body::Removed));
     }
 }

@@ -14,6 +14,7 @@ mod feed;
 mod forced_recovery;
 mod full_disks;
 mod harness;
+mod interrupted_recovery;
 mod health;
 mod loading;
 mod membership;

@@ -1,0 +1,79 @@
+//! Faults during a forced recovery.
+
+use std::time::Duration;
+
+use futures::future::join;
+use raftsearch_model::{Consistency, RecoveryCause, RecoveryRequest, get_epoch};
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::{Node, Tuning};
+use raftsearch_simulator::{Cluster, SimulatedNode};
+
+use crate::forced_recovery::recover_groups;
+use crate::harness::*;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Asks `source` to keep its own replicas after the loss of the nodes 2 and 3. Cuts its power `delay` after `group` has
+/// begun its new epoch there.
+async fn interrupt_recovery(harness: &Harness<'_>, source: &SimulatedNode, group: GroupId, delay: Duration) {
+    let (simulation, source_node) = (&harness.cluster.simulation, Some(source.id));
+    harness.sleep_millis(5_000).await;
+    let request = RecoveryRequest { lost_nodes: vec![2, 3], source_node, accept_data_loss: true, ..Default::default() };
+    let attempt = source.call(TIMEOUT, |node: Node| async move { node.force_recovery(&request).await });
+    let cut_power = async {
+        let find_replica = || source.get_node()?.get_multiraft()?.get_replica(group);
+        while find_replica().is_none_or(|replica| get_epoch(replica.get_applied_index()) == 0) {
+            simulation.sleep(Duration::from_micros(50)).await;
+        }
+        simulation.sleep(delay).await;
+        source.host.cut_power();
+    };
+    harness.cluster.keep_stopped(source, join(attempt, cut_power)).await;
+}
+
+/// Runs `scenario` on four nodes that each have a replica, for interruptions after the metadata's step and the shard's.
+fn run_interruptions(delays_ms: &[u64], scenario: impl AsyncFn(&Harness, GroupId, Duration)) {
+    let create_cluster = |simulation| Cluster::new(simulation, 4, 0, Tuning::create_for_simulation());
+    for (group, &delay_ms) in delays_ms.iter().flat_map(|delay| [(GroupId::METADATA, delay), (GroupId(1), delay)]) {
+        run_scenario_on(delay_ms..delay_ms + 1, create_cluster, (1, 4), async |harness| {
+            let lost = [2, 3].map(|id| harness.cluster.get_member(id));
+            harness.commit(&lost[0], (0..50).map(|id| create_put(id, "open"))).await;
+            harness.converge().await;
+            harness.kill_during([&lost[0], &lost[1]], scenario(harness, group, Duration::from_millis(delay_ms))).await;
+        });
+    }
+}
+
+#[test]
+fn loss_of_the_survivor_leaves_the_replicas_of_another_node() {
+    run_interruptions(&[0, 2, 4, 8, 16, 32, 64, 128, 256], async |harness, group, delay| {
+        let [source, other] = [1, 4].map(|id| harness.cluster.get_member(id));
+        interrupt_recovery(harness, &source, group, delay).await;
+        source.host.get_disk().wipe();
+        let recover = async {
+            harness.sleep_millis(5_000).await;
+            let report = recover_groups(&other, &[1, 2, 3], true).await.unwrap();
+            assert!(report.groups.iter().all(|group| group.cause != RecoveryCause::AllReplicasLost), "{report:?}");
+            let response = harness.search(&other, create_search(Consistency::Linearizable)).await;
+            assert_eq!(response.unwrap().unwrap().hits.len(), 50);
+        };
+        harness.cluster.keep_stopped(&source, recover).await;
+    });
+}
+
+#[test]
+fn repetition_on_another_node_reports_the_groups_of_the_interrupted_attempt() {
+    run_interruptions(&[0, 8, 256], async |harness, group, delay| {
+        let [source, other] = [1, 4].map(|id| harness.cluster.get_member(id));
+        interrupt_recovery(harness, &source, group, delay).await;
+        other.host.cut_power();
+        harness.sleep_millis(15_000).await;
+        for accept_data_loss in [false, true] {
+            let report = recover_groups(&other, &[2, 3], accept_data_loss).await.unwrap();
+            let shards = Vec::from_iter(report.groups.iter().chain(&report.previous_groups).map(|group| group.shard));
+            assert_eq!(shards, [None, Some(0)], "{report:?}");
+        }
+        let report = recover_groups(&source, &[2, 3], true).await.unwrap();
+        assert_eq!((report.groups.len(), report.previous_groups.len()), (0, 2));
+    });
+}
