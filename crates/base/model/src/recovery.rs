@@ -56,11 +56,11 @@ pub struct GroupRecovery {
 }
 
 /// The groups that were recovered, or would be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveryReport {
     /// False if the request did not accept data loss.
     pub executed: bool,
-    /// The metadata group first, if it is affected.
+    /// The affected groups, including those that an interrupted attempt has recovered already.
     pub groups: Vec<GroupRecovery>,
     /// One message for each shard that is left as it is, because only damaged or removed replicas have its data.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -68,4 +68,10 @@ pub struct RecoveryReport {
     /// The collections that are deleted with all their documents, because the kept metadata does not know them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deleted_collections: Vec<String>,
+    /// The `groups` of the last recovery, if it had finished before this request. Its response may have been lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub previous_groups: Vec<GroupRecovery>,
+    /// The `deleted_collections` of that recovery.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub previous_deleted_collections: Vec<String>,
 }

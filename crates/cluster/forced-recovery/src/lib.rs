@@ -2,6 +2,8 @@
 //!
 //! It must work without the metadata group, so it asks every node for its replicas directly.
 
+mod continuation;
+mod execution;
 mod generations;
 mod inventory;
 mod plan;
@@ -15,18 +17,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_context::{MemberContext, decode_descriptor};
-use raftsearch_metadata::{Command, compute_index_offset};
-use raftsearch_model::{
-    Error, ErrorCode, FormatVersion, GroupRecovery, NodeId, RecoveryReport, RecoveryRequest, Result,
+use raftsearch_metadata::compute_index_offset;
+use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, RecoveryRequest, Result};
+use raftsearch_multiraft::{EpochStart, GroupId, ReplicaHandle};
+use raftsearch_protocol::recovery::{
+    Call, Inventory, Participant, Progress, RecoveryRecord, ReplicaInventory, Reply, StoredPlan,
 };
-use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
-use raftsearch_protocol::recovery::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory, Reply};
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::retire_checkpoint;
 use raftsearch_transport::Lane;
 
+pub use self::execution::recover_groups;
 pub use self::inventory::REPLAY_POLL_INTERVAL;
 use self::inventory::{complete_inventory, create_inventory, create_progress};
 use self::plan::{Plan, plan_recovery};
@@ -34,8 +37,6 @@ use self::record::RecordStore;
 pub use self::superseded::{check_epochs_at_start, follow_epochs};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A shard that elects no leader reports no epoch, which must not fail the recovery of the others.
-const EPOCH_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// One node's part in forced recoveries.
 pub struct RecoveryService {
@@ -51,6 +52,12 @@ impl RecoveryService {
         let service = Arc::new(Self { member, replicas, record_store });
         register_service(&service);
         service
+    }
+
+    /// Returns whether an unfinished recovery needs this node even if the metadata has removed it.
+    pub fn is_node_needed(&self) -> bool {
+        let plan = self.record_store.get_plan();
+        !plan.is_finished && plan.leaving_nodes.contains(&self.member.config.id)
     }
 }
 
@@ -75,8 +82,17 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
             multiraft.get_replica(group).filter(|it| it.get_replica_id() == replica).inspect(|it| it.discard_state());
             Ok(0)
         }
-        Call::ExtendRecord(addition) => {
-            service.record_store.extend_record(&addition).await;
+        Call::GetParticipant => {
+            let (address, zone) =
+                (multiraft.get_identity().get_advertise_address().to_owned(), service.member.config.zone.clone());
+            return Reply::Participant(Participant { address, zone, plan: service.record_store.get_plan() });
+        }
+        Call::ExtendRecord(record) => {
+            service.record_store.extend_content(&record, &StoredPlan::default()).await;
+            Ok(0)
+        }
+        Call::StorePlan(record, plan) => {
+            service.record_store.extend_content(&record, &plan).await;
             Ok(0)
         }
         Call::Recover { group, epoch } => {
@@ -140,12 +156,23 @@ async fn create_plan(service: &RecoveryService, request: &RecoveryRequest, deadl
                 match reply {
                     Reply::Progress(progress) => _ = progresses.insert(node, progress),
                     Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
-                    Reply::Recovered(_) => {}
+                    _ => {}
                 }
             }
         }
         for (node, inventory) in &mut inventories {
             progresses.get(node).inspect(|progress| complete_inventory(inventory, progress));
+        }
+        let mut participants = BTreeMap::new();
+        // The recovered metadata may have missed the raise.
+        let has_stored_plans = service.record_store.get_plan() != StoredPlan::default()
+            || progresses.values().any(|progress| progress.version >= FormatVersion::V4);
+        if has_stored_plans {
+            for (node, reply) in call_all_nodes(service, Call::GetParticipant, deadline).await {
+                if let (Reply::Participant(participant), true) = (reply, inventories.contains_key(&node)) {
+                    participants.insert(node, participant);
+                }
+            }
         }
         // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
         let is_decided = |node: &NodeId| match inventories.contains_key(node) {
@@ -153,133 +180,14 @@ async fn create_plan(service: &RecoveryService, request: &RecoveryRequest, deadl
             false => service.member.multiraft.get_identity().is_peer_unreachable(*node),
         };
         if service.member.runtime.now() < deadline
+            && (!has_stored_plans || participants.len() == inventories.len())
             && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided)
         {
-            return plan_recovery(request, &inventories, &progresses);
+            return plan_recovery(request, &inventories, &progresses, &participants);
         }
         service.member.runtime.clock.sleep_until(deadline.min(service.member.runtime.now() + RETRY_INTERVAL)).await;
     }
     let message = "a running node has not reported its replicas before the timeout; repeat the request, and stop the node \
                    first if it is in `lost_nodes`";
     Err(Error::new(ErrorCode::NoQuorum, message))
-}
-
-/// Plans the recovery and, if `request` accepts data loss, carries it out. Repeating it after a failure is safe.
-pub async fn recover_groups(
-    service: &RecoveryService,
-    request: &RecoveryRequest,
-    deadline: Instant,
-) -> Result<RecoveryReport> {
-    let plan = create_plan(service, request, deadline).await?;
-    if !request.accept_data_loss {
-        let steps = plan.metadata_step.into_iter().chain(plan.shard_steps);
-        return Ok(RecoveryReport {
-            executed: false,
-            groups: steps.map(|(group, _)| group).collect(),
-            skipped: plan.skipped,
-            deleted_collections: plan.deleted_collections,
-        });
-    }
-    let mut groups = Vec::new();
-    execute_plan(service, request, plan, &mut groups, deadline).await.map_err(|error| {
-        let mut message = format!("the recovery is incomplete: {}; repeat the request", error.message);
-        // The report of the repeated request omits these groups.
-        for group in &groups {
-            let (name, index) = (plan::format_group(group), group.last_kept_index);
-            message += &format!("; {name}{}{index}", Error::RECOVERED_GROUP_INFIX);
-        }
-        Error::new(ErrorCode::OutcomeUnknown, message)
-    })
-}
-
-/// Appends each recovered group to `groups`, also if it fails.
-async fn execute_plan(
-    service: &RecoveryService,
-    request: &RecoveryRequest,
-    mut plan: Plan,
-    groups: &mut Vec<GroupRecovery>,
-    deadline: Instant,
-) -> Result<RecoveryReport> {
-    // A recovery applies the uncommitted end of a log, which can add collections and nodes, or retire a shard.
-    while plan.metadata_step.is_some() || !plan.commands.is_empty() || !plan.shard_steps.is_empty() {
-        distribute_record(service, &plan.record, &plan.recording_nodes, deadline).await?;
-        if plan.metadata_step.is_none() {
-            for command in plan.commands {
-                propose_with_retries(service, command, deadline).await?;
-            }
-            join_all(plan.discards.into_iter().map(|(node, call)| call_node(service, node, call, deadline))).await;
-        }
-        let steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
-        let results = join_all(steps.into_iter().map(|step| execute_step(service, step, deadline))).await;
-        groups.extend(results.iter().flatten().flatten().cloned());
-        results.into_iter().try_for_each(|result| result.map(drop))?;
-        plan = create_plan(service, request, deadline).await?;
-    }
-    if !groups.is_empty() || plan.is_unfinished {
-        propose_with_retries(service, Command::FinishRecovery, deadline).await?;
-    }
-    wait_for_epoch_reports(service, groups, deadline.min(service.member.runtime.now() + EPOCH_REPORT_TIMEOUT)).await;
-    let Plan { skipped, deleted_collections, .. } = plan;
-    Ok(RecoveryReport { executed: true, groups: groups.clone(), skipped, deleted_collections })
-}
-
-/// Fails unless all `nodes` have received `record`.
-async fn distribute_record(
-    service: &RecoveryService,
-    record: &RecoveryRecord,
-    nodes: &[NodeId],
-    deadline: Instant,
-) -> Result<()> {
-    let calls = nodes.iter().map(|&node| async move {
-        let reply = call_node(service, node, Call::ExtendRecord(record.clone()), deadline).await;
-        reply.map(drop).ok_or_else(|| Error::new(ErrorCode::NoQuorum, format!("node {node} did not answer")))
-    });
-    join_all(calls).await.into_iter().collect()
-}
-
-/// Waits until the metadata has the new epochs of `groups`. Until then, only their replicas and the records of the running
-/// nodes have them.
-async fn wait_for_epoch_reports(service: &RecoveryService, groups: &[GroupRecovery], deadline: Instant) {
-    while service.member.runtime.now() < deadline {
-        let state = service.member.catalog.get_state();
-        let find_epoch = |group: &GroupRecovery| {
-            let collection = state.collections.get(group.collection.as_ref()?)?;
-            Some(collection.shards.get(group.shard? as usize)?.get_epoch())
-        };
-        if groups.iter().all(|group| find_epoch(group).is_none_or(|epoch| epoch >= group.epoch)) {
-            return;
-        }
-        service.member.wait_for_metadata_change(state.index, deadline).await;
-    }
-}
-
-/// Proposes the idempotent `command` until `deadline`, because this node may not know the recovered leader yet.
-async fn propose_with_retries(service: &RecoveryService, command: Command, deadline: Instant) -> Result<()> {
-    loop {
-        match service.member.propose_command(command.clone(), deadline).await {
-            Err(Error { code: ErrorCode::NoQuorum | ErrorCode::OutcomeUnknown, .. })
-                if service.member.runtime.now() + RETRY_INTERVAL < deadline =>
-            {
-                service.member.runtime.sleep(RETRY_INTERVAL).await
-            }
-            result => return result.map(drop),
-        }
-    }
-}
-
-/// Returns `None` if the replica has turned out to be damaged, or has been created since the plan.
-async fn execute_step(
-    service: &RecoveryService,
-    (group, call): (GroupRecovery, Call),
-    deadline: Instant,
-) -> Result<Option<GroupRecovery>> {
-    let replanning_causes = [ForcedRecoveryError::Damaged, ForcedRecoveryError::ReplicaExists].map(|it| it.to_string());
-    let cause = match call_node(service, group.node, call, deadline).await {
-        Some(Reply::Recovered(Ok(_))) => return Ok(Some(group)),
-        Some(Reply::Recovered(Err(cause))) if replanning_causes.contains(&cause) => return Ok(None),
-        Some(Reply::Recovered(Err(cause))) => cause,
-        _ => "the node did not answer".to_owned(),
-    };
-    let message = format!("{} was not recovered on node {}: {cause}", plan::format_group(&group), group.node);
-    Err(Error::new(ErrorCode::OutcomeUnknown, message))
 }

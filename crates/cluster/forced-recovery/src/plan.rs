@@ -5,33 +5,48 @@ use std::collections::{BTreeMap, BTreeSet};
 use raftsearch_context::create_descriptor;
 use raftsearch_metadata::{ClusterState, Collection, Command, ReindexCommand, ShardPlacement};
 use raftsearch_model::{
-    Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryRequest, Result, ShardId, get_epoch,
+    Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, Result,
+    ShardId, get_epoch,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, GroupMember};
-use raftsearch_protocol::recovery::ReplicaProgress;
+use raftsearch_protocol::recovery::{Participant, ReplicaProgress, StoredPlan};
 
+use super::continuation::{continue_stored_plan, find_current_epoch, is_leaving};
 use super::generations::{find_successor, has_lost_replacement, list_unknown_generations};
 use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
 
-/// Each step is an affected group, with the call that recovers it on its `node`.
+/// The recovery of one group.
+pub(crate) struct Step {
+    pub group: GroupId,
+    pub description: GroupRecovery,
+    /// The call to the node of `description`.
+    pub call: Call,
+}
+
 #[derive(Default)]
-pub(super) struct Plan {
-    pub metadata_step: Option<(GroupRecovery, Call)>,
+pub(crate) struct Plan {
+    pub metadata_step: Option<Step>,
     /// The changes of the recovered metadata that `shard_steps` presume.
     pub commands: Vec<Command>,
     /// The calls that give up the replicas in whose place `shard_steps` create empty ones.
     pub discards: Vec<(NodeId, Call)>,
-    pub shard_steps: Vec<(GroupRecovery, Call)>,
-    /// See [`raftsearch_model::RecoveryReport::skipped`].
-    pub skipped: Vec<String>,
-    /// See [`raftsearch_model::RecoveryReport::deleted_collections`].
-    pub deleted_collections: Vec<String>,
+    pub shard_steps: Vec<Step>,
+    /// Its `groups` are those whose steps have run.
+    pub report: RecoveryReport,
     /// Whether the metadata group has been recovered, but has not applied `FinishRecovery`.
     pub is_unfinished: bool,
     /// What `recording_nodes` must have before `metadata_step` or, without one, before `shard_steps`.
     pub record: RecoveryRecord,
+    /// What they must have with it, from version 4 on.
+    pub stored_plan: Option<StoredPlan>,
     /// The running nodes that support version 3.
     pub recording_nodes: Vec<NodeId>,
+}
+
+impl Plan {
+    pub fn iter_steps(&self) -> impl Iterator<Item = &Step> {
+        self.metadata_step.iter().chain(&self.shard_steps)
+    }
 }
 
 struct Planner<'a> {
@@ -53,6 +68,7 @@ pub(super) fn plan_recovery(
     request: &RecoveryRequest,
     inventories: &BTreeMap<NodeId, Inventory>,
     progresses: &BTreeMap<NodeId, Progress>,
+    participants: &BTreeMap<NodeId, Participant>,
 ) -> Result<Plan> {
     let lineages = progresses.values().flat_map(|progress| progress.lineages.values());
     let mut replaced_ids = BTreeSet::from_iter(lineages.flat_map(|it| &it.ancestors).map(|ancestor| ancestor.id));
@@ -87,22 +103,24 @@ pub(super) fn plan_recovery(
     let is_replaced = |state: &ClusterState, collection: &Collection| {
         get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
     };
-    let mut restored_state = ClusterState::clone(state);
     for source in state.collections.values().filter(|it| is_replaced(state, it)) {
         if let Some(target) = find_successor(state, source, inventories, progresses, &replaced_ids) {
-            // Only a generation of version 3 has a name, so every node was prepared for a raise that `state` may have missed.
-            let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
-            for command in [
-                Command::RaiseVersion { version: FormatVersion::V3, prepared_nodes },
-                Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target }),
-            ] {
-                restored_state.apply_command(state.index, command.clone())?;
-                plan.commands.push(command);
-            }
+            plan.commands.push(Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target }));
         }
     }
+    // There are participants from version 4 on, and only a generation of version 3 has a name. So every node was prepared
+    // for a raise that `state` may have missed.
+    let version = if participants.is_empty() { FormatVersion::V3 } else { FormatVersion::V4 };
+    if state.version < version && !(participants.is_empty() && plan.commands.is_empty()) {
+        let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
+        plan.commands.insert(0, Command::RaiseVersion { version, prepared_nodes });
+    }
+    let mut restored_state = ClusterState::clone(state);
+    for command in &plan.commands {
+        restored_state.apply_command(state.index, command.clone())?;
+    }
     if plan.metadata_step.is_some() || is_unfinished {
-        plan.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
+        plan.report.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
     }
     let planner = Planner { state: &restored_state, ..planner };
     for collection in restored_state.collections.values() {
@@ -110,25 +128,26 @@ pub(super) fn plan_recovery(
         for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
             match planner.plan_group(group, Some((collection, shard, placement)), excludes_dropped) {
                 Ok(step) => plan.shard_steps.extend(step),
-                Err(error) => plan.skipped.push(error.message),
+                Err(error) => plan.report.skipped.push(error.message),
             }
         }
     }
     replaced_ids.retain(|&id| restored_state.find_generation(id).is_none());
     plan.record.replaced_ids = replaced_ids;
-    for (step, call) in plan.metadata_step.as_ref().map_or(plan.shard_steps.as_slice(), std::slice::from_ref) {
-        if let Call::Recover { group, epoch } | Call::Recreate { group, epoch, .. } = *call {
-            plan.record.reserve_epoch((step.node, inventories[&step.node].disk), group, epoch);
-        }
+    for step in plan.metadata_step.as_ref().map_or(plan.shard_steps.as_slice(), std::slice::from_ref) {
+        let GroupRecovery { node, epoch, .. } = step.description;
+        plan.record.reserve_epoch((node, inventories[&node].disk), step.group, epoch);
     }
-    for (step, call) in &mut plan.shard_steps {
-        if let Call::Recreate { group, .. } = *call
-            && let Some(replica) = inventories[&step.node].replicas.get(&group)
-        {
-            plan.discards.push((step.node, Call::Discard(group, replica.replica)));
+    for Step { group, description: GroupRecovery { node, .. }, call } in &mut plan.shard_steps {
+        if let (Call::Recreate { .. }, Some(replica)) = (&call, inventories[node].replicas.get(group)) {
+            plan.discards.push((*node, Call::Discard(*group, replica.replica)));
         }
         preserve_retirement(&restored_state, call);
     }
+    let readmissions =
+        participants.iter().filter_map(|(&node, it)| planner.plan_readmission(node, it, &plan.shard_steps));
+    plan.commands.extend(readmissions);
+    continue_stored_plan(&mut plan, &restored_state, inventories, participants);
     Ok(plan)
 }
 
@@ -158,16 +177,35 @@ impl Planner<'_> {
             && self.progresses.get(&node).is_none_or(|progress| !progress.destroyed_groups.contains(&group))
     }
 
-    /// Returns the last epoch of `group` that a lost disk may have begun, or 0. The other disks report their replicas.
-    fn find_lost_epoch(&self, group: GroupId) -> u64 {
+    /// Returns the epoch that `group` begins on `node`. It is above those that an earlier attempt has reserved for other
+    /// disks, which may have begun theirs before they were lost, or may be about to.
+    fn compute_next_epoch(&self, group: GroupId, node: NodeId) -> u64 {
         let reservations = self.progresses.values().flat_map(|progress| &progress.record.reserved_epochs);
-        let lost_reservations = reservations.filter(|&(&(node, disk), _)| !self.has_disk(node, disk));
-        lost_reservations.filter_map(|(_, epochs)| epochs.get(&group).copied()).max().unwrap_or(0)
+        let other_reservations =
+            reservations.filter(|&(&(owner, disk), _)| owner != node || !self.has_disk(node, disk));
+        let reserved_epochs = other_reservations.filter_map(|(_, epochs)| epochs.get(&group).copied());
+        reserved_epochs.fold(find_current_epoch(group, self.state, self.inventories), u64::max) + 1
     }
 
-    /// Returns whether `node` is being drained, or has been removed.
-    fn is_leaving(&self, node: NodeId) -> bool {
-        self.state.nodes.get(&node).is_none_or(|record| record.is_draining)
+    /// Returns the command that makes `node` a draining member again, if it has been removed although a recovery keeps, or
+    /// has kept, a shard on it. The drain then moves that shard like any other.
+    fn plan_readmission(&self, node: NodeId, participant: &Participant, shard_steps: &[Step]) -> Option<Command> {
+        let Inventory { disk, replicas, .. } = &self.inventories[&node];
+        let is_kept = |(&group, replica): (&GroupId, &ReplicaInventory)| {
+            replica.configuration.is_voter(replica.replica)
+                && self
+                    .state
+                    .find_placement(group)
+                    .is_some_and(|it| it.configuration_index <= replica.configuration.index)
+        };
+        let is_removed = !self.state.nodes.contains_key(&node) && self.state.removed_nodes.get(&node) == Some(disk);
+        (is_removed && (shard_steps.iter().any(|step| step.description.node == node) || replicas.iter().any(is_kept)))
+            .then(|| Command::ReadmitNode {
+                node,
+                address: participant.address.clone(),
+                zone: participant.zone.clone(),
+                disk: *disk,
+            })
     }
 
     fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
@@ -215,22 +253,19 @@ impl Planner<'_> {
         group: GroupId,
         shard: Option<(&Collection, ShardId, &ShardPlacement)>,
         excludes_dropped: bool,
-    ) -> Result<Option<(GroupRecovery, Call)>> {
+    ) -> Result<Option<Step>> {
         let mut replicas: Vec<(NodeId, &ReplicaInventory)> = self
             .inventories
             .iter()
             .filter_map(|(&node, inventory)| Some((node, inventory.replicas.get(&group)?)))
             .collect();
-        let known_indexes = replicas.iter().map(|(_, replica)| replica.last_index);
-        let known_indexes = known_indexes.chain(shard.map(|(_, _, placement)| placement.configuration_index));
-        let epoch = get_epoch(known_indexes.max().unwrap_or(0)).max(self.find_lost_epoch(group)) + 1;
         let describe = |cause, node, last_kept_index| GroupRecovery {
             collection: shard.map(|(collection, ..)| self.state.get_key(collection).to_owned()),
             shard: shard.map(|(_, shard, _)| shard),
             cause,
             node,
             last_kept_index,
-            epoch,
+            epoch: self.compute_next_epoch(group, node),
         };
 
         let has_replicas = !replicas.is_empty();
@@ -267,10 +302,13 @@ impl Planner<'_> {
                 });
             let nodes = placement.target.voters.iter().chain(self.inventories.keys());
             let nodes = nodes.filter(|&&node| self.can_create_replica(node, group));
-            let node = nodes.min_by_key(|&&node| self.is_leaving(node)).filter(|_| !is_being_created);
+            let node = nodes.min_by_key(|&&node| is_leaving(self.state, node)).filter(|_| !is_being_created);
             let descriptor = create_descriptor(self.state, collection, shard);
-            let call = Call::Recreate { group, epoch, descriptor, target: placement.target.clone() };
-            return Ok(node.map(|&node| (describe(RecoveryCause::AllReplicasLost, node, 0), call)));
+            return Ok(node.map(|&node| {
+                let description = describe(RecoveryCause::AllReplicasLost, node, 0);
+                let (epoch, target) = (description.epoch, placement.target.clone());
+                Step { group, description, call: Call::Recreate { group, epoch, descriptor, target } }
+            }));
         };
 
         let is_halted = |(_, replica): &(NodeId, &ReplicaInventory)| {
@@ -308,7 +346,7 @@ impl Planner<'_> {
                 get_epoch(replica.last_index),
                 replica.last_term,
                 replica.last_index,
-                !self.is_leaving(*node),
+                !is_leaving(self.state, *node),
             )
         });
         let Some(&(node, replica)) = source.filter(|_| has_usable_replica) else {
@@ -329,9 +367,7 @@ impl Planner<'_> {
                 "every remaining replica of {name} {problem}, on the nodes {nodes:?}; {remedy}"
             )));
         };
-        Ok(Some((
-            describe(cause, node, self.find_last_kept_index(group, node, replica)),
-            Call::Recover { group, epoch },
-        )))
+        let description = describe(cause, node, self.find_last_kept_index(group, node, replica));
+        Ok(Some(Step { group, call: Call::Recover { group, epoch: description.epoch }, description }))
     }
 }

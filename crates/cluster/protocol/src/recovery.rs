@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, Lineage, LogIndex, NodeId};
+use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, GroupRecovery, Lineage, LogIndex, NodeId};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,50 @@ impl RecoveryRecord {
     }
 }
 
+/// The plan of the latest recovery, which spans all of its attempts. Every running node stores it before any step runs.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoredPlan {
+    /// The count of recoveries that have finished before this one.
+    pub number: u64,
+    /// Whether an attempt has run every step.
+    pub is_finished: bool,
+    /// The steps, by their group and the epoch that they end. One has run if its group has a later epoch.
+    pub steps: BTreeMap<(GroupId, u64), GroupRecovery>,
+    /// See [`raftsearch_model::RecoveryReport::deleted_collections`].
+    pub deleted_collections: BTreeSet<String>,
+    /// The draining or removed nodes that have a step, and so must not exit before the plan is finished.
+    pub leaving_nodes: BTreeSet<NodeId>,
+}
+
+impl StoredPlan {
+    /// Adds the content of `other` if it has the same number. Otherwise keeps the later plan.
+    pub fn merge(&mut self, other: &Self) {
+        if other.number > self.number {
+            self.clone_from(other);
+        } else if other.number == self.number {
+            self.is_finished |= other.is_finished;
+            self.deleted_collections.extend(other.deleted_collections.iter().cloned());
+            self.leaving_nodes.extend(&other.leaving_nodes);
+            for (key, step) in &other.steps {
+                if self.steps.get(key).is_none_or(|own| own.epoch <= step.epoch) {
+                    self.steps.insert(*key, step.clone());
+                }
+            }
+        }
+    }
+}
+
+/// What version 4 adds to an [`Inventory`].
+#[derive(Serialize, Deserialize)]
+pub struct Participant {
+    /// The address that peers dial.
+    pub address: String,
+    /// The node's zone.
+    pub zone: Option<String>,
+    /// What the node has received in [`Call::StorePlan`].
+    pub plan: StoredPlan,
+}
+
 /// What version 3 adds to an [`Inventory`].
 #[derive(Serialize, Deserialize)]
 pub struct Progress {
@@ -141,6 +185,10 @@ pub enum Call {
     },
     /// Adds to the node's [`Progress::record`].
     ExtendRecord(RecoveryRecord),
+    /// Returns a [`Participant`]. It needs version 4.
+    GetParticipant,
+    /// Like [`Call::ExtendRecord`], and adds to the node's [`Participant::plan`]. It needs version 4.
+    StorePlan(RecoveryRecord, StoredPlan),
 }
 
 /// The response to a [`Call`].
@@ -152,4 +200,6 @@ pub enum Reply {
     Recovered(Result<LogIndex, String>),
     /// The response to [`Call::GetProgress`].
     Progress(Progress),
+    /// The response to [`Call::GetParticipant`].
+    Participant(Participant),
 }

@@ -6,6 +6,8 @@ use raftsearch_model::{GroupRecovery, NodeId, RecoveryCause, RecoveryReport, Rec
 use crate::connection::{ConnectionArguments, INTERACTIVE_RETRY_TIMEOUT};
 use crate::output::{format_table, print_line};
 
+const HEADER: [&str; 6] = ["COLLECTION", "SHARD", "CAUSE", "KEPT ON NODE", "MAY BE LOST", "NEW EPOCH"];
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The nodes whose disks never return, separated by commas. Every other node must be running.
@@ -34,6 +36,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             result => break result?,
         }
     };
+    if !report.previous_groups.is_empty() {
+        let table = format_table(HEADER, report.previous_groups.iter().map(format_row));
+        print_line(format_args!("The previous recovery has finished, and recovered these groups:\n{table}\n"))?;
+    }
+    for name in &report.previous_deleted_collections {
+        print_line(format_args!("The previous recovery deleted the collection {name}."))?;
+    }
     for name in &report.deleted_collections {
         print_line(format_args!("The recovery deletes the collection {name}, which the kept metadata does not know."))?;
     }
@@ -47,8 +56,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn print_groups(report: &RecoveryReport) -> Result<()> {
-    let header = ["COLLECTION", "SHARD", "CAUSE", "KEPT ON NODE", "MAY BE LOST", "NEW EPOCH"];
-    print_line(format_table(header, report.groups.iter().map(format_row)))?;
+    print_line(format_table(HEADER, report.groups.iter().map(format_row)))?;
+    if report.groups.iter().any(|group| group.collection.is_none()) {
+        print_line(
+            "\nThe kept metadata may lack revocations of API keys. After the recovery, list them with the admin key \
+             (GET /v1/keys), and confirm each that is `unconfirmed` and still valid (POST /v1/keys/ID/confirm).",
+        )?;
+    }
     let conclusion = if report.executed {
         "These groups are recovered, and their earlier tokens are invalid. Each has one replica until it is copied again."
     } else {

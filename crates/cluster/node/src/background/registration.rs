@@ -26,8 +26,10 @@ pub(super) async fn maintain_registration(member: &Member) {
     let mut must_register = true;
     loop {
         if must_register {
+            // A recovery can readmit the node after the answer, and finish before that arrives.
+            let was_needed = is_needed_by_recovery(member);
             match register_node(member).await {
-                Some(Outcome::NodeRemoved) if !has_recovered_group(member) => break,
+                Some(Outcome::NodeRemoved) if !was_needed && !is_needed_by_recovery(member) => break,
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
@@ -44,6 +46,10 @@ pub(super) async fn maintain_registration(member: &Member) {
     if let Err(error) = crate::removal_marker::write_marker(&member.runtime, &member.config).await {
         tracing::warn!("cannot record in the data directory that the node has left: {error}");
     }
+}
+
+fn is_needed_by_recovery(member: &Member) -> bool {
+    member.recovery.is_node_needed() || has_recovered_group(member)
 }
 
 /// Returns whether this node still votes in the metadata group, or leads a shard, after it has applied its own removal.

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::lifecycle::remove_directories;
 use super::{Command, Driver};
-use crate::group::{Context, QUIESCENT_TICK_INTERVAL};
+use crate::group::{Context, QUIESCENT_TICK_INTERVAL, is_superseded_by};
 use crate::shared::Shared;
 use crate::snapshot::{Fetch, Fetcher, LocalFiles, Snapshot};
 use crate::wire::SnapshotAdvice;

@@ -30,7 +30,7 @@ pub(crate) use self::lifecycle::remove_directories;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub use self::problems::NodeProblems;
-use crate::group::{is_superseded_by, Action, Context, Group, GroupMetrics};
+use crate::group::{Action, Context, Group, GroupMetrics, is_superseded_by};
 use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
 use crate::shared::{Registry, Shared};

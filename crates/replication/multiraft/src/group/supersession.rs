@@ -34,8 +34,8 @@ impl Group {
         // A learner is promoted only once it has caught up.
         let target_voters = &self.get_target().voters;
         let copy_count = self.configuration.voters.iter().filter(|voter| target_voters.contains(&voter.node)).count();
-        let is_removable =
-            2 * copy_count > target_voters.len() || context.peers.get_identity().get_cluster_version() < FormatVersion::V4;
+        let is_removable = 2 * copy_count > target_voters.len()
+            || context.peers.get_identity().get_cluster_version() < FormatVersion::V4;
         let body = if is_removable { Body::Removed } else { Body::Halt };
         context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, body));
     }
