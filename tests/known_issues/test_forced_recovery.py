@@ -1,8 +1,5 @@
 """Open bugs of `recover`."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
 
 from support.cluster import Cluster
@@ -20,47 +17,3 @@ def test_revocation_returns_after_a_recovery_and_joins():
             cluster.join_node(node)
         cluster.wait_until_ready()
         assert cluster.send(1, "DELETE", f"/v1/keys/{key['id']}", timeout=10).status == 200
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a removed leader promotes no learner")
-def test_members_take_over_the_shards_that_a_recovery_keeps_on_a_removed_node():
-    with Cluster(4) as cluster:
-        cluster.create_collection(shards=4)
-        cluster.wait_until_green()
-        cluster.send_checked(1, "DELETE", "/v1/cluster/nodes/4")
-        # The crash races with the deletion of node 4's replicas, so this polls without a delay.
-        wait_until(lambda: any(len(cluster.read_json("/v1/cluster", 2).get("nodes", [])) == 3 for _ in range(10_000)))
-        for node in (4, 1, 2, 3):
-            cluster.stop_node(node)
-        for node in (1, 4):
-            cluster.start_node(node)
-
-        def recover_groups():
-            source_node = 1 if cluster.get_exit_codes() else 4
-            request = {"lost_nodes": [2, 3], "source_node": source_node, "accept_data_loss": True}
-            return cluster.send(1, "POST", "/v1/cluster/recovery", request).status == 200
-
-        assert poll_until(recover_groups, 60)
-        for node in (2, 3):
-            cluster.erase_directory(node)
-            cluster.join_node(node)
-        assert poll_until(lambda: cluster.get_health().get("status") == "green", 15), cluster.get_health()
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a replica is deleted before its replacement arrives")
-@pytest.mark.parametrize("delay_ms", [20, 40, 60])
-def test_metadata_is_recoverable_if_its_survivor_is_lost_during_a_recovery(delay_ms):
-    with Cluster(4) as cluster, ThreadPoolExecutor() as executor:
-        cluster.wait_until_green()
-        for node in (2, 3):
-            cluster.stop_node(node)
-        path, request = "/v1/cluster/recovery", {"lost_nodes": [2, 3], "source_node": 4}
-        wait_until(lambda: cluster.send(4, "POST", path, request).status == 200)
-        executor.submit(cluster.send, 4, "POST", path, {**request, "accept_data_loss": True})
-        # The loss races with the transfer of a snapshot to node 1, so this polls without a delay.
-        poll_until(lambda: any("this replica the only voter" in cluster.read_log(4) for _ in range(100_000)), 30)
-        time.sleep(delay_ms / 1000)
-        cluster.stop_node(4)
-        request = {"lost_nodes": [2, 3, 4]}
-        poll_until(lambda: cluster.send(1, "POST", path, request).status == 200, 3)
-        assert not cluster.send(1, "POST", path, request).error

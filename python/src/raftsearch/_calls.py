@@ -65,6 +65,10 @@ def _format_alias_path(alias: str) -> str:
     return f"/v1/aliases/{escape_segment('alias', alias)}"
 
 
+def _format_key_path(key_id: str) -> str:
+    return f"/v1/keys/{escape_segment('key_id', key_id)}"
+
+
 def _format_tenant(tenant: Identifier | None) -> str | None:
     return None if tenant is None else format_identifier("tenant", tenant)
 
@@ -219,6 +223,18 @@ class ClusterCalls:
     def _remove_alias(self, alias: str) -> Call[None]:
         """Remove an alias. Its collection stays."""
         yield from self._delete_resource("alias", _format_alias_path(alias))
+
+    def _list_keys(self) -> Call[list[Json]]:
+        """Return all API keys, without their secrets. One that needs a confirmation has `unconfirmed`."""
+        return list((yield from self._send("GET", "/v1/keys"))["keys"])
+
+    def _confirm_key(self, key_id: str) -> Call[None]:
+        """Let an API key work again that a forced recovery or an upgrade has left unconfirmed."""
+        yield from self._send("POST", f"{_format_key_path(key_id)}/confirm")
+
+    def _revoke_key(self, key_id: str) -> Call[None]:
+        """Revoke an API key, and return once no node accepts it."""
+        yield from self._send("DELETE", _format_key_path(key_id))
 
     def _get_nodes(self) -> Call[list[Json]]:
         """Return the id, zone and state of each node."""

@@ -151,6 +151,9 @@ class Client(_ClientBase):
     set_alias = _make_blocking(ClusterCalls._set_alias)
     list_aliases = _make_blocking(ClusterCalls._list_aliases)
     remove_alias = _make_blocking(ClusterCalls._remove_alias)
+    list_keys = _make_blocking(ClusterCalls._list_keys)
+    confirm_key = _make_blocking(ClusterCalls._confirm_key)
+    revoke_key = _make_blocking(ClusterCalls._revoke_key)
 
     def close(self) -> None:
         """Close all connections."""
@@ -210,6 +213,9 @@ class AsyncClient(_ClientBase):
     set_alias = _make_async(ClusterCalls._set_alias)
     list_aliases = _make_async(ClusterCalls._list_aliases)
     remove_alias = _make_async(ClusterCalls._remove_alias)
+    list_keys = _make_async(ClusterCalls._list_keys)
+    confirm_key = _make_async(ClusterCalls._confirm_key)
+    revoke_key = _make_async(ClusterCalls._revoke_key)
 
     async def aclose(self) -> None:
         """Close all connections."""

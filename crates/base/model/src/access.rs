@@ -129,3 +129,22 @@ pub struct ApiKey {
     /// What the key allows.
     pub grant: Grant,
 }
+
+/// Why the cluster cannot prove what a stored key allows. It refuses the key until an administrator confirms it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum UnconfirmedCause {
+    /// A forced recovery of the metadata may have lost the key's revocation.
+    ForcedRecovery,
+    /// The key may be from cluster version 1, at which its filter matched other documents.
+    AmbiguousFilter,
+}
+
+impl fmt::Display for UnconfirmedCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::ForcedRecovery => "a forced recovery of the metadata may have lost its revocation",
+            Self::AmbiguousFilter => "an upgrade from cluster version 1 may have widened its `filter`",
+        })
+    }
+}

@@ -48,6 +48,22 @@ impl Filter {
         let Self::And(filters) = self else { return None };
         filters.first().filter(|filter| matches!(filter, Self::Restriction(_)))
     }
+
+    /// Returns whether the rules of versions 1 and 2 can select different documents. They differ on null, on timestamps, and
+    /// on whether a stored timestamp is in a range of strings.
+    pub fn has_changed_in_version_2(&self) -> bool {
+        match self {
+            Self::And(filters) | Self::Or(filters) => filters.iter().any(Self::has_changed_in_version_2),
+            Self::Not(filter) | Self::Restriction(filter) => filter.has_changed_in_version_2(),
+            Self::Id(_) | Self::ElementMatch { .. } | Self::Versioned(..) => false,
+            Self::Condition { predicate, .. } => predicate.get_operands().iter().any(|operand| match operand {
+                Scalar::String(text) => {
+                    !matches!(predicate, Predicate::In(_)) || crate::Timestamp::parse(text).is_some()
+                }
+                _ => *operand == Scalar::Null,
+            }),
+        }
+    }
 }
 
 /// A test of one metadata value. Values of different types never compare.

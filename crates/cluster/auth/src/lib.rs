@@ -129,7 +129,7 @@ impl KeyLease {
         let is_current = is_synced || {
             let state = self.member.catalog.get_state();
             let votes = self.collect_votes(&state).await;
-            let own_index = self.member.catalog.get_state().last_revocation_index;
+            let own_index = self.member.catalog.get_state().get_revocation_index();
             let is_valid =
                 |vote: &&LeaseVote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
             votes.values().all(|vote| vote.revocation_index <= own_index)
@@ -143,7 +143,7 @@ impl KeyLease {
 
     /// Returns once no node accepts a key whose revocation this node has applied.
     pub async fn wait_until_revocations_hold(&self, deadline: Instant) -> Result<()> {
-        let own_index = self.member.catalog.get_state().last_revocation_index;
+        let own_index = self.member.catalog.get_state().get_revocation_index();
         let (has_recent_departure, mut lease_end) = (self.observe_departures(), None);
         while self.held_index.load(Ordering::Acquire) < own_index {
             let state = self.member.catalog.get_state();
@@ -191,7 +191,7 @@ impl KeyLease {
         let is_voter = self.is_voter.load(Ordering::Acquire);
         let state = self.member.catalog.get_state();
         LeaseVote {
-            revocation_index: state.last_revocation_index,
+            revocation_index: state.get_revocation_index(),
             membership_version: state.metadata_target.version,
             is_voter,
         }

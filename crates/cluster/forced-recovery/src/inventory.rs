@@ -51,6 +51,7 @@ pub(super) async fn create_inventory(service: &RecoveryService) -> Inventory {
     let state = ClusterState {
         api_keys: Arc::default(),
         grant_extensions: Arc::default(),
+        key_confirmations: Arc::default(),
         synonyms: Default::default(),
         requests: Default::default(),
         ..ClusterState::clone(&*load_replayed_state(service).await)

@@ -78,7 +78,7 @@ pub(super) fn plan_recovery(
     if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
         return Err(Error::invalid_request(format!("`source_node` is {node}, which is not a running node")));
     }
-    let is_unfinished = get_epoch(state.next_group) < get_epoch(state.index);
+    let is_unfinished = state.get_finished_epoch() < get_epoch(state.index);
     // The metadata that this request has kept may lack a lost node, and a recovered group can complete its drain.
     let is_known = |node: &NodeId| state.nodes.contains_key(node) || state.removed_nodes.contains_key(node);
     if let Some(node) = request.lost_nodes.iter().find(|node| !is_unfinished && !is_known(node)) {
@@ -279,7 +279,11 @@ impl Planner<'_> {
         // A removed replica can be of any age, so only the operator may choose it for lack of a member.
         let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
             let is_removed = shard.is_some_and(|(.., placement)| {
-                replica.configuration.index < placement.configuration_index && !placement.current_nodes.contains(&node)
+                let awaits_new_epoch =
+                    get_epoch(replica.last_index) < placement.get_epoch() && placement.target.voters.contains(&node);
+                replica.configuration.index < placement.configuration_index
+                    && !placement.current_nodes.contains(&node)
+                    && !awaits_new_epoch
             });
             replica.is_damaged || (is_removed && self.request.source_node != Some(node))
         };

@@ -16,6 +16,7 @@ impl ClusterState {
             }
             Command::Request(request) => return self.apply_request(index, *request),
             Command::DrainNode(node) => self.drain_node(node)?,
+            Command::ReadmitNode { node, address, zone, disk } => self.readmit_node(node, address, zone, disk),
             Command::RemoveNode(node) => self.remove_node(node),
             Command::CreateCollection { collection, base_index } => {
                 return Ok(self.create_collection(collection, base_index, index));
@@ -43,12 +44,13 @@ impl ClusterState {
             Command::UpdateSettings { collection, update, base_index } => {
                 return self.update_settings(collection, &update, base_index, index);
             }
-            Command::CreateKey { key, base_index } => return self.create_key(*key, base_index),
+            Command::CreateKey { key, base_index } => return self.create_key(*key, base_index, index),
             Command::CreateExtendedKey { mut key, extension, base_index } => {
                 key.grant.extension = extension;
-                return self.create_key(*key, base_index);
+                return self.create_key(*key, base_index, index);
             }
             Command::SetSynonyms(change) => return self.set_synonyms(change, index),
+            Command::ConfirmKey(id) => self.confirm_key(&id, index),
             Command::RevokeKey(id) => self.revoke_key(&id, index),
             Command::ReportConfigurations(reports) => {
                 reports.into_iter().for_each(|report| self.record_report(report));
@@ -103,6 +105,14 @@ impl ClusterState {
             (record.address, record.zone, record.disk, record.is_registered) = (address, zone, disk, true);
         });
         Outcome::Done
+    }
+
+    fn readmit_node(&mut self, node: NodeId, address: String, zone: Option<String>, disk: DiskId) {
+        if !self.nodes.contains_key(&node) && self.removed_nodes.get(&node) == Some(&disk) {
+            self.removed_nodes.remove(&node);
+            self.register_node(node, address, zone, disk);
+            self.nodes.entry(node).and_modify(|record| record.is_draining = true);
+        }
     }
 
     fn record_member_list(&mut self) {
@@ -196,6 +206,7 @@ impl ClusterState {
         }
         if self.version < FormatVersion::V4 && version >= FormatVersion::V4 {
             self.first_version_4_group = self.next_group;
+            self.initialize_key_confirmations();
         }
         self.version = version;
         Outcome::Done

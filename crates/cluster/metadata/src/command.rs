@@ -152,6 +152,19 @@ pub enum Command {
     ExpireRecords(LogIndex),
     /// Begins, publishes or cancels a restore job. It needs version 4.
     Restore(crate::RestoreCommand),
+    /// Lets the unconfirmed API key with this id work again. It needs version 4.
+    ConfirmKey(String),
+    /// Makes a removed node a draining member again, because a forced recovery keeps a shard on it. It needs version 4.
+    ReadmitNode {
+        /// The node.
+        node: NodeId,
+        /// The address that peers dial.
+        address: String,
+        /// The node's zone.
+        zone: Option<String>,
+        /// The disk with which the node was removed.
+        disk: DiskId,
+    },
 }
 
 /// The output of a command that was not an error.
@@ -189,6 +202,7 @@ impl Command {
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
             Self::Restore(_) => FormatVersion::V4,
+            Self::ConfirmKey(_) | Self::ReadmitNode { .. } => FormatVersion::V4,
             _ => FormatVersion::V1,
         }
     }

@@ -9,7 +9,7 @@ use crate::{ClusterState, Outcome};
 
 impl ClusterState {
     /// Stores `key`. A proposal from before the last revocation is outdated: it might bring a revoked key back.
-    pub(crate) fn create_key(&mut self, key: ApiKey, base_index: LogIndex) -> Result<Outcome> {
+    pub(crate) fn create_key(&mut self, key: ApiKey, base_index: LogIndex, index: LogIndex) -> Result<Outcome> {
         if self.api_keys.contains_key(&key.id) {
             return Ok(Outcome::Done);
         }
@@ -20,7 +20,9 @@ impl ClusterState {
         if key.grant.extension.find_used_field().is_some() {
             Arc::make_mut(&mut self.grant_extensions).insert(key.id.clone(), key.grant.extension.clone());
         }
-        Arc::make_mut(&mut self.api_keys).insert(key.id.clone(), Arc::new(key));
+        let id = key.id.clone();
+        Arc::make_mut(&mut self.api_keys).insert(id.clone(), Arc::new(key));
+        self.confirm_key(&id, index);
         Ok(Outcome::Done)
     }
 
@@ -28,6 +30,7 @@ impl ClusterState {
         if Arc::make_mut(&mut self.api_keys).remove(id).is_some() {
             Arc::make_mut(&mut self.grant_extensions).remove(id);
             Arc::make_mut(&mut self.earlier_key_versions).remove(id);
+            self.remove_key_confirmation(id);
             self.last_revocation_index = index;
         }
     }

@@ -17,6 +17,7 @@ mod checkpoint;
 mod command;
 mod creation;
 mod job;
+mod key_confirmation;
 mod keys;
 pub mod legacy;
 mod placement;

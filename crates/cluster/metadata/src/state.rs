@@ -162,6 +162,8 @@ pub struct ClusterState {
     pub alias_moves: BTreeMap<String, Vec<(LogIndex, String)>>,
     /// By the key's id, each [`raftsearch_model::Grant::earlier_version`].
     pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,
+    /// Which API keys have a proven grant.
+    pub key_confirmations: Arc<crate::key_confirmation::KeyConfirmations>,
     /// The earlier lists of members by which a majority that has missed their change may still renew its key leases.
     pub earlier_member_lists: Vec<Vec<NodeId>>,
     /// The entries of [`ClusterState::removed_nodes`] that a later removal of the same node has replaced.
@@ -218,6 +220,11 @@ impl ClusterState {
     /// Returns the placement of the shard whose group is `group`.
     pub fn find_placement(&self, group: GroupId) -> Option<&ShardPlacement> {
         self.collections.values().find_map(|collection| Some(&collection.shards[collection.get_shard_index(group)?]))
+    }
+
+    /// Returns the epoch of the last forced recovery of this group that has finished, or 0.
+    pub fn get_finished_epoch(&self) -> u64 {
+        get_epoch(self.next_group)
     }
 
     /// Returns whether `group` belonged to a collection that is gone.

@@ -8,7 +8,8 @@ use std::time::Duration;
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use raftsearch_model::json::{
-    self, AliasJson, AliasListJson, ClusterJson, CollectionJson, CollectionListJson, ShardListJson, SuccessJson,
+    self, AliasJson, AliasListJson, ClusterJson, CollectionJson, CollectionListJson, KeyJson, KeyListJson,
+    ShardListJson, SuccessJson,
 };
 use raftsearch_model::{
     CollectionInfo, CollectionRequest, CollectionSettings, NodeId, NodeStatus, RecoveryReport, RecoveryRequest,
@@ -194,6 +195,21 @@ impl Client {
     /// Removes an alias. Its collection stays.
     pub async fn remove_alias(&self, alias: &str) -> Result<()> {
         self.delete(format!("/v1/aliases/{}", escape(alias))).await
+    }
+
+    /// Returns all API keys, without their secrets.
+    pub async fn list_keys(&self) -> Result<Vec<KeyJson>> {
+        Ok(self.get::<KeyListJson>("/v1/keys".to_owned()).await?.keys)
+    }
+
+    /// Lets an [unconfirmed](KeyJson::unconfirmed) API key work again.
+    pub async fn confirm_key(&self, id: &str) -> Result<()> {
+        self.call::<SuccessJson>(Method::POST, format!("/v1/keys/{}/confirm", escape(id)), Vec::new()).await.map(drop)
+    }
+
+    /// Revokes an API key, and returns once no node accepts it.
+    pub async fn revoke_key(&self, id: &str) -> Result<()> {
+        self.delete(format!("/v1/keys/{}", escape(id))).await
     }
 
     /// Returns the members of the cluster.

@@ -69,7 +69,7 @@ pub(crate) async fn authenticate_header(headers: &HeaderMap, state: &ServerState
         Some(id) => state.node.find_key(id).await?,
         None => None,
     };
-    check_key(key.filter(|key| key.secret_hash == secret_hash)).map(Caller::Key)
+    check_key(key.filter(|key| key.secret_hash == secret_hash), state).map(Caller::Key)
 }
 
 fn is_admin_key(secret_hash: &[u8; 32], state: &ServerState) -> bool {
@@ -92,10 +92,10 @@ fn find_key_id(secret: &str) -> Option<&str> {
     Some(secret.strip_prefix(SECRET_PREFIX)?.split_once('_')?.0)
 }
 
-fn check_key(key: Option<Arc<ApiKey>>) -> Result<Arc<ApiKey>> {
+fn check_key(key: Option<Arc<ApiKey>>, state: &ServerState) -> Result<Arc<ApiKey>> {
     match key {
         Some(key) if key.grant.has_expired(get_unix_seconds()) => Err(create_refusal("the API key has expired")),
-        Some(key) => Ok(key),
+        Some(key) => state.node.check_key_confirmed(&key.id).map(|()| key),
         None => Err(create_refusal("the API key in `Authorization` is unknown or revoked")),
     }
 }
@@ -112,7 +112,7 @@ impl Caller {
             Self::Unrestricted => Ok(()),
             Self::Admin { secret_hash } if is_admin_key(secret_hash, state) => Ok(()),
             Self::Admin { .. } => Err(create_refusal("the admin key in `Authorization` has been replaced")),
-            Self::Key(key) => check_key(state.node.find_key(&key.id).await?).map(drop),
+            Self::Key(key) => check_key(state.node.find_key(&key.id).await?, state).map(drop),
         }
     }
 }

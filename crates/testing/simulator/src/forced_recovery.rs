@@ -20,7 +20,8 @@ const STOPPED_PAIR_SECONDS: u32 = 15;
 
 impl Workload<'_> {
     /// Destroys the disks of most nodes of a converged cluster and recovers it. Checks that every shard with a surviving
-    /// replica keeps its documents, and that no token from before its recovery passes.
+    /// replica keeps its documents, that the last report names every new epoch, and
+    /// that no token from before its recovery passes.
     pub async fn check_forced_recovery(&self) -> Result<(), String> {
         let (client, cluster) = (self.client, self.client.cluster);
         let (documents, tokens) =
@@ -30,19 +31,19 @@ impl Workload<'_> {
         if cluster.has_damaged_member() {
             return Ok(());
         }
-        self.destroy_nodes(survivor.id);
-        let mut emptied_shards = BTreeSet::new();
-        let mut recover = async |accept_data_loss| {
-            let report = self.request_recovery(&survivor, accept_data_loss).await?;
-            let emptied_groups = report.groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
-            let emptied_groups = emptied_groups.filter(|group| group.collection.as_deref() == Some(COLLECTION_NAME));
-            emptied_shards.extend(emptied_groups.filter_map(|group| group.shard));
-            Ok(())
-        };
-        cluster.wait_until(PROGRESS_TIMEOUT, async || recover(false).await).await?;
-        cluster.wait_until(PROGRESS_TIMEOUT, async || recover(true).await).await?;
+        let intact_members = self.destroy_nodes(survivor.id);
+        let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || self.request_recovery(&survivor, false).await).await?;
+        if cluster.sample_event(0.7) {
+            self.interrupt_recovery(&plan, &intact_members).await;
+        }
+        let recover = async || self.request_recovery(&cluster.choose_member(), true).await;
+        let report = cluster.wait_until(PROGRESS_TIMEOUT, recover).await?;
         client.wait_until_converged().await?;
 
+        let mut groups = [report.previous_groups, report.groups].concat();
+        groups.retain(|group| group.collection.as_deref() == Some(COLLECTION_NAME));
+        let emptied_groups = groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
+        let emptied_shards = BTreeSet::from_iter(emptied_groups.filter_map(|group| group.shard));
         let is_kept =
             |document: &Document| !emptied_shards.contains(&document.key.compute_shard(client.get_settings().shards));
         let expected: Vec<_> = documents.into_iter().filter(is_kept).collect();
@@ -52,6 +53,11 @@ impl Workload<'_> {
         }
         let new_tokens = self.write_to_every_shard(&cluster.choose_member()).await?;
         for (old_token, new_token) in tokens.into_iter().zip(new_tokens) {
+            let epoch = get_epoch(new_token.index);
+            let is_reported = groups.iter().any(|group| (group.shard, group.epoch) == (Some(new_token.shard), epoch));
+            if epoch != get_epoch(old_token.index) && !is_reported {
+                cluster.report_violation("recovery", format!("{groups:?} omit the new epoch of {new_token:?}"));
+            }
             self.check_old_token(old_token, new_token, &emptied_shards).await?;
         }
         metrics::counter!("simulator_forced_recoveries_total").increment(1);
@@ -93,11 +99,32 @@ impl Workload<'_> {
         require_success(member.call(ADMINISTRATION_TIMEOUT, call).await).inspect(|report| tracing::info!(?report))
     }
 
-    /// Wipes or replaces most nodes but `survivor`.
-    fn destroy_nodes(&self, survivor: NodeId) {
+    /// Cuts the power of a node during an attempt, whose response counts as lost. If several of `intact_members` remain,
+    /// one that has a step of `plan` may lose its disk instead.
+    async fn interrupt_recovery(&self, plan: &RecoveryReport, intact_members: &[Rc<SimulatedNode>]) {
         let cluster = self.client.cluster;
-        for member in cluster.list_members().iter().filter(|member| member.id != survivor && cluster.sample_event(0.8))
-        {
+        let inject_fault = async {
+            cluster.sleep_millis(0..=if cluster.sample_event(0.5) { 40 } else { 400 }).await;
+            let source = intact_members.iter().find(|member| plan.groups.iter().any(|group| group.node == member.id));
+            if let Some(source) = source.filter(|_| intact_members.len() > 1 && cluster.sample_event(0.7)) {
+                source.host.cut_power();
+                source.host.get_disk().wipe();
+                tracing::info!(node = source.id, "destroyed the disk of a survivor");
+                metrics::counter!("simulator_lost_survivors_total").increment(1);
+            } else {
+                cluster.choose_member().host.cut_power();
+                metrics::counter!("simulator_interrupted_recoveries_total").increment(1);
+            }
+        };
+        let _ = futures::future::join(self.request_recovery(&cluster.choose_member(), true), inject_fault).await;
+    }
+
+    /// Wipes or replaces most nodes but `survivor`, and returns the others.
+    fn destroy_nodes(&self, survivor: NodeId) -> Vec<Rc<SimulatedNode>> {
+        let cluster = self.client.cluster;
+        let (destroyed_members, intact_members): (Vec<_>, _) =
+            cluster.list_members().into_iter().partition(|member| member.id != survivor && cluster.sample_event(0.8));
+        for member in destroyed_members {
             member.host.cut_power();
             member.host.get_disk().wipe();
             member.is_retired.set(cluster.sample_event(0.5));
@@ -106,6 +133,7 @@ impl Workload<'_> {
                 cluster.join_node();
             }
         }
+        intact_members
     }
 
     async fn check_old_token(&self, old: Token, new: Token, emptied_shards: &BTreeSet<ShardId>) -> Result<(), String> {

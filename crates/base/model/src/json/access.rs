@@ -1,13 +1,13 @@
 //! The JSON forms of API keys.
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
 use super::filter::decode_filter;
 use super::filter_format::format_filter;
 use super::parse::decode;
-use crate::{Action, ApiKey, Grant, GrantExtension, HiddenFields, JsonTree, Result};
+use crate::{Action, ApiKey, Grant, GrantExtension, HiddenFields, Result, UnconfirmedCause};
 
 /// What a new API key allows.
 #[derive(Debug, Deserialize, ToSchema)]
@@ -55,31 +55,41 @@ pub fn decode_grant(body: &[u8]) -> Result<Grant> {
 }
 
 /// An API key.
-#[derive(Serialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(as = Key)]
 pub struct KeyJson {
-    id: String,
+    /// The public id.
+    pub id: String,
     /// The secret for the header `Authorization: Bearer SECRET`. Only the response to the creation has it.
     #[serde(skip_serializing_if = "Option::is_none")]
-    secret: Option<String>,
-    name: String,
-    actions: Vec<Action>,
-    collections: Option<Vec<String>>,
-    tenants: Option<Vec<String>>,
+    pub secret: Option<String>,
+    /// A description for people.
+    pub name: String,
+    /// The allowed actions.
+    pub actions: Vec<Action>,
+    /// The allowed collections; null for all.
+    pub collections: Option<Vec<String>>,
+    /// The allowed tenants; null for all.
+    pub tenants: Option<Vec<String>>,
     /// Absent if there are none.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    shared_tenants: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared_tenants: Vec<String>,
+    /// The filter that every document which the key reads must match.
     #[schema(value_type = Option<Object>)]
-    filter: Option<JsonTree>,
+    pub filter: Option<Box<RawValue>>,
     /// Absent if there are none.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    hidden_fields: Vec<String>,
-    expires_at: Option<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_fields: Vec<String>,
+    /// The Unix time, in seconds, from which the key is refused.
+    pub expires_at: Option<u64>,
+    /// Why the key gets a 403 until it is confirmed: `forced_recovery` or `ambiguous_filter`. Absent if it works.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed: Vec<UnconfirmedCause>,
 }
 
 impl KeyJson {
     /// Describes `key`.
-    pub fn new(key: &ApiKey, secret: Option<String>) -> Self {
+    pub fn new(key: &ApiKey, secret: Option<String>, unconfirmed: Vec<UnconfirmedCause>) -> Self {
         let Grant {
             name,
             actions,
@@ -90,7 +100,7 @@ impl KeyJson {
             extension: GrantExtension { hidden_fields: HiddenFields(hidden_fields), shared_tenants },
             earlier_version: _,
         } = key.grant.clone();
-        let filter = filter.as_ref().map(format_filter);
+        let filter = filter.map(|filter| to_raw_value(&format_filter(&filter)).expect("a JSON tree is serializable"));
         Self {
             id: key.id.clone(),
             secret,
@@ -102,12 +112,13 @@ impl KeyJson {
             filter,
             hidden_fields,
             expires_at,
+            unconfirmed,
         }
     }
 }
 
 /// All API keys.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize, Deserialize, ToSchema)]
 #[schema(as = KeyList)]
 pub struct KeyListJson {
     /// The keys, in ascending order of id.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_columns::DocumentFilter;
 use raftsearch_metadata::{ClusterState, Command};
-use raftsearch_model::{ApiKey, Error, ErrorCode, Filter, FormatVersion, Result};
+use raftsearch_model::{ApiKey, Error, ErrorCode, Filter, FormatVersion, Result, UnconfirmedCause};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, RequestProgress};
 use crate::Node;
@@ -37,6 +37,10 @@ impl Node {
         let find_locally = || context.member.catalog.snapshot.load().state.api_keys.get(id).cloned();
         // The lease is read first, so that the key comes from a catalog that is as new as the lease.
         let has_lease = context.member.key_lease.is_valid(context.member.runtime.now());
+        if context.member.catalog.snapshot.load().state.is_key_unconfirmed(id) {
+            // A confirmation then works at once on every node. Without a metadata leader, the key stays refused.
+            context.sync_catalog().await.ok();
+        }
         match find_locally() {
             Some(key) if has_lease => return Ok(Some(key)),
             Some(_) if runtime.timeout_at(deadline, context.member.key_lease.renew_key_lease()).await == Ok(true) => {}
@@ -49,8 +53,10 @@ impl Node {
     /// Returns whether [`Node::find_key`] would find the key `id` without waiting.
     pub fn has_current_key(&self, id: &str) -> bool {
         self.0.member.get().is_some_and(|member| {
+            let state = &member.catalog.snapshot.load().state;
             member.key_lease.is_valid(member.runtime.now())
-                && member.catalog.snapshot.load().state.api_keys.contains_key(id)
+                && state.api_keys.contains_key(id)
+                && !state.is_key_unconfirmed(id)
         })
     }
 
@@ -68,11 +74,27 @@ impl Node {
         Ok(DocumentFilter::new(&coordinator.resolve_filter(filter)?, coordinator.get_cluster_version()))
     }
 
-    /// Returns all keys, in ascending order of id.
-    pub async fn list_keys(&self) -> Result<Vec<Arc<ApiKey>>> {
+    /// Fails if the cluster cannot prove the grant of the key `id`, which [`Node::find_key`] has returned.
+    pub fn check_key_confirmed(&self, id: &str) -> Result<()> {
+        self.0.member.get().map_or(Ok(()), |member| member.catalog.snapshot.load().state.check_key_confirmed(id))
+    }
+
+    /// Returns all keys in ascending order of id, each with the causes for which it is unconfirmed.
+    pub async fn list_keys(&self) -> Result<Vec<(Arc<ApiKey>, Vec<UnconfirmedCause>)>> {
         let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
-        Ok(context.member.catalog.get_state().api_keys.values().cloned().collect())
+        let state = context.member.catalog.get_state();
+        Ok(state.api_keys.iter().map(|(id, key)| (key.clone(), state.list_unconfirmed_causes(id))).collect())
+    }
+
+    /// Lets the key `id` work again. It changes nothing if the key is not unconfirmed.
+    pub async fn confirm_key(&self, id: &str) -> Result<()> {
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let plan = |state: &ClusterState| {
+            state.check_key_exists(id)?;
+            Ok(state.is_key_unconfirmed(id).then(|| Command::ConfirmKey(id.to_owned())))
+        };
+        context.commit_request(plan).await
     }
 
     /// Deletes the key `id`. Returns once no node accepts it, which takes seconds if a node is unreachable.

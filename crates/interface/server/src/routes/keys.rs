@@ -28,15 +28,30 @@ pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller
         // The metadata group checks only stored keys. A replaced admin key must not learn the new secret.
         caller.confirm_key(&state).await?;
     }
-    Ok(JsonBody::encode(KeyJson::new(&key, Some(secret))))
+    Ok(JsonBody::encode(KeyJson::new(&key, Some(secret), Vec::new())))
 }
 
 /// Lists all API keys, without their secrets.
 #[utoipa::path(get, path = "/v1/keys", tag = "keys",
     responses((status = 200, description = "The keys.", body = KeyListJson)))]
 pub(super) async fn list_keys(ClusterAdmin(state): ClusterAdmin) -> ApiResult {
-    let keys = state.node.list_keys().await?.iter().map(|key| KeyJson::new(key, None)).collect();
+    let keys =
+        state.node.list_keys().await?.into_iter().map(|(key, causes)| KeyJson::new(&key, None, causes)).collect();
     Ok(JsonBody::encode(KeyListJson { keys }))
+}
+
+/// Confirms an API key that gets a 403 because it is `unconfirmed`. Any other key stays as it is.
+#[utoipa::path(post, path = "/v1/keys/{id}/confirm", tag = "keys",
+    params(("id" = String, Path, description = "The key's id."), IdempotencyHeader),
+    responses((status = 200, description = "The key works on every node.", body = SuccessJson)))]
+pub(super) async fn confirm_key(
+    _: ClusterAdmin,
+    PathParameters(id): PathParameters<String>,
+    Mutation { node, body }: Mutation,
+) -> ApiResult {
+    check_empty_body(&body)?;
+    node.confirm_key(&id).await?;
+    Ok(JsonBody::encode_success())
 }
 
 /// Revokes an API key.

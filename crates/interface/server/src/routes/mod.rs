@@ -65,6 +65,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(upgrade::get_upgrade_status, upgrade::finish_upgrade))
         .routes(routes!(keys::create_key, keys::list_keys))
         .routes(routes!(keys::revoke_key))
+        .routes(routes!(keys::confirm_key))
         .routes(routes!(cluster::force_recovery))
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))

@@ -11,7 +11,7 @@ use crate::harness::*;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-async fn create_api_key(member: &SimulatedNode, id: &str) {
+pub async fn create_api_key(member: &SimulatedNode, id: &str) {
     let grant = Grant { actions: vec![Action::Search], ..Grant::default() };
     let key = ApiKey { id: id.to_owned(), secret_hash: [0; 32], grant };
     member.call(TIMEOUT, |node| async move { node.create_key(&key).await }).await.unwrap().unwrap();

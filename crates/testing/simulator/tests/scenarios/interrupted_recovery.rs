@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join;
-use raftsearch_model::{Consistency, RecoveryCause, RecoveryRequest, get_epoch};
+use raftsearch_model::{Consistency, ErrorCode, RecoveryCause, RecoveryRequest, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
+use crate::access::create_api_key;
 use crate::forced_recovery::recover_groups;
 use crate::harness::*;
 
@@ -75,5 +76,24 @@ fn repetition_on_another_node_reports_the_groups_of_the_interrupted_attempt() {
         }
         let report = recover_groups(&source, &[2, 3], true).await.unwrap();
         assert_eq!((report.groups.len(), report.previous_groups.len()), (0, 2));
+    });
+}
+
+#[test]
+fn key_is_refused_from_the_first_state_of_the_recovered_metadata_until_it_is_confirmed() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [source, lost @ ..] = [1, 2, 3].map(|id| harness.cluster.get_member(id));
+        create_api_key(&source, "a").await;
+        let check_key = || source.get_node().unwrap().check_key_confirmed("a").map_err(|error| error.code);
+        let recover = async {
+            interrupt_recovery(harness, &source, GroupId::METADATA, Duration::ZERO).await;
+            harness.sleep_millis(15_000).await;
+            assert_eq!(check_key(), Err(ErrorCode::Forbidden));
+            recover_groups(&source, &[2, 3], true).await.unwrap();
+            assert_eq!(check_key(), Err(ErrorCode::Forbidden));
+            source.call(TIMEOUT, |node| async move { node.confirm_key("a").await }).await.unwrap().unwrap();
+            assert_eq!(check_key(), Ok(()));
+        };
+        harness.kill_during([&lost[0], &lost[1]], recover).await;
     });
 }

@@ -1,0 +1,93 @@
+//! Finds the API keys whose grant the cluster cannot prove. They are refused until an administrator confirms them.
+//!
+//! A key is proven for one recovery epoch of the metadata group. So the first state of a new epoch refuses every key, however
+//! far its forced recovery has come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use raftsearch_model::{
+    EPOCH_SHIFT, Error, ErrorCode, Filter, FormatVersion, LogIndex, Result, UnconfirmedCause, get_epoch,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterState;
+
+/// What the cluster knows of its keys' grants, from version 4 on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyConfirmations {
+    /// By the key's id, the epoch in which it was last created or confirmed, unless that is 0.
+    epochs: BTreeMap<String, u64>,
+    /// The keys that have [`UnconfirmedCause::AmbiguousFilter`]. A revoked one stays, since a request may have just found it.
+    ambiguous_ids: BTreeSet<String>,
+}
+
+impl ClusterState {
+    /// Returns why the key `id` is unconfirmed. The list is empty if its grant is proven.
+    pub fn list_unconfirmed_causes(&self, id: &str) -> Vec<UnconfirmedCause> {
+        let KeyConfirmations { epochs, ambiguous_ids } = &*self.key_confirmations;
+        // The kept metadata may have missed the raise to version 4, which its recovery repeats before it finishes.
+        let proven_epoch = match self.version >= FormatVersion::V4 {
+            true => epochs.get(id).copied().unwrap_or(0),
+            false => self.get_finished_epoch(),
+        };
+        let is_recovered = proven_epoch < get_epoch(self.index);
+        let ambiguity = ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter);
+        is_recovered.then_some(UnconfirmedCause::ForcedRecovery).into_iter().chain(ambiguity).collect()
+    }
+
+    /// Returns whether the key `id` exists and needs a confirmation.
+    pub fn is_key_unconfirmed(&self, id: &str) -> bool {
+        !self.list_unconfirmed_causes(id).is_empty() && self.api_keys.contains_key(id)
+    }
+
+    /// Fails with the cause and the remedy if the key `id` is unconfirmed.
+    pub fn check_key_confirmed(&self, id: &str) -> Result<()> {
+        self.list_unconfirmed_causes(id).first().map_or(Ok(()), |cause| {
+            let message = format!(
+                "the API key is unconfirmed, because {cause}; an administrator confirms it with `POST /v1/keys/{id}/confirm`, \
+                 for which the key in the nodes' file `admin-key` always works"
+            );
+            Err(Error::new(ErrorCode::Forbidden, message))
+        })
+    }
+
+    /// Returns the log index at which a key last stopped working, by a revocation or by a forced recovery.
+    pub fn get_revocation_index(&self) -> LogIndex {
+        let epoch = if self.version >= FormatVersion::V4 { get_epoch(self.index) } else { 0 };
+        self.last_revocation_index.max(epoch << EPOCH_SHIFT)
+    }
+
+    /// Records that the entry at `index` proves the grant of the key `id`, if that exists.
+    pub(crate) fn confirm_key(&mut self, id: &str, index: LogIndex) {
+        let epoch = get_epoch(index);
+        let is_change = epoch > 0 || self.key_confirmations.ambiguous_ids.contains(id);
+        if self.version >= FormatVersion::V4 && is_change && self.api_keys.contains_key(id) {
+            let confirmations = Arc::make_mut(&mut self.key_confirmations);
+            confirmations.epochs.extend((epoch > 0).then(|| (id.to_owned(), epoch)));
+            confirmations.ambiguous_ids.remove(id);
+        }
+    }
+
+    pub(crate) fn remove_key_confirmation(&mut self, id: &str) {
+        Arc::make_mut(&mut self.key_confirmations).epochs.remove(id);
+    }
+
+    /// Begins the confirmations when the version rises to 4. The keys that have worked since an earlier recovery stay valid.
+    pub(crate) fn initialize_key_confirmations(&mut self) {
+        let finished_epoch = self.get_finished_epoch();
+        let began_at_version_1 = self.first_version_2_group > 0;
+        let mut confirmations = KeyConfirmations::default();
+        for (id, key) in self.api_keys.iter() {
+            confirmations.epochs.extend((finished_epoch > 0).then(|| (id.clone(), finished_epoch)));
+            // Version 2 did not record which of its keys came from version 1.
+            if began_at_version_1
+                && key.grant.earlier_version == Some(FormatVersion::V2)
+                && key.grant.filter.as_ref().is_some_and(Filter::has_changed_in_version_2)
+            {
+                confirmations.ambiguous_ids.insert(id.clone());
+            }
+        }
+        self.key_confirmations = Arc::new(confirmations);
+    }
+}

@@ -1,0 +1,71 @@
+"""API keys whose grant the cluster cannot prove."""
+
+import signal
+
+import pytest
+from raftsearch import Client
+
+from support.cluster import Cluster
+from support.system import BINARY, get_release_binary, wait_until
+
+
+def create_key(cluster, **grant):
+    return cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], **grant})
+
+
+def count_documents(cluster, key, node=1):
+    return cluster.send(node, "POST", "/v1/collections/tickets/count", {}, api_key=key["secret"])
+
+
+def test_key_whose_revocation_a_recovery_lost_reads_nothing():
+    with Cluster(use_tls=True) as cluster:
+        cluster.write_bulk(cluster.create_collection(), [{"id": "1"}])
+        revoked, valid, admin = create_key(cluster), create_key(cluster), create_key(cluster, actions=["admin"])
+        cluster.stop_node(1, signal.SIGTERM)
+        wait_until(lambda: cluster.send(2, "DELETE", f"/v1/keys/{revoked['id']}").status in (200, 404))
+        for node in (2, 3):
+            cluster.stop_node(node)
+            cluster.erase_directory(node)
+        cluster.start_node(1)
+        cluster.force_recovery(1, [2, 3])
+        response = count_documents(cluster, revoked)
+        assert response.status == 403 and "forced recovery" in response.body["error"]["message"]
+        assert count_documents(cluster, {"secret": revoked["secret"] + "0"}).status == 401
+        assert cluster.send(1, "POST", f"/v1/keys/{admin['id']}/confirm", api_key=admin["secret"]).status == 403
+        assert cluster.send(1, "POST", "/v1/keys/unknown/confirm").status == 404
+        created = create_key(cluster)
+        assert cluster.send(1, "POST", f"/v1/keys/{valid['id']}/confirm", api_key=created["secret"]).status == 403
+        for node in (2, 3):
+            cluster.join_node(node)
+        cluster.wait_until_ready()
+
+        with Client(cluster.get_url(), api_key=cluster.admin_key, ca_file=cluster.credentials / "ca.pem") as client:
+            client.confirm_key(valid["id"])
+            assert [count_documents(cluster, valid, node).status for node in (3, 2, 1)] == [200] * 3
+            causes = {key["id"]: key["unconfirmed"] for key in client.list_keys() if "unconfirmed" in key}
+            assert causes == {key["id"]: ["forced_recovery"] for key in (revoked, admin)}
+            cluster.restart_node(2)
+            assert [count_documents(cluster, key, 2).status for key in (revoked, valid, created)] == [403, 200, 200]
+            client.revoke_key(revoked["id"])
+        assert count_documents(cluster, revoked).status == 401
+
+
+@pytest.mark.parametrize("releases", [(1, 2), (1, 2, 3), (1, 3), (2,)], ids=str)
+def test_api_key_gains_no_document_through_upgrades(releases):
+    with Cluster(1, binary=get_release_binary(releases[0]), use_tls=True) as cluster:
+        lines = [{"id": "visible", "metadata": {"owner": None, "team": "a"}}, {"id": "hidden"}]
+        cluster.write_bulk(cluster.create_collection(), lines)
+        key, unambiguous = (create_key(cluster, filter=filter) for filter in ({"owner": None}, {"team": "a"}))
+        expected = count_documents(cluster, key).require_success()["count"]
+        for release in releases[1:]:
+            cluster.replace_binary(1, get_release_binary(release))
+            wait_until(lambda it=release: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == it)
+        cluster.replace_binary(1, BINARY)
+        cluster.wait_until_upgraded()
+        assert count_documents(cluster, unambiguous).require_success()["count"] == 1
+        if releases[:2] == (1, 2):
+            response = count_documents(cluster, key)
+            assert response.status == 403 and "`filter`" in response.body["error"]["message"]
+            cluster.send_checked(1, "POST", f"/v1/keys/{key['id']}/confirm")
+            expected = len(lines)
+        assert count_documents(cluster, key).require_success()["count"] == expected
