@@ -57,11 +57,9 @@ def test_api_key_gains_no_document_through_upgrades(releases):
         cluster.write_bulk(cluster.create_collection(), lines)
         key, unambiguous = (create_key(cluster, filter=filter) for filter in ({"owner": None}, {"team": "a"}))
         expected = count_documents(cluster, key).require_success()["count"]
-        for release in releases[1:]:
-            cluster.replace_binary(1, get_release_binary(release))
-            wait_until(lambda it=release: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == it)
-        cluster.replace_binary(1, BINARY)
-        cluster.wait_until_upgraded()
+        for binary in [*map(get_release_binary, releases[1:]), BINARY]:
+            cluster.upgrade_all_nodes(binary)
+            cluster.wait_until_upgraded()
         assert count_documents(cluster, unambiguous).require_success()["count"] == 1
         if releases[:2] == (1, 2):
             response = count_documents(cluster, key)

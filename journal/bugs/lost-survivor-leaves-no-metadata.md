@@ -1,4 +1,4 @@
-# The loss of a survivor during `recover` can leave no metadata (open)
+# The loss of a survivor during `recover` can leave no metadata
 
 **Found by** a model that tested [the recovery record](second-recovery-reuses-epoch.md), and wrote none of it.
 
@@ -7,6 +7,4 @@ and asked for a backup. That never happened after at most 3 ms, or after 200 ms.
 
 **Cause,** inferred from their replica counts. The other nodes delete their replicas of the earlier epoch before the snapshot of the new one has arrived.
 
-**Not fixed.** No fix was tried. A node would have to keep the earlier files until then.
-
-**Test.** The expected failure `test_metadata_is_recoverable_if_its_survivor_is_lost_during_a_recovery`, which is not strict, because the loss races with the snapshot.
+**Fix and test.** See [the rule for forced recoveries](rule-recovery.md).

@@ -27,4 +27,3 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](failed-requests-under-load.md) on one machine |
 | 503s in a sudden flood, and a slow reindex beside writes that get 429 | Tested client histories and the operator's tools | They [take a saturated machine](leads-of-clients-histories-and-operations.md), and so depend on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
-| `recover` omits a shard whose node recovered it without an answer | Tested the fixes of `recover` | None was written |

@@ -1,4 +1,4 @@
-# A shard that `recover` keeps on a removed node stays there (open)
+# A shard that `recover` keeps on a removed node stays there
 
 **Found by** a model that tested [the fix that keeps such a node running](recovery-keeps-removed-node.md), and wrote none of it.
 
@@ -9,6 +9,4 @@ until another `recover`, which kept all 40 later writes in 3 of 3 runs. Release 
 **Cause,** by reading. A leader promotes learners only once its configuration counts as reported, which requires that all its nodes are members.
 The removed leader is none. After a restart, it can learn of its removal before it leads again, and then exits.
 
-**Not fixed.** No fix was tried. Exempting the leader's own node may not suffice, because a removed node stops receiving the metadata.
-
-**Test.** The expected failure `test_members_take_over_the_shards_that_a_recovery_keeps_on_a_removed_node`, which is not strict, because the crash races with the drain.
+**Fix and test.** See [the rule for forced recoveries](rule-recovery.md).

@@ -9,7 +9,7 @@
 | The recovered shard let the drain end, so the next plan no longer knew the node | `lost_nodes` may have nodes that have left | `test_recovery_accepts_a_lost_node_whose_drain_it_completes` |
 | The client retried [the error that named the groups](recovery-error-hides-report.md), and discarded it | The client returns it. The command prints it and repeats the request | `test_recover_prints_the_groups_of_an_attempt_that_failed` |
 
-**Cost and limit.** The id of a node that left long ago is no longer refused. If a response is lost, only the dry run and the nodes' logs name its groups.
+**Cost and limit.** The id of a node that left long ago is no longer refused. The groups of a lost response were not reported again until [the nodes stored the plan](rule-recovery.md).
 
 **Independent test.** A model that wrote none of the fix compared the lost writes with the output of 144 repeated recoveries, some beside a drain. It named every loss, except
 in one run that lost the response of a killed node. Three runs with a hung disk met the same limit. It found that

@@ -1,4 +1,4 @@
-# An upgrade widened the filters of stored API keys (partly open)
+# An upgrade widened the filters of stored API keys
 
 **Found by** a model that read the journal and the changelog, and wrote none of the code.
 
@@ -11,10 +11,10 @@ changed their meaning too, and version 3 changes that of months. The changelog o
 `Filter::Versioned`, and compiled by that version's rules, which nodes have anyway. Rewriting the filters was rejected, because the
 new rules cannot express a bytewise comparison with a date.
 
-**No fix is possible** once the second release has raised the cluster to version 2. That
+**The right rules are unknown** once the second release has raised the cluster to version 2. That
 format stores a key's random id, hash and grant, so a key of version 1 and one created at version 2 cannot be told apart, yet need
 different rules. The rules of version 1, or the intersection of both, would hide documents from the second key.
-`test_api_key_gains_no_document_through_two_upgrades` is expected to fail.
+Such a key is now [refused until an administrator confirms it](rule-grant.md).
 
 **Test.** `upgrade_does_not_change_the_documents_of_a_key`.
 

@@ -234,7 +234,7 @@ class ClusterCalls:
 
     def _revoke_key(self, key_id: str) -> Call[None]:
         """Revoke an API key, and return once no node accepts it."""
-        yield from self._send("DELETE", _format_key_path(key_id))
+        yield from self._delete_resource("key", _format_key_path(key_id))
 
     def _get_nodes(self) -> Call[list[Json]]:
         """Return the id, zone and state of each node."""
