@@ -98,8 +98,8 @@ pub(super) fn plan_recovery(
     let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
     let recording_nodes = progresses.keys().copied().collect();
     let mut plan = Plan { metadata_step, is_unfinished, recording_nodes, ..Plan::default() };
-    let state = plan.metadata_step.as_ref().map_or(state, |(group, _)| &inventories[&group.node].state);
-    let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |(group, _)| group.epoch);
+    let state = plan.metadata_step.as_ref().map_or(state, |step| &inventories[&step.description.node].state);
+    let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |step| step.description.epoch);
     let is_replaced = |state: &ClusterState, collection: &Collection| {
         get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
     };
