@@ -549,3 +549,19 @@ fn hidden_language_decides_no_match() {
         assert_eq!([json!({"text": "run"}), json!({"vector": [1, 0]})].map(get_status), [expected_status, 200]);
     }
 }
+
+#[test]
+fn client_lists_confirms_and_revokes_keys() {
+    let cluster = SecureCluster::start(1);
+    cluster.send_as_admin(Method::POST, "/v1/keys", json!({"actions": ["search"], "filter": {"team": "a"}}));
+    let (api_key, ca_file) = (Some(cluster.admin_key.clone()), Some(cluster.credentials.path().join("node/ca.pem")));
+    let options = raftsearch_client::ClientOptions { api_key, ca_file, ..Default::default() };
+    let client = raftsearch_client::Client::with_options([cluster.get_url(1)], options).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let key = client.list_keys().await.unwrap().remove(0);
+        assert!(key.unconfirmed.is_empty() && key.filter.unwrap().get().contains("team"));
+        client.confirm_key(&key.id).await.unwrap();
+        client.revoke_key(&key.id).await.unwrap();
+        assert!(client.confirm_key(&key.id).await.unwrap_err().to_string().contains("does not exist"));
+    });
+}
