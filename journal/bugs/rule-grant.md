@@ -1,0 +1,32 @@
+# A key whose grant the cluster cannot prove is refused
+
+**Problem.** On 0.3.0, a revoked key counted documents after `recover` had kept metadata from before its revocation. A key with the filter `{"owner": null}`
+counted 2 documents instead of 1 [after two upgrades](upgrade-widens-key-filters.md). Models that wrote none of the code found both.
+
+**Rule.** Such a key gets a 403 with the cause, until an administrator confirms it. The admin key is a file outside the metadata, so one key always works.
+
+## After a recovery
+
+A key is proven for the epoch of the metadata in which it was created or confirmed. The first state of a later epoch therefore refuses it, without a log entry.
+The start of an epoch also counts as a revocation for the leases, so a node with metadata of the earlier epoch cannot renew its lease through peers that have the new one.
+
+| Alternative, none of which was built | Why not |
+|---|---|
+| Mark the keys in the recovery's last entry | They would work until then, and for good after an interruption |
+| Delete all keys | Every tenant would need a new secret |
+| Collect revocations from the other survivors | Only the lost nodes may have had one |
+| Spare the keys if half of all nodes survive and none knows a later revocation | The list of members comes from the same outdated metadata, and the lost nodes may have changed it. It would help large clusters that lose only metadata voters |
+| At the upgrade, refuse the keys of every cluster that has ever been recovered | The version rises by itself, so that would stop all tenants without warning. The changelog asks for a check instead |
+
+## After two upgrades
+
+The raise to version 4 marks a key if its cluster began at version 1, it has the rules of version 2, and its filter has an operand on which those versions differ: null, a timestamp,
+or a string in a range. A filter such as `{"team": "a"}` keeps working. A key that was really created at version 2 is marked too, since nothing stored shows its age.
+
+## Cost and tests
+
+A request with a stored key makes two more lookups, in maps that are empty unless one of the two events has happened. That was not timed. A request with an unconfirmed key
+asks the metadata group first, as one with an unknown key does, so that a confirmation works at once on every node. Keys are confirmed one request each.
+
+`test_key_whose_revocation_a_recovery_lost_reads_nothing` fails on 0.3.0, as does `test_api_key_gains_no_document_through_upgrades` for both paths through 0.1.0 and 0.2.0.
+The first also showed that the new Python method `revoke_key` lacked the header that a deletion needs. A simulator scenario interrupts the recovery right after the metadata's step.
