@@ -3,7 +3,6 @@
 import pytest
 
 from support.cluster import Cluster
-from support.system import poll_until, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the lost nodes are a majority of an earlier list of members")
