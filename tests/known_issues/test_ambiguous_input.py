@@ -3,7 +3,7 @@
 import pytest
 
 from support.cluster import Cluster
-from support.system import get_release_binary, run_command
+from support.system import get_release_binary
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the index lacks a term of the query")
@@ -14,11 +14,3 @@ def test_text_without_spaces_is_found_in_a_longer_or_interrupted_run_at_analyzer
         cluster.upgrade_all_nodes()
         cluster.write_bulk(collection, [{"id": "1", "text": text}])
         assert list(cluster.scroll_documents(collection, text=query, syntax="simple")) == ["1"]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a header with an unnamed column also reads as a title")
-@pytest.mark.parametrize("first_lines", ["number,,,body\n1,x,text,first", "lang,type,,text\nid,text,x,first"])
-def test_import_takes_no_row_for_the_header_below_an_unnamed_column(tmp_path, first_lines):
-    (tmp_path / "rows.csv").write_text(f"{first_lines}\n2,y,mail,second\n3,z,mail,third\n")
-    result = run_command("import", "tickets", tmp_path / "rows.csv", "--dry-run")
-    assert len(result.stdout.splitlines()) == (3 if result.returncode == 0 else 0)

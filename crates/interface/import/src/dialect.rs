@@ -1,6 +1,6 @@
 //! Finds the header, the delimiter and the line terminator of a CSV file.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use csv::{ByteRecord, ReaderBuilder};
 use memchr::{memchr_iter, memchr2};
 
@@ -51,20 +51,35 @@ impl Candidate {
         })
     }
 
-    /// Counts the cells that are not blank, and a data frame's unnamed index column before several of them.
-    fn count_names(&self) -> usize {
-        let count = self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count();
-        let has_index_column = count > 1 && count + 1 == self.cells.len() && self.cells[0].trim_ascii().is_empty();
-        count + usize::from(has_index_column)
+    /// Parses the record at `header_offset` with the delimiter that suits it best.
+    fn parse_best(prefix: &[u8], header_offset: usize, mapping: &Mapping) -> Option<Self> {
+        let records =
+            DELIMITERS.into_iter().filter_map(|delimiter| Self::parse(prefix, header_offset, delimiter, mapping));
+        records.max_by_key(|record| (record.match_count, record.cells.len()))
     }
 
-    /// Counts the names for a comparison with `later`. If that has one mapped cell, it may be a row of this record, whose
-    /// unnamed columns then count before a last name, given three names or two with a mapped one.
-    fn count_columns_above(&self, later: &Self) -> usize {
-        let count = self.count_names();
+    /// Counts the cells that are not blank.
+    fn count_names(&self) -> usize {
+        self.cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
+    }
+
+    /// Returns whether a cell is a number or a date, as those of rows and titles are.
+    fn has_value(&self) -> bool {
+        let is_value = |cell: &str| cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic);
+        self.cells.iter().any(|cell| is_value(&String::from_utf8_lossy(cell)))
+    }
+
+    /// Returns whether this record could be a header of which `later` is a row. Otherwise it is a title.
+    fn could_be_header_of(&self, later: &Self, min_column_count: usize) -> bool {
+        if self.cells.len() != later.cells.len() || self.count_names() < 2 {
+            return false;
+        }
+        if self.count_names() >= later.count_names() {
+            return self.count_names() >= min_column_count || later.has_value();
+        }
+        // A spreadsheet pads a title with blank cells, but rarely between its words.
         let has_last_name = self.cells.iter().next_back().is_some_and(|cell| !cell.trim_ascii().is_empty());
-        let has_unnamed_columns = has_last_name && count + usize::from(self.match_count > 0) >= 3;
-        if has_unnamed_columns && later.match_count == 1 { self.cells.len() } else { count }
+        later.has_value() || (!self.has_value() && (has_last_name || self.match_count > 0))
     }
 
     fn follows_blank_line(&self, prefix: &[u8]) -> bool {
@@ -80,8 +95,7 @@ fn list_candidates(prefix: &[u8], mapping: &Mapping) -> Vec<Candidate> {
     while candidates.len() < 2 * MAX_PREAMBLE_LINES {
         offset += prefix[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
         let parse_record = |delimiter| Candidate::parse(prefix, offset, delimiter, mapping);
-        let records = DELIMITERS.into_iter().filter_map(parse_record);
-        let Some(candidate) = records.max_by_key(|record| (record.match_count, record.cells.len())) else { break };
+        let Some(candidate) = Candidate::parse_best(prefix, offset, mapping) else { break };
         table_delimiter = table_delimiter.or((candidate.match_count > 0).then_some(candidate.dialect.delimiter));
         // A title may have a stray quote, but below a possible header no record starts inside a quoted cell.
         offset = match table_delimiter.and_then(parse_record) {
@@ -96,12 +110,27 @@ fn list_candidates(prefix: &[u8], mapping: &Mapping) -> Vec<Candidate> {
 fn create_header_error(first: &Candidate, second: &Candidate) -> anyhow::Error {
     let [first, second] = [first, second].map(|candidate| candidate.dialect.header_line_number);
     anyhow::anyhow!(
-        "the header may be line {first} or line {second}; remove the lines above it, and name its columns with \
-         --text-column and with --id-column or --generate-ids"
+        "the header may be line {first} or line {second}; choose with --header-line {first}, and pass --text-column \
+         and --id-column if its columns have other names than `text` and `id`"
     )
 }
 
 impl Dialect {
+    /// Takes line `line_number` of `prefix`, counted from 1, as the header.
+    pub fn detect_at_line(prefix: &[u8], line_number: u32, mapping: &Mapping) -> Result<Self> {
+        let mut offset = 0;
+        for _ in 1..line_number {
+            let Some(length) = memchr2(b'\r', b'\n', &prefix[offset..]) else {
+                bail!("--header-line is {line_number}, but the file's first {} bytes have fewer lines", prefix.len())
+            };
+            offset += length + 1 + usize::from(prefix[offset + length..].starts_with(b"\r\n"));
+        }
+        let is_blank = prefix.get(offset).is_none_or(|byte| b"\r\n".contains(byte));
+        let header =
+            Candidate::parse_best(prefix, offset, mapping).filter(|header| !is_blank && header.count_names() > 0);
+        Ok(header.with_context(|| format!("--header-line is {line_number}, but that line is blank"))?.dialect)
+    }
+
     /// Takes as the header the first record of `prefix` with a column of `mapping`. One with more of them replaces it
     /// only if it cannot be a row below it.
     pub fn detect(prefix: &[u8], mapping: &Mapping) -> Result<Self> {
@@ -116,7 +145,7 @@ impl Dialect {
             )
         };
         for &candidate in &matches {
-            let is_wider = candidate.count_names() > header.count_columns_above(candidate);
+            let is_wider = candidate.count_names() > header.count_names();
             let adds_content_column = is_wider && candidate.has_content_column && !header.has_content_column;
             if candidate.match_count <= header.match_count && !adds_content_column {
                 continue;
@@ -138,15 +167,12 @@ impl Dialect {
         // If the real header has none of the columns, a row with a cell such as `Text` matches. A line with a single
         // delimiter is more likely a title, unless that cell recurs.
         let Self { delimiter, header_offset, .. } = header.dialect;
-        let min_name_count = if matches.len() > 1 && header.match_count == 1 { 2 } else { 3 };
+        let min_column_count = if matches.len() > 1 && header.match_count == 1 { 2 } else { 3 };
         let offsets = candidates.iter().map(|candidate| candidate.dialect.header_offset);
         let earlier_header = offsets
             .take_while(|&offset| offset < header_offset && !header.follows_blank_line(prefix))
             .filter_map(|offset| Candidate::parse(prefix, offset, delimiter, mapping))
-            .find(|line| {
-                line.cells.len() == header.cells.len()
-                    && line.count_columns_above(header) >= header.count_names().max(min_name_count)
-            });
+            .find(|line| line.could_be_header_of(header, min_column_count));
         earlier_header.map_or(Ok(header.dialect), |line| Err(create_header_error(&line, header)))
     }
 

@@ -16,6 +16,7 @@ mod number;
 mod object;
 mod parquet_file;
 mod parquet_pages;
+mod parquet_types;
 mod records;
 mod report;
 mod source;

@@ -207,7 +207,7 @@ impl Mapping {
             other_fields.0.extend(self.remove_field(&mut columns, name)?.map(|value| (name.to_owned(), value)));
         }
         let column_count = columns.0.len();
-        let text = self.remove_text(&mut columns)?;
+        let text = self.remove_text(&mut columns, is_patch)?;
         let vector = columns.remove_value(self.get_vector_column())?;
         let has_content_column =
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
@@ -273,16 +273,24 @@ impl Mapping {
         Ok((op, version.context("`if_version` is invalid")?))
     }
 
-    fn remove_text<'a>(&self, columns: &mut Object<'a>) -> Result<Option<ValueOrObject<'a>>> {
+    /// In a patch, a column that is null removes its field.
+    fn remove_text<'a>(&self, columns: &mut Object<'a>, is_patch: bool) -> Result<Option<ValueOrObject<'a>>> {
         if self.text_columns.len() <= 1 {
             let name = self.text_columns.first().map_or(DEFAULT_TEXT_COLUMN, String::as_str);
-            return Ok(remove_text_column(columns, name)?.map(ValueOrObject::Value));
+            let is_patched = is_patch && columns.contains(name);
+            let text = remove_text_column(columns, name)?;
+            ensure!(
+                text.is_some() || !is_patched,
+                "`{name}` is null or [] in a patch; omit it to keep the text, or write \"\" to empty the text"
+            );
+            return Ok(text.map(ValueOrObject::Value));
         }
         let mut fields = Object::default();
         for path in &self.text_columns {
             let key = columns.iter_names().find(|key| is_same_name(key, path));
             let name = key.unwrap_or_else(|| self.shorten_path(path)).to_owned();
-            fields.0.extend(remove_text_column(columns, path)?.map(|text| (name, text)));
+            let removal = (is_patch && columns.contains(path)).then_some(Cow::Borrowed(RawValue::NULL));
+            fields.0.extend(remove_text_column(columns, path)?.or(removal).map(|text| (name, text)));
         }
         Ok((!fields.0.is_empty()).then_some(ValueOrObject::Object(fields)))
     }

@@ -21,6 +21,7 @@ use super::mapping::{Mapping, Role};
 use super::number::is_exact_number;
 use super::object::is_same_name;
 use super::parquet_pages::NonEmptyPages;
+use super::parquet_types::check_column_types;
 use super::source::{Row, RowSink};
 
 const UNIX_EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
@@ -39,13 +40,7 @@ impl ParquetFile {
         let reader = SerializedFileReader::new(file)?;
         let schema = reader.metadata().file_metadata().schema_descr();
         let is_imported = |name: &str| mapping.get_role(name) != Role::Ignored;
-        for (index, column) in schema.columns().iter().enumerate() {
-            let name = schema.get_column_root(index).name();
-            ensure!(
-                column.converted_type() != ConvertedType::INTERVAL || !is_imported(name),
-                "column `{name}` has the unsupported type INTERVAL; see --ignore-column"
-            );
-        }
+        check_column_types(reader.metadata().file_metadata(), mapping)?;
         let mut fields = schema.root_schema().get_fields().to_vec();
         fields.retain(|field| is_imported(field.name()));
         let is_text =

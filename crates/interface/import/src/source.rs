@@ -56,7 +56,10 @@ pub struct SourceArguments {
     rows_key: Option<String>,
     /// Accept a quoted CSV cell whose lines look like rows of the table.
     #[arg(long)]
-    trust_quotes: bool,
+    pub trust_quotes: bool,
+    /// The line of a CSV file that has the column names. Earlier lines are skipped [default: detected].
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u32).range(1..))]
+    pub header_line: Option<u32>,
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {
@@ -80,9 +83,10 @@ impl Source {
         let mut input = Input::open(path, arguments.encoding)?;
         let format = arguments.format.map_or_else(|| detect_format(path, &mut input), Ok)?;
         ensure!(arguments.rows_key.is_none() || format == Format::Json, "--rows-key applies only to JSON");
+        ensure!(arguments.header_line.is_none() || format == Format::Csv, "--header-line applies only to CSV");
         let reader = match format {
             Format::Json => Reader::Json(JsonLayout::detect(&mut input, arguments.rows_key.as_deref(), mapping)?),
-            Format::Csv => Reader::Csv(Table::inspect(&mut input, mapping, arguments.trust_quotes)?),
+            Format::Csv => Reader::Csv(Table::inspect(&mut input, mapping, arguments)?),
             Format::Parquet => Reader::Parquet(ParquetFile::open(input.open_seekable_file()?, mapping)?),
         };
         let mut source = Self { input, reader };

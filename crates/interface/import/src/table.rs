@@ -1,6 +1,6 @@
 //! Reads CSV as JSON objects. A first pass checks the quotes and infers the column types from all rows.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::ByteRecord;
@@ -13,7 +13,7 @@ use super::input::{Input, TextReader};
 use super::mapping::{Mapping, Role};
 use super::object::{is_same_name, normalize_name};
 use super::records::{QUOTING_RULE, QuotingEvidence, Records};
-use super::source::{Row, RowSink, describe_encoding_defect};
+use super::source::{Row, RowSink, SourceArguments, describe_encoding_defect};
 
 const SUMMARY_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
 
@@ -32,19 +32,27 @@ pub struct Table {
     columns: Vec<Column>,
     /// The cells of the header up to the last one that has a name.
     named_count: usize,
+    /// All cells of the header.
+    cell_count: usize,
 }
 
 impl Table {
     /// Reads all of `input`, and fails if its rows or the types of its columns are ambiguous.
-    pub fn inspect(input: &mut Input, mapping: &mut Mapping, trusts_quotes: bool) -> Result<Self> {
-        let dialect = Dialect::detect(&input.read_text_prefix()?, mapping)?;
+    pub fn inspect(input: &mut Input, mapping: &mut Mapping, arguments: &SourceArguments) -> Result<Self> {
+        let prefix = input.read_text_prefix()?;
+        let dialect = match arguments.header_line {
+            Some(line_number) => Dialect::detect_at_line(&prefix, line_number, mapping)?,
+            None => Dialect::detect(&prefix, mapping)?,
+        };
         let mut records = Records::open(input.open_text(false)?, dialect)?;
         let header = records.read_record()?.context("the header is missing")?;
         header.has_misplaced_quote()?;
         let names = header.cells.iter().map(|cell| Ok(normalize_name(str::from_utf8(cell)?).collect()));
-        let names = names.collect::<Result<Vec<String>>>().with_context(describe_encoding_defect)?;
+        let mut names = names.collect::<Result<Vec<String>>>().with_context(describe_encoding_defect)?;
         let named_count = names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
-        let mut table = Self { dialect, columns: describe_columns(&names, mapping)?, named_count };
+        name_unnamed_columns(&mut names)?;
+        let mut table =
+            Self { dialect, columns: describe_columns(&names, mapping)?, named_count, cell_count: names.len() };
 
         let id_index = table.columns.iter().find(|column| column.role == Role::Id).map(|column| column.indexes[0]);
         let is_inferred = |column: &Column| column.role == Role::MetadataEntry && !mapping.has_type(&column.name);
@@ -61,13 +69,13 @@ impl Table {
                 "line {} is a header with other columns, or a row of column names; import each file by itself, or such a row as JSON",
                 record.line_number
             );
-            if !trusts_quotes {
+            if !arguments.trust_quotes {
                 record.check_single_row(names.len(), id_index)?;
                 quoting.add_record(&record, names.len(), id_index.or(first_value_index));
             }
             for (column, profile) in table.columns.iter().zip(&mut profiles).filter(|_| !is_rejected) {
                 let Some(profile) = profile else { continue };
-                let cells = column.indexes.iter().filter_map(|&index| str::from_utf8(&record.cells[index]).ok());
+                let cells = column.indexes.iter().filter_map(|&index| str::from_utf8(record.cells.get(index)?).ok());
                 cells.for_each(|cell| profile.add_cell(record.line_number, cell));
             }
         }
@@ -120,8 +128,10 @@ impl Table {
 
     fn check_cell_count(&self, cells: &ByteRecord) -> Result<()> {
         let named_count = self.named_count;
+        // In a row that is longer than the header, an unquoted delimiter may have moved a value into an unnamed column.
+        let has_only_blank_excess = || (named_count..cells.len()).all(|index| cells[index].trim_ascii().is_empty());
         ensure!(
-            cells.len() >= named_count && (named_count..cells.len()).all(|index| cells[index].trim_ascii().is_empty()),
+            cells.len() >= named_count && (cells.len() <= self.cell_count || has_only_blank_excess()),
             "the row has {} cells, but the header has {named_count} columns",
             cells.len()
         );
@@ -151,7 +161,7 @@ impl Table {
     fn is_summary(&self, cells: &ByteRecord) -> bool {
         let iter_cells = |role| {
             let columns = self.columns.iter().filter(move |column| column.role == role);
-            columns.flat_map(|column| &column.indexes).map(|&index| cells[index].trim_ascii())
+            columns.flat_map(|column| &column.indexes).filter_map(|&index| cells.get(index)).map(<[u8]>::trim_ascii)
         };
         iter_cells(Role::Id).any(|id| SUMMARY_LABELS.iter().any(|label| id.eq_ignore_ascii_case(label.as_bytes())))
             && iter_cells(Role::Text).chain(iter_cells(Role::Vector)).all(<[u8]>::is_empty)
@@ -161,6 +171,9 @@ impl Table {
         self.check_cell_count(cells)?;
         ensure!(!self.is_summary(cells), "the row is a total, not a document");
         let mut json = Vec::with_capacity(cells.as_slice().len() + 32 * self.columns.len());
+        // An empty cell of a patch changes nothing, whereas null would remove a field.
+        let op_column = self.columns.iter().find(|column| column.name == "op" && column.role == Role::MetadataEntry);
+        let is_patch = op_column.is_some_and(|column| cells[column.indexes[0]].trim_ascii() == b"patch");
         json.push(b'{');
         for column in &self.columns {
             let start = json.len();
@@ -170,7 +183,7 @@ impl Table {
             let has_value = column.append_value(cells, &mut json);
             match has_value.with_context(|| format!("column `{}` is invalid", column.name))? {
                 true => {}
-                false if column.role == Role::MetadataEntry => json.truncate(start),
+                false if is_patch || column.role == Role::MetadataEntry => json.truncate(start),
                 false => json.extend(b"null"),
             }
         }
@@ -183,7 +196,8 @@ impl Column {
     /// Appends the column's value in the row `cells` to `json`, and returns whether there is one.
     fn append_value(&self, cells: &ByteRecord, json: &mut Vec<u8>) -> Result<bool> {
         let append_cell = |index: usize, json: &mut Vec<u8>| {
-            let cell = str::from_utf8(&cells[index]).ok().with_context(describe_encoding_defect)?;
+            let cell =
+                str::from_utf8(cells.get(index).unwrap_or_default()).ok().with_context(describe_encoding_defect)?;
             self.column_type.append_cell(cell, json)
         };
         if let [index] = self.indexes[..] {
@@ -202,6 +216,16 @@ impl Column {
     }
 }
 
+/// Names each column without a name after its position, as in `column_3`.
+fn name_unnamed_columns(names: &mut [String]) -> Result<()> {
+    let given_names: HashSet<String> = names.iter().cloned().collect();
+    for (number, name) in (1..).zip(names).filter(|(_, name)| name.is_empty()) {
+        *name = format!("column_{number}");
+        ensure!(!given_names.contains(name), "column {number} has no name, and another column is named `{name}`");
+    }
+    Ok(())
+}
+
 fn describe_columns(names: &[String], mapping: &mut Mapping) -> Result<Vec<Column>> {
     let mut missing_columns = mapping.list_columns();
     missing_columns.retain(|column| !names.iter().any(|name| is_same_name(name, column)));
@@ -211,8 +235,7 @@ fn describe_columns(names: &[String], mapping: &mut Mapping) -> Result<Vec<Colum
         "there is neither a text nor a vector column; pass --text-column with one of {names:?}"
     );
     let (mut columns, mut column_indexes) = (Vec::<Column>::new(), HashMap::new());
-    // A column without a name is a row index or comes from a trailing delimiter.
-    for (index, name) in names.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+    for (index, name) in names.iter().enumerate() {
         let role = mapping.get_role(name);
         let column_type = match role {
             Role::Ignored => continue,

@@ -1,0 +1,24 @@
+# The importer stores every cell, or stops and names it
+
+**Problem.** Models that wrote none of the code found six ways in which `import` changed or dropped cells with exit status 0: a row taken for the header,
+an unnamed column, a null text column in a patch, and the Parquet types period, duration and 128-bit integer.
+
+**Header.** Three earlier fixes each adjusted how a record's names are counted. One predicate, `could_be_header_of`, replaces them: a line above the chosen header
+is a title unless it has the same width, two names, and either the chosen line has a number or date, or it has none itself and is not merely padded. The error suggests `--header-line`.
+
+| Option | Result |
+|---|---|
+| Always take line 1 | Refuses every file with a title, which users really save |
+| Refuse whenever an earlier line has the same width | Refuses every title that a spreadsheet has padded with delimiters |
+| The predicate | Keeps all titled files of the existing tests, and refuses the three ambiguous ones |
+
+**Unnamed columns** become `column_N`, a data frame's row numbers too: telling those from ids would be another guess. My first version stored any value under a trailing unnamed column.
+Then `1,Hello, world,` below `id,text,` would have lost half of its text, so a row that is longer than the header is still rejected.
+
+**Parquet.** A period, a duration and a 128-bit integer have no Parquet annotation; only `ARROW:schema` names them. The `arrow` feature of the `parquet` crate would add Arrow's array crates to
+the build just to read that schema. `polars-arrow-format` has only the generated message types. Durations could become ISO 8601 strings, but those cannot be filtered by range, and a number needs a unit that
+only the user can choose. So the import stops, and names the unit.
+
+**Tests.** `tests/test_import_cells.py`.
+
+**Cost.** One search for the `op` column per CSV row, and one pass over the schema per Parquet file. Not timed.

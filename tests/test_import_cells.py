@@ -1,0 +1,96 @@
+"""`import` stores every cell as its format defines it, or stops and names it."""
+
+import base64
+import json
+
+import pyarrow
+import pyarrow.parquet
+import pytest
+
+from support.system import run_command
+
+
+@pytest.fixture
+def convert_file(tmp_path):
+    def run_dry_import(content, *arguments):
+        path = tmp_path / "rows"
+        if isinstance(content, str):
+            path.write_bytes(content.encode())
+        elif content is not None:
+            pyarrow.parquet.write_table(content, path)
+        result = run_command("import", "tickets", path, "--dry-run", *arguments)
+        return [json.loads(line) for line in result.stdout.splitlines()], result.stderr if result.returncode else ""
+
+    return run_dry_import
+
+
+@pytest.mark.parametrize(
+    ("first_lines", "text_column"),
+    [
+        ("number,,,body\n1,x,text,first", "body"),
+        ("lang,type,,text\nid,text,x,first", "text"),
+        ("number,kind,,\n1,text,x,first", "column_4"),
+    ],
+)
+def test_row_is_not_taken_for_a_header_with_unnamed_columns(convert_file, first_lines, text_column):
+    content = f"{first_lines}\n2,y,mail,second\n3,z,mail,third\n"
+    lines, error = convert_file(content)
+    assert not lines and "--header-line 1" in error
+    lines, _ = convert_file(content, "--header-line", 1, "--generate-ids", "--text-column", text_column)
+    assert [line["text"] for line in lines] == ["first", "second", "third"]
+
+
+@pytest.mark.parametrize("terminator", ["\n", "\r\n", "\r"])
+def test_header_line_selects_the_header(convert_file, terminator):
+    content = terminator.join(["\ufeffid;text", "", "text;id", "hello;7", ""])
+    lines, _ = convert_file(content, "--header-line", 3)
+    assert [(line["id"], line["text"]) for line in lines] == [("7", "hello")]
+    assert "that line is blank" in convert_file(content, "--header-line", 2)[1]
+    assert "fewer lines" in convert_file(content, "--header-line", 9)[1]
+
+
+def test_unnamed_columns_are_named_by_their_positions(convert_file):
+    lines, _ = convert_file("id,text,,status,,\n1,a,premium,open,7,\n2,b,,closed\n")
+    assert [line["metadata"] for line in lines] == [
+        {"column_3": "premium", "status": "open", "column_5": 7},
+        {"status": "closed"},
+    ]
+    assert "the row has 4 cells" in convert_file("id,text,\n1,Hello, world,\n")[1]
+    assert "named `column_3`" in convert_file("id,text,,column_3\n1,a,b,c\n")[1]
+
+
+def test_null_text_column_of_a_patch_is_not_ignored(convert_file):
+    row = json.dumps({"op": "patch", "id": "1", "subject": "a", "notes": None})
+    assert convert_file(row, "--text-column", "subject,notes")[0][0]["text"] == {"subject": "a", "notes": None}
+    assert "`notes` is null" in convert_file(row, "--text-column", "notes")[1]
+    table = "op,id,subject,notes\npatch,1,a,\n"
+    assert convert_file(table, "--text-column", "subject,notes")[0][0]["text"] == {"subject": "a"}
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "type_name"),
+    [
+        (pyarrow.field("c", pyarrow.duration("us")), 5_000_000, "duration in microseconds"),
+        (pyarrow.field("c", pyarrow.list_(pyarrow.duration("s"))), [5], "duration in seconds"),
+        (pyarrow.field("c", pyarrow.int64(), metadata={"ARROW:extension:name": "pandas.period"}), 650, "pandas.period"),
+    ],
+)
+def test_unknown_parquet_type_stops_the_import(convert_file, field, value, type_name):
+    schema = pyarrow.schema([("id", pyarrow.string()), ("text", pyarrow.string()), field])
+    table = pyarrow.table({"id": ["1"], "text": ["a"], "c": [value]}, schema)
+    lines, error = convert_file(table)
+    assert not lines and f"column `c` has the unsupported type {type_name}" in error
+    assert len(convert_file(table, "--ignore-column", "c")[0]) == 1
+    assert convert_file(table, "--type", "c=number")[0][0]["metadata"] == {"c": value}
+
+
+def test_128_bit_integer_stops_the_import(convert_file, tmp_path):
+    # Polars writes such a column. pyarrow has no such type, so the width in its schema is replaced.
+    message = pyarrow.schema([("text", pyarrow.string()), ("c", pyarrow.int64())]).serialize().to_pybytes()
+    assert message.count(b"\x01\x40\0\0\0") == 1
+    message = message.replace(b"\x01\x40\0\0\0", b"\x01\x80\0\0\0")
+    table = pyarrow.table({"text": ["a"], "c": pyarrow.array([(65).to_bytes(16, "little")], pyarrow.binary(16))})
+    with pyarrow.parquet.ParquetWriter(tmp_path / "rows", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(message)})
+    assert "column `c` has the unsupported type 128-bit integer" in convert_file(None)[1]
