@@ -27,6 +27,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data and rebuilds it from its peers. Check its disk."
+      - alert: RaftsearchDiskRepairs
+        expr: increase(raftsearch_parity_repairs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} repaired a damaged block from its own redundancy. Check its disk."
       - alert: RaftsearchFrequentElections
         expr: sum(increase(raftsearch_raft_leader_timeouts_total[5m])) > 0
         for: 15m

@@ -231,7 +231,7 @@ def test_fused_pages_continue_past_the_rank_window(page: Page, client: Client, n
     assert fused.get_by_role("button", name="Next").is_enabled()
 
 
-@pytest.mark.parametrize("change", ["key", "drop"])
+@pytest.mark.parametrize("change", ["key", "drop", "replacement"])
 def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change: str) -> None:
     client.create_collection(name, 2, shards=1)
     client.open_collection(name).write_bulk([BulkLine(id="1", text="refund")])
@@ -243,8 +243,13 @@ def test_outdated_hits_are_cleared(page: Page, client: Client, name: str, change
         page.get_by_label("API key").evaluate("input => input.value = 'another'")
         for event in ("input", "change"):
             page.get_by_label("API key").dispatch_event(event)
-    else:
+    elif change == "drop":
         client.drop_collection(name)
+    else:
+        page.route("**/v1/collections/**", lambda route: route.abort())
+        client.drop_collection(name)
+        client.create_collection(name, 2, shards=1)
+        page.unroute_all()
     expect(page.locator("#rankings li")).to_have_count(0, timeout=5000)
 
 
@@ -254,6 +259,8 @@ def test_next_page_is_refused_after_the_alias_moves(page: Page, client: Client, 
         lines = [BulkLine(id=f"{suffix}-{index:02}", text="refund") for index in range(12)]
         client.open_collection(f"{name}-{suffix}").write_bulk(lines)
     client.set_alias(name, f"{name}-old")
+    # The periodic check would clear the hits before the click.
+    page.route("**/search", lambda route: route.abort() if "$id" in str(route.request.post_data) else route.continue_())
     open_console(page, name, "/console#search")
     submit_search(page, text="refund")
     expect(page.locator("#rankings strong").first).to_contain_text("old")
@@ -314,3 +321,35 @@ def test_key_outside_ascii_is_named_as_the_cause(page: Page) -> None:
     page.goto("/console")
     page.get_by_label("API key").evaluate("input => input.value = 'secret\\u2026'")
     expect(page.locator("#health")).to_contain_text("The API key has a character")
+
+
+@pytest.mark.parametrize("text", ["refund", ""])
+def test_next_page_skips_no_hit_after_a_deletion(page: Page, client: Client, name: str, text: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    client.open_collection(name).write_bulk(BulkLine(id=f"{index:02}", text="refund") for index in range(12))
+    open_console(page, name, "/console#search")
+    submit_search(page, text=text)
+    expect(page.locator("#rankings li")).to_have_count(10)
+    client.open_collection(name).delete("00")
+    page.get_by_role("button", name="Next").click()
+    expect(page.locator("#rankings strong")).to_have_text(["10", "11"], timeout=10_000)
+    page.get_by_role("button", name="Previous").click()
+    expect(page.locator("#rankings strong").first).to_have_text("01")
+
+
+def test_tenant_key_is_not_told_that_the_cluster_is_empty(page: Page) -> None:
+    error = {"error": {"code": "forbidden", "message": "scripted"}}
+    page.route("**/v1/cluster/health", lambda route: route.fulfill(status=403, json=error))
+    page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": []}))
+    page.goto("/console")
+    expect(page.locator("#collections-error")).to_contain_text("Enter a name", timeout=10_000)
+    expect(page.get_by_text("No collections yet")).to_be_hidden()
+
+
+def test_refused_bulk_lines_count_as_failed_writes(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    open_console(page, name)
+    failures = page.locator("#charts h3", has_text="Failed writes")
+    expect(failures).to_have_text("Failed writes: 0/s peak 0/s")
+    assert page.request.post(f"/v1/collections/{name}/bulk", data='{"id": "1", "vector": [1]}\n' * 20).ok
+    expect(failures).not_to_contain_text("peak 0/s", timeout=15_000)

@@ -4,6 +4,7 @@ from collections.abc import Generator
 
 import numpy
 import pytest
+from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
 from langchain_core.vectorstores import VectorStore
 from langchain_tests.integration_tests import VectorStoreIntegrationTests
@@ -78,3 +79,13 @@ async def test_relevance_scores_need_no_settings(client: Client, name: str, monk
 def test_ids_may_be_an_array(client: Client, name: str, ids: list[int]) -> None:
     store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=4))
     assert store.add_texts(["refund"] * len(ids), ids=numpy.array(ids)) == list(map(str, ids))
+
+
+async def test_documents_of_an_iterator_are_stored(client: Client, name: str) -> None:
+    documents = [Document("refund", id=str(index), metadata={"n": index}) for index in range(4)]
+    embedding = DeterministicFakeEmbedding(size=4)
+    store = RaftsearchVectorStore.from_documents(iter(documents[:1]), embedding, client=client, collection=name)
+    await RaftsearchVectorStore.afrom_documents(iter(documents[1:2]), embedding, client=client, collection=name)
+    store.add_documents(iter(documents[2:3]))
+    await store.aadd_documents(iter(documents[3:]))
+    assert store.get_by_ids(["0", "1", "2", "3"]) == documents

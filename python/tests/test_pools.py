@@ -4,6 +4,7 @@ import asyncio
 import http.server
 import json
 import multiprocessing
+import socket
 import ssl
 import sys
 import threading
@@ -109,3 +110,12 @@ async def test_cancelled_call_closes_its_transport(monkeypatch: pytest.MonkeyPat
     with pytest.raises(asyncio.CancelledError):
         await AsyncClient("node.invalid").list_collections()
     assert not open_transports
+
+
+def test_proxy_of_the_environment_gets_no_request(echo_url: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    with socket.socket() as refusing_proxy:
+        refusing_proxy.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("http_proxy", f"http://127.0.0.1:{refusing_proxy.getsockname()[1]}")
+        monkeypatch.setenv("no_proxy", "")
+        assert Client(echo_url, retry_timeout=0).list_collections()
+        assert asyncio.run(AsyncClient(echo_url, retry_timeout=0).list_collections())

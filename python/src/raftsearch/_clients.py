@@ -17,6 +17,8 @@ from ._retries import Attempt, Call, Cluster, Reply, T
 _DEFAULT_URL = "http://127.0.0.1:7701"
 
 P = ParamSpec("P")
+# A proxy from the environment would reach its own loopback interface, and would see the API key.
+_DIRECT_HOSTS = dict.fromkeys(["all://localhost", "all://127.0.0.1", "all://[::1]"])
 
 
 def _make_blocking(start_call: Callable[Concatenate[Any, P], Call[T]]) -> Callable[Concatenate[Any, P], T]:
@@ -92,7 +94,7 @@ class _ClientBase(ClusterCalls):
         if api_key:
             headers["Authorization"] = f"Bearer {api_key.strip()}"
         verify = ssl.create_default_context(cafile=ca_file) if ca_file else httpx.create_ssl_context()
-        self._open_pool(max_concurrency, headers=headers, verify=verify)
+        self._open_pool(max_concurrency, mounts=_DIRECT_HOSTS, headers=headers, verify=verify)
 
     def _open_pool(self, max_concurrency: int, **options: Any) -> None:
         raise NotImplementedError

@@ -73,6 +73,24 @@ class RaftsearchVectorStore(VectorStore):
         """The model that embeds documents and queries."""
         return self._embedding
 
+    def add_documents(self, documents: Iterable[Document], **kwargs: Any) -> list[str]:
+        """Embed and store `documents`. They become a list, because the base class iterates over them several times."""
+        return super().add_documents(list(documents), **kwargs)
+
+    async def aadd_documents(self, documents: Iterable[Document], **kwargs: Any) -> list[str]:
+        """The asynchronous form of `add_documents`."""
+        return await super().aadd_documents(list(documents), **kwargs)
+
+    @classmethod
+    def from_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
+        """Create a store, and add `documents` to it."""
+        return super().from_documents(list(documents), embedding, **kwargs)
+
+    @classmethod
+    async def afrom_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
+        """The asynchronous form of `from_documents`."""
+        return await super().afrom_documents(list(documents), embedding, **kwargs)
+
     def add_texts(
         self,
         texts: Iterable[str],

@@ -89,6 +89,8 @@ pub async fn import_file(
     };
     let options =
         format!("{:?}", (&name, &mapping, &arguments.source, arguments.batch_size, arguments.allow_dot_segments));
+    // The checkpoints of 0.3.0 lack this option.
+    let options = options.replace(", header_line: None", "");
     let report =
         Report::open(arguments.report, &collection, &file, &options, mapping.no_overwrite, progress_bar).await?;
     let batches = batch::read_batches(source, mapping, &report.checkpoint, arguments.batch_size as usize)?;

@@ -6,14 +6,14 @@ import { Poller } from "./poller.js";
 const WINDOW_MS = 120_000;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const BUCKET_LINE = /^raftsearch_http_request_duration_seconds_bucket\{operation="(\w+)",le="([^"]+)"\} (\d+)$/gm;
-const COUNTER_LINE = /^raftsearch_http_requests_total\{operation="(\w+)",status="(\d+)"\} (\d+)$/gm;
+const COUNTER_LINE = /^raftsearch_http_(?:requests|line_errors)_total\{operation="(\w+)",status="(\d+)"\} (\d+)$/gm;
 
 const CHARTS = [
-  { title: "Searches", unit: "/s", compute: (interval) => computeRate(interval, "search", true) },
-  { title: "Failed searches", unit: "/s", compute: (interval) => computeRate(interval, "search", false) },
+  { title: "Searches", unit: "/s", compute: (interval) => computeRate(interval, ["search"], true) },
+  { title: "Failed searches", unit: "/s", compute: (interval) => computeRate(interval, ["search"], false) },
   { title: "Search p99", unit: " ms", compute: (interval) => computeP99(interval, "search") },
-  { title: "Single writes", unit: "/s", compute: (interval) => computeRate(interval, "write", true) },
-  { title: "Failed writes", unit: "/s", compute: (interval) => computeRate(interval, "write", false) },
+  { title: "Single writes", unit: "/s", compute: (interval) => computeRate(interval, ["write"], true) },
+  { title: "Failed writes", unit: "/s", compute: (interval) => computeRate(interval, ["write", "bulk", "bulk_line"], false) },
   { title: "Write p99", unit: " ms", compute: (interval) => computeP99(interval, "write") },
 ].map((chart) => ({ ...chart, points: [] }));
 
@@ -48,8 +48,8 @@ function subtractReadings(current, previous) {
   return { counters, buckets, seconds: (current.time - previous.time) / 1000 };
 }
 
-function computeRate({ counters, seconds }, operation, isSuccess) {
-  const selected = counters.filter((series) => series.operation === operation && (series.label === "200") === isSuccess);
+function computeRate({ counters, seconds }, operations, isSuccess) {
+  const selected = counters.filter((series) => operations.includes(series.operation) && (series.label === "200") === isSuccess);
   return selected.reduce((sum, series) => sum + series.count, 0) / seconds;
 }
 

@@ -21,12 +21,15 @@ function renderHealth() {
   getElement("health").className = status;
   setText("health-status", HEALTH_LABELS[status]);
   setText("health-reasons", health.value?.reasons.map((reason) => reason.message).join("\n") ?? health.error);
+  renderCollections();
 }
 
 function renderCollections() {
   const [names, list] = [catalog.value?.collections, getElement("collections")];
-  getElement("first-steps").hidden = names?.length !== 0;
-  setText("collections-error", getCollectionName() || !catalog.error ? "" : `Cannot list the collections: ${catalog.error}`);
+  getElement("first-steps").hidden = names?.length !== 0 || !health.value;
+  // A key that may not read the cluster's health may not see all collections either.
+  const cause = names?.length === 0 && health.error ? "this API key may not see them. Enter a name at the top of the page." : catalog.error;
+  setText("collections-error", getCollectionName() || !cause ? "" : `Cannot list the collections: ${cause}`);
   if (names && names.join() !== [...list.options].map((option) => option.value).join()) {
     list.replaceChildren(...names.map((value) => createElement("option", { value })));
     const input = getElement("collection");

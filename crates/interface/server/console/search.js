@@ -9,23 +9,23 @@ const PIN_TIMEOUT_MS = 2000;
 
 /** Aborts the requests of the search that is shown. */
 let controller = new AbortController();
-/** Sends a request with the collection and the tenant of the hits that are shown. */
-let sendScopedRequest = null;
+/** Fails unless the hits that are shown may still be read from the same collection. */
+let checkScope = null;
 const access = new Poller(checkAccess, () => {});
 
-/** Replaces the hits with the cause once their collection is dropped or the API key is revoked. */
+/** Replaces the hits with the cause once their collection is dropped or replaced, or the API key is revoked. */
 async function checkAccess(signal) {
   try {
-    await sendScopedRequest?.("mget", { ids: [] });
+    await checkScope?.();
   } catch (error) {
-    if (signal.aborted || ![401, 403, 404].includes(error.status)) return;
+    if (signal.aborted || !(error.code === "invalid_token" || [401, 403, 404].includes(error.status))) return;
     clearResults();
     setText("search-error", error.message);
   }
 }
 
 function clearResults() {
-  sendScopedRequest = null;
+  checkScope = null;
   access.restart();
   controller.abort();
   controller = new AbortController();
@@ -46,23 +46,25 @@ async function runSearch(event) {
   try {
     if (filter.trim()) parseField(filter, 'Filter must be a JSON object with double quotes, such as {"status": "open"}.');
     const tokens = await pinCollection(collection, signal);
+    const explainError = (error) => {
+      if (error.code === "invalid_token") error.message = `"${collection}" was moved, replaced or recovered. Search again.`;
+      throw error;
+    };
     // The filter is inserted as it was typed, because JavaScript would round its large integers.
-    const search = (fields) => sendRequest("search", { ...fields, tokens }, `"filter":${filter.trim() || null},`).catch((error) => {
-      throw error.code === "invalid_token" ? new Error(`"${collection}" was moved, replaced or recovered. Search again.`) : error;
-    });
+    const search = (fields) => sendRequest("search", { ...fields, tokens }, `"filter":${filter.trim() || null},`).catch(explainError);
     const query = { text: text || null, vector: await resolveVector(vector.trim(), sendRequest) };
     const rankings = [
       query.text && ["Keyword", { text: query.text, track_total_hits: true }],
       query.vector && ["Vector", { vector: query.vector }],
-      // The total of a hybrid search grows with its pages, so it cannot tell where they end.
+      // The pages of a hybrid search continue past its total.
       query.text && query.vector && ["Fused", query],
       !query.text && !query.vector && ["By id", { sort: [], track_total_hits: true }],
     ].filter(Boolean);
-    const sections = await Promise.all(rankings.map(([title, fields]) => createRanking(title, fields, 0, search)));
+    const sections = await Promise.all(rankings.map(([title, fields]) => createRanking(title, fields, [null], search)));
     signal.throwIfAborted();
     setText("search-scope", `Collection ${collection}${tenant && `, tenant ${tenant}`}, at ${new Date().toLocaleTimeString()}`);
     getElement("rankings").replaceChildren(...sections);
-    sendScopedRequest = sendRequest;
+    checkScope = () => sendRequest("search", { tokens, sort: [], filter: { $id: "" }, limit: 1 }).catch(explainError);
   } catch (error) {
     if (!signal.aborted) setText("search-error", error.message);
   }
@@ -92,15 +94,16 @@ async function resolveVector(input, sendRequest) {
   return source.vector;
 }
 
-/** Returns a section with the page at `offset` of one ranking. */
-async function createRanking(title, fields, offset, search) {
-  const { hits, total_hits, took_ms } = await search({ ...fields, offset, limit: PAGE_SIZE });
+/** Returns a section with one page of a ranking. `cursors` has the start of each page up to that one. */
+async function createRanking(title, fields, cursors, search) {
+  const { hits, total_hits, took_ms, cursor } = await search({ ...fields, search_after: cursors.at(-1), limit: PAGE_SIZE });
+  const offset = (cursors.length - 1) * PAGE_SIZE;
   const end = offset + hits.length;
   const total = total_hits ? ` of ${total_hits.toLocaleString("en")}` : "";
   const summary = `${hits.length ? `hits ${offset + 1}–${end}${total}` : "no hits"} in ${took_ms} ms`;
-  const createPageButton = (label, step, disabled) => {
+  const createPageButton = (label, pageCursors, disabled) => {
     const onclick = async () => {
-      const [result] = await Promise.allSettled([createRanking(title, fields, offset + step, search)]);
+      const [result] = await Promise.allSettled([createRanking(title, fields, pageCursors, search)]);
       if (!section.isConnected) return;
       setText("search-error", result.reason?.message ?? "");
       section.replaceWith(result.value ?? section);
@@ -113,8 +116,8 @@ async function createRanking(title, fields, offset, search) {
     { tabIndex: -1 },
     createElement("h2", {}, `${title} `, createElement("small", {}, summary)),
     createElement("ol", { start: offset + 1 }, ...hits.map(createHit)),
-    createPageButton("Previous", -PAGE_SIZE, offset === 0),
-    createPageButton("Next", PAGE_SIZE, hits.length < PAGE_SIZE || end === total_hits),
+    createPageButton("Previous", cursors.slice(0, -1), offset === 0),
+    createPageButton("Next", [...cursors, cursor], !cursor),
   );
   return section;
 }

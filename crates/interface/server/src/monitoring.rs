@@ -28,6 +28,8 @@ impl MetricsRecorder {
             .set_buckets(&size_buckets)?
             .set_buckets_for_metric(Matcher::Suffix("_seconds".to_owned()), &DURATION_BUCKETS)?
             .install_recorder()?;
+        // Prometheus's `increase` misses the first increment of a counter that was absent.
+        counter!("raftsearch_parity_repairs_total").increment(0);
         let recorder = Self(handle.clone());
         tokio::spawn(async move {
             loop {
@@ -92,6 +94,12 @@ impl OperationMetrics {
             _ => create_response_counter(self.name, status).increment(1),
         }
     }
+}
+
+/// Counts a line of a bulk request that failed, which the request's own status does not show.
+pub(crate) fn record_line_error(status: u16) {
+    counter!("raftsearch_http_line_errors_total", "operation" => "bulk_line", "status" => status.to_string())
+        .increment(1);
 }
 
 fn create_response_counter(operation: &'static str, status: StatusCode) -> Counter {

@@ -122,9 +122,17 @@ fn format_page(document: &Value) -> String {
 
 #[test]
 fn api_reference_is_current() {
-    let page = format_page(&serde_json::to_value(raftsearch_server::generate_openapi()).unwrap());
+    let page = format_page(&raftsearch_server::generate_openapi());
     if std::env::var_os("RAFTSEARCH_UPDATE_DOCS").is_some() {
         std::fs::write(PAGE_PATH, &page).unwrap();
     }
     assert!(std::fs::read_to_string(PAGE_PATH).unwrap() == page, "{PAGE_PATH} is outdated: run `{UPDATE_COMMAND}`");
+}
+
+#[test]
+fn generated_types_accept_omitted_fields_and_free_form_objects() {
+    let document = raftsearch_server::generate_openapi();
+    let properties = &document["components"]["schemas"]["SearchRequest"]["properties"];
+    assert_eq!(iterate_entries(properties).find(|(_, property)| property.get("default").is_some()), None);
+    assert_eq!(properties["filter"]["additionalProperties"], true);
 }

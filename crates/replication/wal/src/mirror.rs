@@ -29,6 +29,8 @@ pub(crate) fn open_copies(file: Box<dyn File>) -> [Box<dyn File>; 2] {
 /// Overwrites each unreadable block of `file` with its other copy, if that is readable.
 pub(crate) fn repair_unreadable_blocks(file: &dyn File) -> io::Result<()> {
     let file_length = file.get_length()?;
+    // Read-ahead puts both copies into one folio of the page cache, which one bad sector makes unreadable as a whole.
+    file.advise_cache(CacheAdvice::NoReadAhead, 0..file_length);
     let read_bytes = |offset: u64, max_length: u64| {
         let mut bytes = vec![0; file_length.saturating_sub(offset).min(max_length) as usize];
         file.read_unless_damaged(&mut bytes, offset).map(|is_readable| is_readable.then_some(bytes))
@@ -113,5 +115,58 @@ impl File for MirroredFile {
 
     fn advise_cache(&self, advice: CacheAdvice, range: Range<u64>) {
         self.file.advise_cache(advice, locate_first_copy(range.start)..locate_first_copy(range.end) + BLOCK_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+    use super::*;
+
+    const BAD_OFFSET: u64 = 8 * BLOCK_BYTES;
+
+    /// A file with one bad block, behind a page cache that fails whole folios.
+    struct CachedFile {
+        folio_bytes: AtomicU64,
+        is_repaired: AtomicBool,
+    }
+
+    impl File for CachedFile {
+        fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+            let is_bad =
+                offset < BAD_OFFSET + self.folio_bytes.load(Relaxed) && offset + buffer.len() as u64 > BAD_OFFSET;
+            if is_bad && !self.is_repaired.load(Relaxed) { Err(io::Error::from_raw_os_error(5)) } else { Ok(()) }
+        }
+
+        fn write_all_at(&self, _: &[u8], offset: u64) -> io::Result<()> {
+            self.is_repaired.fetch_or(offset == BAD_OFFSET, Relaxed);
+            Ok(())
+        }
+
+        fn get_length(&self) -> io::Result<u64> {
+            Ok(2 * BAD_OFFSET)
+        }
+
+        fn set_length(&self, _: u64) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Ok(())
+        }
+
+        fn advise_cache(&self, advice: CacheAdvice, _: Range<u64>) {
+            if matches!(advice, CacheAdvice::NoReadAhead) {
+                self.folio_bytes.store(BLOCK_BYTES, Relaxed);
+            }
+        }
+    }
+
+    #[test]
+    fn bad_block_is_repaired_although_read_ahead_would_fail_both_copies() {
+        let file = CachedFile { folio_bytes: (4 * BLOCK_BYTES).into(), is_repaired: false.into() };
+        repair_unreadable_blocks(&file).unwrap();
+        assert!(file.is_repaired.into_inner());
     }
 }

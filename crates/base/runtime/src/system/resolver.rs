@@ -30,7 +30,7 @@ pub(super) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
 
 #[derive(Default)]
 struct CacheEntry {
-    /// The result of the last finished lookup, unless that failed.
+    /// The result of the last successful lookup, which outlasts an outage of the name server.
     addresses: Option<Vec<SocketAddr>>,
     running_lookup: Option<Shared<BoxFuture<'static, LookupResult>>>,
 }
@@ -63,7 +63,10 @@ impl Resolver {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         try_start_thread("resolver", move || {
             let result = (self.look_up_name)(&name).map_err(Arc::new);
-            self.cache.lock().insert(name, CacheEntry { addresses: result.clone().ok(), running_lookup: None });
+            let mut cache = self.cache.lock();
+            let entry = cache.entry(name).or_default();
+            *entry = CacheEntry { addresses: result.clone().ok().or(entry.addresses.take()), running_lookup: None };
+            drop(cache);
             sender.send(result).ok();
         })?;
         Ok(async { receiver.await.map_err(io::Error::other)? }.boxed().shared())
@@ -75,6 +78,17 @@ mod tests {
     use std::sync::LazyLock;
 
     use super::*;
+
+    #[test]
+    fn failed_lookup_keeps_the_last_addresses() {
+        static FAILING_RESOLVER: Resolver = Resolver::new(|_| Err(io::ErrorKind::TimedOut.into()));
+        let addresses = vec![SocketAddr::from(([127, 0, 0, 1], 1))];
+        FAILING_RESOLVER.cache.lock().entry("peer:1".to_owned()).or_default().addresses = Some(addresses.clone());
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            FAILING_RESOLVER.start_lookup("peer:1".to_owned()).unwrap().await.unwrap_err();
+            assert_eq!(FAILING_RESOLVER.resolve_name("peer:1").await.unwrap(), addresses);
+        });
+    }
 
     #[test]
     fn slow_lookup_serves_later_attempts_and_is_refreshed() {

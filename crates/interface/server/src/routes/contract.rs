@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use raftsearch_model::{Error, Result};
 use utoipa::openapi::path::{Operation, ParameterIn};
 
-use super::{generate_openapi, list_operations, resource_header};
+use super::{describe_routes, list_operations, resource_header};
 use crate::authorization::Caller;
 use crate::response::ApiError;
 use crate::state::ServerState;
@@ -24,7 +24,7 @@ struct Contract {
 
 /// By path template. Probes and scrapers add parameters of their own, so the paths outside `/v1` are absent.
 static CONTRACTS: LazyLock<HashMap<String, Vec<Contract>>> = LazyLock::new(|| {
-    let paths = generate_openapi().paths.paths.into_iter().filter(|(template, _)| template.starts_with("/v1/"));
+    let paths = describe_routes().paths.paths.into_iter().filter(|(template, _)| template.starts_with("/v1/"));
     paths.map(|(template, mut item)| (template, list_operations(&mut item).map(Contract::new).collect())).collect()
 });
 

@@ -289,6 +289,8 @@ pub(super) async fn write_bulk(
     }
     let mut outcomes = outcomes.into_iter();
     let items = line_errors.into_iter().filter_map(|error| error.map(|error| Err(*error)).or_else(|| outcomes.next()));
+    let items =
+        items.map(|item| item.inspect_err(|error| crate::monitoring::record_line_error(error.code.get_http_status())));
     Ok(json::split_bulk_response(items.collect()).into())
 }
 

@@ -114,7 +114,35 @@ pub(crate) fn create_router(state: Arc<ServerState>) -> Router {
 }
 
 /// Returns the OpenAPI document of all routes.
-pub fn generate_openapi() -> utoipa::openapi::OpenApi {
+pub fn generate_openapi() -> serde_json::Value {
+    let mut document = serde_json::to_value(describe_routes()).expect("the document has only string keys");
+    adapt_to_code_generators(&mut document["components"]["schemas"]);
+    document
+}
+
+/// Generators of TypeScript take a property with a `default` as required, and an object without properties as empty.
+fn adapt_to_code_generators(value: &mut serde_json::Value) {
+    use serde_json::Value;
+    match value {
+        Value::Array(elements) => elements.iter_mut().for_each(adapt_to_code_generators),
+        Value::Object(schema) => {
+            let properties = schema.get_mut("properties").and_then(Value::as_object_mut).into_iter().flatten();
+            for property in properties.filter_map(|(_, property)| property.as_object_mut()) {
+                property.remove("default");
+            }
+            let is_object = schema.get("type").is_some_and(|types| {
+                types == "object" || types.as_array().into_iter().flatten().any(|name| name == "object")
+            });
+            if is_object && !schema.contains_key("properties") {
+                schema.entry("additionalProperties").or_insert(true.into());
+            }
+            schema.values_mut().for_each(adapt_to_code_generators);
+        }
+        _ => {}
+    }
+}
+
+fn describe_routes() -> utoipa::openapi::OpenApi {
     let mut document = declare_routes().into_openapi();
     let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorResponse"))).build();
     let error = ResponseBuilder::new().description("An error.").content("application/json", content).build();
