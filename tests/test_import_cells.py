@@ -36,7 +36,8 @@ def test_row_is_not_taken_for_a_header_with_unnamed_columns(convert_file, first_
     content = f"{first_lines}\n2,y,mail,second\n3,z,mail,third\n"
     lines, error = convert_file(content)
     assert not lines and "--header-line 1" in error
-    lines, _ = convert_file(content, "--header-line", 1, "--generate-ids", "--text-column", text_column)
+    options = ["--generate-ids", "--text-column", text_column, "--ignore-column", content.partition(",")[0]]
+    lines, _ = convert_file(content, "--header-line", 1, *options)
     assert [line["text"] for line in lines] == ["first", "second", "third"]
 
 

@@ -117,7 +117,7 @@ async function createRanking(title, fields, cursors, search) {
     createElement("h2", {}, `${title} `, createElement("small", {}, summary)),
     createElement("ol", { start: offset + 1 }, ...hits.map(createHit)),
     createPageButton("Previous", cursors.slice(0, -1), offset === 0),
-    createPageButton("Next", [...cursors, cursor], !cursor),
+    createPageButton("Next", [...cursors, cursor ?? hits.at(-1)?.cursor], hits.length < PAGE_SIZE),
   );
   return section;
 }
