@@ -18,6 +18,7 @@ use raftsearch_model::{LogIndex, Metadata};
 
 use crate::bitmap::iterate_word;
 use crate::chunked_array::ChunkedArray;
+use crate::length_sum::LengthSum;
 
 /// The bitmaps of patched rows, one for each bit of a folded [`ParsedRow::get_signature`].
 const SIGNATURE_BITS: usize = 32;
@@ -27,12 +28,14 @@ const MAX_FILTER_BITMAPS: usize = 3;
 
 const MAX_PREFETCHED_WORDS: usize = 96;
 
+/// It leaves 21 bits, for a count of up to all rows of a segment.
+const TOKEN_BITS: u32 = 43;
+
 /// The deleted rows of a partition.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DeletionTotals {
     pub row_count: u32,
-    /// Their tokens.
-    pub length: u64,
+    pub lengths: LengthSum,
 }
 
 /// The state of a partition after one of its deletions.
@@ -41,21 +44,24 @@ struct PartitionState {
     /// The link to that deletion.
     link: AtomicU32,
     row_count: AtomicU32,
-    length: AtomicU64,
+    /// The tokens in the low [`TOKEN_BITS`], and above them the empty rows.
+    lengths: AtomicU64,
 }
 
 impl PartitionState {
     /// If the link is that of the state before some deletion, so are the totals.
     #[inline]
     fn load(&self) -> (u32, DeletionTotals) {
-        let totals = DeletionTotals { row_count: self.row_count.load(Acquire), length: self.length.load(Acquire) };
+        let bits = self.lengths.load(Acquire);
+        let lengths = LengthSum { token_count: bits % (1 << TOKEN_BITS), empty_row_count: bits >> TOKEN_BITS };
+        let totals = DeletionTotals { row_count: self.row_count.load(Acquire), lengths };
         (self.link.load(Acquire), totals)
     }
 
     fn store(&self, link: u32, totals: DeletionTotals) {
         self.link.store(link, Release);
         self.row_count.store(totals.row_count, Release);
-        self.length.store(totals.length, Release);
+        self.lengths.store(totals.lengths.token_count | totals.lengths.empty_row_count << TOKEN_BITS, Release);
     }
 }
 
@@ -108,14 +114,13 @@ impl Changes {
     /// Logs the deletion of the live `row`, of `length` tokens, as entry `index`.
     pub fn append_deletion(&self, index: u32, row: u32, partition: u32, length: u32) {
         let state = &self.partitions[partition as usize];
-        let (link, totals) = state.load();
+        let (link, mut totals) = state.load();
         let deletion = self.deletions.get(index);
         deletion.row.store(row, Relaxed);
         deletion.previous.store(link, totals);
-        state.store(
-            index + 1,
-            DeletionTotals { row_count: totals.row_count + 1, length: totals.length + u64::from(length) },
-        );
+        totals.row_count += 1;
+        totals.lengths += length.into();
+        state.store(index + 1, totals);
         set_bit(&self.deleted_rows, row);
     }
 

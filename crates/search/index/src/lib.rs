@@ -30,6 +30,7 @@ mod fetch;
 mod files;
 mod hashing;
 mod history;
+mod length_sum;
 mod memory;
 mod memtable;
 mod posting;

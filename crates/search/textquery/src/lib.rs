@@ -98,6 +98,25 @@ impl TextQuery {
         self.field_weights.extend(self.hidden_fields.iter().map(|name| (name.clone(), 0.0)));
     }
 
+    /// Returns the index of each scored prefix or fuzzy pattern, with that of its word as it was typed.
+    pub fn pair_expanded_patterns(&self) -> Vec<(usize, usize)> {
+        let scored = || self.patterns.iter().enumerate().filter(|&(index, _)| self.is_scored[index]);
+        let find_word = |(index, expanded): (usize, &TermPattern)| {
+            let is_word = |word: &TermPattern| {
+                word.is_one_word() && word.term == expanded.get_exact_term() && word.field == expanded.field
+            };
+            Some((index, scored().find(|(_, word)| is_word(word))?.0))
+        };
+        scored().filter(|(_, pattern)| !pattern.is_one_word()).filter_map(find_word).collect()
+    }
+
+    /// Leaves no keyword match. The clauses that restrict both rankings still do, and words are still highlighted.
+    pub fn disable_keyword_matches(&mut self) {
+        // No document has the empty term.
+        let words = vec![(self.push_exact_pattern(String::new(), false), 0)];
+        self.clauses.push(Clause { role: Role::Required, words, alternatives: Vec::new() });
+    }
+
     /// Returns whether a clause has `role`.
     pub fn has_role(&self, role: Role) -> bool {
         self.clauses.iter().any(|clause| clause.role == role)

@@ -23,6 +23,11 @@ impl TermPattern {
         self.prefix.is_some() || self.max_edits > 0
     }
 
+    /// Returns whether only the analyzed word and its written forms match.
+    pub(crate) fn is_one_word(&self) -> bool {
+        self.max_edits == 0 && self.prefix.as_ref().is_none_or(|prefix| prefix.ends_with(STEM_SEPARATOR))
+    }
+
     /// Returns the analyzed word.
     pub fn get_exact_term(&self) -> &str {
         split_written_form(&self.term).filter(|_| self.max_edits > 0).map_or(&self.term, |(_, stem)| stem)

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use hyper::Method;
 use raftsearch_model::json::{self, CollectionJson, ShardListJson};
-use raftsearch_model::{ErrorCode, ReplicaState, ShardStatus};
+use raftsearch_model::{ErrorCode, FormatVersion, ReplicaState, ShardStatus};
 use serde::de::DeserializeOwned;
 
 use crate::driver::Driver;
@@ -27,6 +27,14 @@ impl Driver {
         let request = Request { body: body.into(), ..Request::new(method, path, REQUEST_TIMEOUT) };
         let response = self.endpoints.send_with_failover(&request, None).await;
         Ok(json::decode(&response.with_context(|| format!("{} {} failed", request.method, request.path))?)?)
+    }
+
+    /// Returns the cluster version, or the latest if the API key may not read it.
+    pub async fn fetch_cluster_version(&self) -> FormatVersion {
+        let request = Request::new(Method::GET, "/v1/cluster/upgrade", REQUEST_TIMEOUT);
+        let body = self.endpoints.send_with_failover(&request, None).await.unwrap_or_default();
+        let status: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        serde_json::from_value(status["cluster_version"].clone()).unwrap_or(FormatVersion::LATEST)
     }
 
     pub async fn create_collection(&self) -> Result<()> {

@@ -32,6 +32,7 @@ pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedClust
 
     runtime.block_on(prepare_collection(&driver))?;
     let settings = runtime.block_on(driver.get_collection())?.settings;
+    let first_version = runtime.block_on(driver.fetch_cluster_version());
     driver.shard_counts.add_generation(0, settings.shards);
     if let Some(start_at) = driver.options.traffic.start_at {
         thread::sleep(Duration::from_secs(start_at.into()).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));
@@ -40,7 +41,7 @@ pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedClust
     driver.options.phases.iter().try_for_each(|&phase| runner.run_phase(phase))?;
     driver.save_history(!driver.checks.lock().violations.contains_key(UNRESOLVED_WRITE))?;
 
-    if let Err(error) = driver.verify_run(&settings, thread_count) {
+    if let Err(error) = driver.verify_run(&settings, first_version, thread_count) {
         driver.report_violation("incomplete_check", format!("{error:#}"));
     }
     let setup = Setup::new(&driver.options, &settings);

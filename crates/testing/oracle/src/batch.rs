@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use foldhash::HashMap;
 use raftsearch_analyzer::{Analyzer, Scratch};
-use raftsearch_model::{CollectionSettings, Document, Hit, Metric, Result, SearchRequest, Text};
+use raftsearch_model::{CollectionSettings, Document, FormatVersion, Hit, Metric, Result, SearchRequest, Text};
 
 use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument, is_in_cursor};
 use crate::matches_filter;
@@ -47,12 +47,22 @@ impl DocumentSource for Vec<&Document> {
 pub struct Oracle {
     analyzer: Analyzer,
     metric: Metric,
+    version: FormatVersion,
 }
 
 impl Oracle {
     /// Creates the oracle of a collection. Fails if the analyzer is unknown.
     pub fn new(settings: &CollectionSettings) -> Result<Self> {
-        Ok(Self { analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)?, metric: settings.metric })
+        Ok(Self {
+            analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)?,
+            metric: settings.metric,
+            version: FormatVersion::LATEST,
+        })
+    }
+
+    /// Returns the oracle that ranks as a cluster at `version` does, instead of one at the latest.
+    pub fn with_version(self, version: FormatVersion) -> Self {
+        Self { version, ..self }
     }
 
     /// Returns the exact answer to `request` over the live `documents`, which may be of any tenants.
@@ -157,8 +167,13 @@ impl<'a, 'b> Batch<'a, 'b> {
             || (TermCounter::default(), totals.clone()),
             |(counter, statistics), document, is_visible| {
                 counter.count_terms(self, document);
+                let is_counted = counter.length > 0 || self.oracle.version < FormatVersion::V4;
                 for index in self.select_cases(document, is_visible) {
-                    statistics[index].add_document(counter.select_frequencies(&self.case_terms[index]), counter.length);
+                    statistics[index].add_document(
+                        counter.select_frequencies(&self.case_terms[index]),
+                        counter.length,
+                        is_counted,
+                    );
                 }
             },
         );
@@ -169,7 +184,8 @@ impl<'a, 'b> Batch<'a, 'b> {
     }
 
     fn rank_documents(&self, statistics: &[Statistics], source: &impl DocumentSource) -> Vec<Evaluation<'a>> {
-        let mut totals: Vec<_> = self.cases.iter().copied().map(Evaluation::new).collect();
+        let mut totals: Vec<_> =
+            self.cases.iter().map(|&case| Evaluation::new(case, self.oracle.version >= FormatVersion::V4)).collect();
         let states = source.scan(
             || (TermCounter::default(), totals.clone()),
             |(counter, evaluations), document, is_visible| {

@@ -69,13 +69,13 @@ fn iterate_windows(request: &SearchRequest) -> impl Iterator<Item = usize> {
 }
 
 impl<'a> Evaluation<'a> {
-    pub(crate) fn new(case: Case<'a>) -> Self {
+    pub(crate) fn new(case: Case<'a>, shares_ranks: bool) -> Self {
         let request = case.request;
         let window = iterate_windows(request).last().expect("a search has a window");
         Self {
             case,
-            keyword: Ranking::new(window),
-            vector: Ranking::new(window),
+            keyword: Ranking::new(window, shares_ranks),
+            vector: Ranking::new(window, shares_ranks),
             hit_documents: Vec::new(),
             identifier_frequencies: BTreeMap::new(),
         }
@@ -162,7 +162,13 @@ impl<'a> Evaluation<'a> {
     fn fuse_rankings(&self, [keyword, vector]: [&Ranking; 2], window: usize) -> Vec<ExpectedHit> {
         let mut hits = BTreeMap::<&str, ExpectedHit>::new();
         for (ranking, is_keyword) in [(keyword, true), (vector, false)] {
-            for (rank, entry) in (1..=window).zip(ranking.get_top()) {
+            for (rank, entry) in ranking
+                .get_top()
+                .iter()
+                .take(window)
+                .enumerate()
+                .map(|(index, entry)| (ranking.get_fusion_rank(index), entry))
+            {
                 let hit = hits.entry(&entry.id).or_default();
                 hit.id.clone_from(&entry.id);
                 hit.score += if self.case.request.is_hybrid() { self.compute_contribution(rank) } else { entry.score };
@@ -312,24 +318,35 @@ impl<'a> Evaluation<'a> {
         Ok(())
     }
 
-    /// Returns what a ranking that gives a hit one of `ranks`, and `score`, may add to the fused score.
-    fn list_contributions(&self, ranks: &RangeInclusive<usize>, score: Option<f64>, may_miss: bool) -> Vec<f64> {
+    /// Returns the fusion ranks that the keyword ranking and the vector ranking may give `id` inside the first windows,
+    /// and whether each may leave it outside.
+    fn get_fusion_ranks(&self, id: &str) -> [(RangeInclusive<usize>, bool); 2] {
         let window = self.case.request.rank_window;
+        [(&self.keyword, true), (&self.vector, self.is_exact())].map(|(ranking, is_exact)| {
+            let (positions, ranks) = (ranking.get_possible_ranks(id), ranking.get_possible_fusion_ranks(id));
+            let last_rank = if is_exact && *positions.start() > window { 0 } else { window.min(*ranks.end()) };
+            (if is_exact { *ranks.start() } else { 1 }..=last_rank, !is_exact || *positions.end() > window)
+        })
+    }
+
+    /// Returns what a ranking that gives a hit one of `ranks`, and `score`, may add to the fused score.
+    fn list_contributions(
+        &self,
+        (ranks, may_be_outside): &(RangeInclusive<usize>, bool),
+        score: Option<f64>,
+    ) -> Vec<f64> {
         match score {
-            Some(_) => {
-                (*ranks.start()..=window.min(*ranks.end())).map(|rank| self.compute_contribution(rank)).collect()
-            }
-            None => Vec::from_iter((may_miss || *ranks.end() > window).then_some(0.0)),
+            Some(_) => ranks.clone().map(|rank| self.compute_contribution(rank)).collect(),
+            None => Vec::from_iter(may_be_outside.then_some(0.0)),
         }
     }
 
     fn check_fused_score(&self, hit: &Hit) -> Result<(), Mismatch> {
         let Hit { document, score, keyword_score, vector_score, .. } = hit;
-        let keyword_ranks = self.keyword.get_possible_ranks(&document.key.id);
-        let vector_ranks = self.get_vector_ranks(&document.key.id);
-        let keyword_parts = self.list_contributions(&keyword_ranks, *keyword_score, false);
+        let [keyword_ranks, vector_ranks] = self.get_fusion_ranks(&document.key.id);
+        let keyword_parts = self.list_contributions(&keyword_ranks, *keyword_score);
         let identifier_score = self.compute_identifier_score(&document.key.id, keyword_score.is_some());
-        let vector_parts = self.list_contributions(&vector_ranks, *vector_score, !self.is_exact());
+        let vector_parts = self.list_contributions(&vector_ranks, *vector_score);
         require!(
             *score > 0.0
                 && keyword_parts
@@ -353,14 +370,17 @@ impl<'a> Evaluation<'a> {
             .chain(self.identifier_frequencies.keys().map(String::as_str))
             .collect();
         for id in ids.into_iter().filter(|id| !self.is_returned(id) && !is_in_cursor(self.case.request, id)) {
-            let (keyword_ranks, vector_ranks) = (self.keyword.get_possible_ranks(id), self.get_vector_ranks(id));
-            let worst_vector_rank = if self.is_exact() { *vector_ranks.end() } else { usize::MAX };
-            let lowest = self.compute_first_contribution(*keyword_ranks.end())
-                + self.compute_first_contribution(worst_vector_rank)
-                + self.compute_identifier_score(id, *keyword_ranks.end() <= self.case.request.rank_window);
-            let highest = self.compute_first_contribution(*keyword_ranks.start())
-                + self.compute_first_contribution(*vector_ranks.start())
-                + self.compute_identifier_score(id, *keyword_ranks.start() <= self.case.request.rank_window);
+            let [keyword, vector] = self.get_fusion_ranks(id);
+            let mut lowest = self.compute_identifier_score(id, !keyword.1);
+            let mut highest = self.compute_identifier_score(id, !keyword.0.is_empty());
+            let bounds = [keyword, vector].map(|(ranks, may_be_outside)| {
+                (
+                    if may_be_outside { 0.0 } else { self.compute_contribution(*ranks.end()) },
+                    if ranks.is_empty() { 0.0 } else { self.compute_contribution(*ranks.start()) },
+                )
+            });
+            lowest += bounds[0].0 + bounds[1].0;
+            highest += bounds[0].1 + bounds[1].1;
             possibly_above_first += usize::from(highest >= first.score);
             if compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt() {
                 certainly_above_last.push(id);

@@ -19,12 +19,14 @@ pub(crate) struct Entry {
     pub(crate) score: f64,
     /// A hash of all that the score depends on. Entries with equal hashes tie in every implementation.
     input_hash: u64,
+    /// Adjacent entries with equal levels have equal scores.
+    level: (usize, u64),
 }
 
 /// One order of consecutive entries whose scores only rounding separates.
-pub(crate) struct TieOrder<'a> {
+pub(crate) struct TieOrder {
     first_index: usize,
-    entries: Vec<&'a Entry>,
+    entries: Vec<Entry>,
 }
 
 /// Orders `(score, id)` pairs by descending score, then by ascending id.
@@ -36,13 +38,15 @@ pub(crate) fn compare_ranked(left: (f64, &str), right: (f64, &str)) -> Ordering 
 pub(crate) struct Ranking {
     /// The number of ranks that count.
     pub(crate) window: usize,
+    /// Whether equal scores share the best of their positions as their rank.
+    shares_ranks: bool,
     /// The best entries, best first.
     entries: Vec<Entry>,
 }
 
 impl Ranking {
-    pub(crate) fn new(window: usize) -> Self {
-        Self { window, entries: Vec::new() }
+    pub(crate) fn new(window: usize, shares_ranks: bool) -> Self {
+        Self { window, shares_ranks, entries: Vec::new() }
     }
 
     pub(crate) fn offer(&mut self, id: &str, score: f64, compute_input_hash: impl FnOnce() -> u64) {
@@ -52,7 +56,15 @@ impl Ranking {
             return;
         }
         let index = self.entries.partition_point(is_better);
-        self.entries.insert(index, Entry { id: id.to_owned(), score, input_hash: compute_input_hash() });
+        self.entries.insert(
+            index,
+            Entry {
+                id: id.to_owned(),
+                score,
+                input_hash: compute_input_hash(),
+                level: (usize::MAX, (score + 0.0).to_bits()),
+            },
+        );
         self.entries.truncate(capacity);
     }
 
@@ -74,7 +86,7 @@ impl Ranking {
 
     /// Returns the possible orders of each tie that rounding decides. Entries with equal inputs have equal scores, and
     /// `reported_scores`, by id, show how some of the scores were rounded.
-    pub(crate) fn list_tie_orders(&self, reported_scores: &BTreeMap<&str, f64>) -> Vec<Vec<TieOrder<'_>>> {
+    pub(crate) fn list_tie_orders(&self, reported_scores: &BTreeMap<&str, f64>) -> Vec<Vec<TieOrder>> {
         let (mut ties, mut first_index) = (Vec::new(), 0);
         for tie in self.entries.chunk_by(|left, right| are_close(left.score, right.score)) {
             let get_reported = |entry: &Entry| Some((entry.input_hash, *reported_scores.get(entry.id.as_str())?));
@@ -90,12 +102,15 @@ impl Ranking {
             }
             let sort_entries = |levels: &Vec<Vec<u64>>| {
                 let find_level = |entry: &Entry| levels.iter().position(|level| level.contains(&entry.input_hash));
-                tie.iter().sorted_by_key(|entry| (find_level(entry), &entry.id)).collect_vec()
+                let set_level = |entry: &Entry| Entry {
+                    level: (first_index, find_level(entry).unwrap_or(0) as u64),
+                    ..entry.clone()
+                };
+                tie.iter().sorted_by_key(|entry| (find_level(entry), &entry.id)).map(set_level).collect_vec()
             };
-            let orders = orders
-                .iter()
-                .map(sort_entries)
-                .unique_by(|entries| entries.iter().map(|entry| &entry.id).collect_vec());
+            let orders = orders.iter().map(sort_entries).unique_by(|entries| {
+                entries.iter().map(|entry| (entry.id.clone(), self.shares_ranks.then_some(entry.level))).collect_vec()
+            });
             ties.push(orders.map(|entries| TieOrder { first_index, entries }).collect());
             first_index += tie.len();
         }
@@ -106,7 +121,24 @@ impl Ranking {
         self.entries[order.first_index..].iter_mut().zip(&order.entries).for_each(|(old, new)| old.clone_from(new));
     }
 
-    /// Returns the ranks, from 1, that a right implementation may give `id`. Scores that are close but come from
+    /// Returns the rank that fusion gives the entry at `index`.
+    pub(crate) fn get_fusion_rank(&self, index: usize) -> usize {
+        let is_tied = |other: &&Entry| self.shares_ranks && other.level == self.entries[index].level;
+        index + 1 - self.entries[..index].iter().rev().take_while(is_tied).count()
+    }
+
+    /// Returns the ranks that a right fusion may give `id`, if it is inside the window.
+    pub(crate) fn get_possible_fusion_ranks(&self, id: &str) -> RangeInclusive<usize> {
+        let positions = self.get_possible_ranks(id);
+        let index = self.entries.iter().position(|entry| entry.id == id);
+        let Some(index) = index.filter(|_| self.shares_ranks) else { return positions };
+        let entry = &self.entries[index];
+        let above = self.entries[..index].iter().rev().take_while(|other| are_close(other.score, entry.score));
+        let tied_count = above.filter(|other| other.input_hash == entry.input_hash).count();
+        positions.start() - tied_count..=positions.end() - tied_count
+    }
+
+    /// Returns the positions, from 1, that a right implementation may give `id`. Scores that are close but come from
     /// different inputs may be ordered either way. A document past the kept entries has the ranks beyond them.
     pub(crate) fn get_possible_ranks(&self, id: &str) -> RangeInclusive<usize> {
         let Some(index) = self.entries.iter().position(|entry| entry.id == id) else {

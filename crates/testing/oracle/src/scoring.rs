@@ -64,8 +64,8 @@ impl Statistics {
         Self { document_count: 0, total_length: 0, document_frequencies: vec![0; term_count] }
     }
 
-    pub(crate) fn add_document(&mut self, term_frequencies: impl Iterator<Item = u32>, length: u32) {
-        self.document_count += 1;
+    pub(crate) fn add_document(&mut self, term_frequencies: impl Iterator<Item = u32>, length: u32, is_counted: bool) {
+        self.document_count += u64::from(is_counted);
         self.total_length += u64::from(length);
         for (document_frequency, term_frequency) in self.document_frequencies.iter_mut().zip(term_frequencies) {
             *document_frequency += u64::from(term_frequency > 0);
@@ -83,12 +83,12 @@ impl Statistics {
     /// Returns the BM25 score, or `None` if the document has no query term.
     pub(crate) fn compute_score(&self, term_frequencies: impl Iterator<Item = u32>, length: u32) -> Option<f64> {
         let document_count = self.document_count as f64;
-        let average_length = self.total_length as f64 / document_count;
+        let average_length = self.total_length.max(1) as f64 / document_count.max(1.0);
         term_frequencies
             .zip(&self.document_frequencies)
             .filter(|&(term_frequency, _)| term_frequency > 0)
             .map(|(term_frequency, &document_frequency)| {
-                let (tf, df) = (f64::from(term_frequency), document_frequency as f64);
+                let (tf, df) = (f64::from(term_frequency), document_count.min(document_frequency as f64));
                 let idf = (1.0 + (document_count - df + 0.5) / (df + 0.5)).ln();
                 idf * tf / (tf + 1.2 * (0.25 + 0.75 * f64::from(length) / average_length))
             })

@@ -29,7 +29,7 @@ pub(super) struct FusionJson {
 }
 
 /// A fusion method. `rrf` sums `weight / (k + rank)`, with ranks from 1. `score` sums the weighted scores after scaling
-/// each ranking's window to the range from 0 to 1.
+/// each ranking's window to the range from 1/n to 1, for n hits.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum FusionMethod {

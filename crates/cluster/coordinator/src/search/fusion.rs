@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use compact_str::CompactString;
 use raftsearch_index::{HitIdentity, RowAddress};
-use raftsearch_model::{Cursor, Fusion, SearchRequest, ShardId};
+use raftsearch_model::{Cursor, FormatVersion, Fusion, FusionWeights, SearchRequest, ShardId};
 use raftsearch_runtime::HashMap;
 
 use super::Part;
@@ -63,14 +63,15 @@ pub(super) fn fuse_rankings(
 ) -> Vec<PageEntry> {
     let mut fused = Vec::with_capacity(rankings.keyword.len() + rankings.vector.len());
     let mut indexes_by_id = HashMap::with_capacity_and_hasher(rankings.keyword.len(), Default::default());
-    for (index, hit) in rankings.keyword.iter().enumerate() {
+    let FusionWeights { keyword: keyword_weight, vector: vector_weight } = request.fusion_weights;
+    for (index, (hit, score)) in
+        iterate_contributions(&rankings.keyword, keyword_weight, request, rankings.version).enumerate()
+    {
         indexes_by_id.insert(hit.candidate.id.as_str(), index);
-        let score = compute_contribution(&rankings.keyword, index, request.fusion_weights.keyword, request);
         let ranked = Ranked { score, ..*hit };
         fused.push(Fused { ranked, keyword_score: Some(hit.score), vector_score: None });
     }
-    for (index, hit) in rankings.vector.iter().enumerate() {
-        let score = compute_contribution(&rankings.vector, index, request.fusion_weights.vector, request);
+    for (hit, score) in iterate_contributions(&rankings.vector, vector_weight, request, rankings.version) {
         let ranked = Ranked { score, ..*hit };
         match indexes_by_id.get(hit.candidate.id.as_str()) {
             Some(&fused_index) => {
@@ -113,14 +114,27 @@ fn promote_exact_matches<'a>(fused: &mut Vec<Fused<'a>>, matches: &'a [ExactMatc
     }
 }
 
-/// Returns what the hit at `index` of `ranking` adds to its document's score.
-fn compute_contribution(ranking: &[Ranked], index: usize, weight: f64, request: &SearchRequest) -> f64 {
-    match request.fusion {
-        _ if !request.is_hybrid() => ranking[index].score,
-        Fusion::ReciprocalRank { k } => weight / (k + (index + 1) as f64),
-        Fusion::NormalizedScore => {
-            let (highest, lowest) = (ranking[0].score, ranking[ranking.len() - 1].score);
-            if highest == lowest { weight } else { weight * ((ranking[index].score - lowest) / (highest - lowest)) }
+/// Yields each hit of `ranking`, with what it adds to its document's score.
+fn iterate_contributions<'r, 'a>(
+    ranking: &'r [Ranked<'a>],
+    weight: f64,
+    request: &'r SearchRequest,
+    version: FormatVersion,
+) -> impl Iterator<Item = (&'r Ranked<'a>, f64)> {
+    // The last hit of the window must count for more than a document outside it.
+    let floor = if version >= FormatVersion::V4 { 1.0 / ranking.len() as f64 } else { 0.0 };
+    let mut rank = 1;
+    ranking.iter().zip(1..).map(move |(hit, position)| {
+        if hit.score != ranking[rank - 1].score || version < FormatVersion::V4 {
+            rank = position;
         }
-    }
+        let (highest, lowest) = (ranking[0].score, ranking[ranking.len() - 1].score);
+        let contribution = match request.fusion {
+            _ if !request.is_hybrid() => hit.score,
+            Fusion::ReciprocalRank { k } => weight / (k + rank as f64),
+            Fusion::NormalizedScore if highest == lowest => weight,
+            Fusion::NormalizedScore => weight * (floor + (1.0 - floor) * ((hit.score - lowest) / (highest - lowest))),
+        };
+        (hit, contribution)
+    })
 }

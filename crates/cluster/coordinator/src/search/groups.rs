@@ -42,5 +42,6 @@ pub(super) fn unify_groups<'a>(rankings: &Rankings<'a>, exact_matches: &'a [Exac
         keyword: rankings.keyword.iter().map(replace_document).collect(),
         vector: rankings.vector.iter().map(replace_document).collect(),
         exact_matches,
+        version: rankings.version,
     }
 }

@@ -151,8 +151,10 @@ impl Coordinator {
             Some(set) => Some(Box::pin(self.load_synonym_map(set, analyzer, &resources)).await?),
             None => None,
         };
-        let parse =
-            move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, synonyms.as_deref(), request);
+        let version = self.get_cluster_version();
+        let parse = move |(): &mut (), request: &SearchRequest| {
+            parse_text(analyzer, &weights, synonyms.as_deref(), request, version)
+        };
         let text = resources.run_step(&mut (), parse).await?;
         drop(resources);
         let mut search =
@@ -253,10 +255,10 @@ impl Search<'_> {
                 self.repeat_count += 1;
                 continue;
             };
-            let window = self.queries.window;
+            let (window, version) = (self.queries.window, self.queries.get_version());
             let evaluate = move |parts: &mut Vec<Part>, request: &SearchRequest| {
                 let mut pager = pager.clone();
-                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request)?, pager))
+                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request, version)?, pager))
             };
             let evaluation;
             (evaluation, pager) = self.resources.run_step(&mut self.parts, evaluate).await?;

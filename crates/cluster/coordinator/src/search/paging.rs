@@ -4,7 +4,7 @@
 //! that of the first window, followed by the documents that each wider window of a fixed series adds, for every `offset`.
 
 use raftsearch_index::{HitIdentity, RowAddress};
-use raftsearch_model::{LogIndex, SearchRequest, ShardId};
+use raftsearch_model::{Facet, LogIndex, SearchRequest, ShardId};
 use raftsearch_runtime::HashSet;
 
 use super::fusion::{PageEntry, fuse_rankings};
@@ -23,6 +23,8 @@ pub(super) struct Pager {
     entries: Vec<PageEntry>,
     /// The views that `entries` are from.
     positions: Vec<(ShardId, LogIndex)>,
+    /// The total and the facets of the first window. A wider one may find other approximate neighbors.
+    pub counts: Option<(Option<u64>, Vec<Facet>)>,
 }
 
 impl Pager {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, VectorQuery};
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{FieldWeights, Result, SearchRequest, TextOptions};
+use raftsearch_model::{FieldWeights, FormatVersion, Result, SearchRequest, TextOptions};
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Role, SynonymMap, TextQuery};
 
@@ -31,6 +31,11 @@ fn needs_summary(request: &SearchRequest) -> bool {
     request.is_sorted() || request.has_aggregations() || request.similar_to.is_some()
 }
 
+/// Returns whether the ranking with the fusion weight `weight` adds no documents.
+fn is_ranking_disabled(request: &SearchRequest, weight: f64, version: FormatVersion) -> bool {
+    weight == 0.0 && request.is_hybrid() && version >= FormatVersion::V4
+}
+
 /// Returns the analyzer of the text of `request`.
 pub(super) fn select_analyzer(routes: &CollectionRoutes, request: &SearchRequest) -> Result<Analyzer> {
     if routes.analyzer.is_multilingual() && request.text.is_some() {
@@ -45,9 +50,12 @@ pub(super) fn parse_text(
     default_weights: &FieldWeights,
     synonyms: Option<&SynonymMap>,
     request: &SearchRequest,
+    version: FormatVersion,
 ) -> Result<ParsedText> {
     let Some(text) = &request.text else { return Ok(ParsedText::default()) };
-    let needs_parsing = needs_summary(request)
+    let has_no_matches = is_ranking_disabled(request, request.fusion_weights.keyword, version);
+    let needs_parsing = has_no_matches
+        || needs_summary(request)
         || request.highlight.is_some()
         || TextOptions { field_weights: None, ..request.text_options } != TextOptions::default()
         || !request.text_options.field_weights.as_ref().unwrap_or(default_weights).is_empty()
@@ -59,6 +67,9 @@ pub(super) fn parse_text(
     if let Some(query) = &mut query {
         query.hide_fields(request.hidden_fields.iterate_text_fields());
         synonyms.map_or(Ok(()), |map| query.add_synonyms(analyzer, text, &request.text_options, map))?;
+        if has_no_matches {
+            query.disable_keyword_matches();
+        }
     }
     let terms: Vec<_> = match &query {
         Some(query) => query.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
@@ -100,6 +111,7 @@ impl QueryBuilder {
     ) -> Result<Self> {
         let version = coordinator.get_cluster_version();
         check_sort(request, version)?;
+        let vector = vector.filter(|_| !is_ranking_disabled(request, request.fusion_weights.vector, version));
         let page_end = request.get_page_end();
         let is_sorted = request.is_sorted();
         let window = match request.get_first_window() {
@@ -169,6 +181,11 @@ impl QueryBuilder {
             }
         }
         is_changed
+    }
+
+    /// Returns the version whose rules the search follows.
+    pub fn get_version(&self) -> FormatVersion {
+        self.full_query.version
     }
 
     /// Changes how many hits each ranking must get right.

@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use raftsearch_index::{Bm25, Candidate, KeywordCandidate, Statistics};
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
 
 use super::Part;
@@ -33,6 +34,8 @@ pub(super) struct Rankings<'a> {
     pub keyword: Vec<Ranked<'a>>,
     pub vector: Vec<Ranked<'a>>,
     pub exact_matches: &'a [ExactMatch],
+    /// The version by whose rules they are fused.
+    pub version: FormatVersion,
 }
 
 pub(super) enum Merge<'a> {
@@ -44,13 +47,17 @@ pub(super) enum Merge<'a> {
     },
 }
 
-pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
+pub(super) fn merge_parts(parts: &[Part], window: usize, version: FormatVersion) -> Merge<'_> {
     let mut statistics = Statistics::default();
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
     let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
     let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit);
-    let mut rankings =
-        Rankings { keyword: Vec::with_capacity(window), vector: Vec::with_capacity(window), exact_matches: &[] };
+    let mut rankings = Rankings {
+        keyword: Vec::with_capacity(window),
+        vector: Vec::with_capacity(window),
+        exact_matches: &[],
+        version,
+    };
     let has_time = |found: &&KeywordCandidate| !should_stop(50 + 2 * found.term_frequencies.len());
     for (part_index, part) in
         parts.iter().enumerate().take_while(|(_, part)| !should_stop(50 * part.candidates.vector.len()))

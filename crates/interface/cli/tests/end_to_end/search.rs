@@ -21,7 +21,7 @@ fn scores_follow_their_formulas() {
         json!({"id": "c", "vector": [3, 3]}),
     ]);
     let compute_bm25 = |df: f64, tf: f64, length: f64| {
-        (1.0 + (3.0 - df + 0.5) / (df + 0.5)).ln() * tf / (tf + 1.2 * (0.25 + 0.75 * length / (4.0 / 3.0)))
+        (1.0 + (2.0 - df + 0.5) / (df + 0.5)).ln() * tf / (tf + 1.2 * (0.25 + 0.75 * length / (4.0 / 2.0)))
     };
     let score_of_a = compute_bm25(2.0, 2.0, 3.0) + compute_bm25(1.0, 1.0, 3.0);
     let text = "refund delayed REFUND";

@@ -24,6 +24,7 @@ const SAMPLE_BYTES_PER_ROW: usize = 1024;
 pub(super) struct RowsWriter<'a> {
     order: &'a RowOrder<'a>,
     has_mixed_keys: bool,
+    counts_empty_rows: bool,
     stores_text: bool,
     /// For the metadata and the text.
     compressors: Option<[PartCompressor; 2]>,
@@ -52,6 +53,7 @@ impl<'a> RowsWriter<'a> {
         Ok(Self {
             order,
             has_mixed_keys: version >= FormatVersion::V3,
+            counts_empty_rows: version >= FormatVersion::V4,
             stores_text,
             compressors,
             headers: Vec::with_capacity(row_count + 1),
@@ -83,6 +85,7 @@ impl<'a> RowsWriter<'a> {
                 RowHeader::new(stored.version, writer.get_section_length(), partition.index, stored.length, id);
             self.headers.push(row_header);
             partition.total_length += u64::from(stored.length);
+            partition.empty_row_count += u32::from(self.counts_empty_rows && stored.length == 0);
 
             let long_id = if id.get_inline().is_some() { "" } else { &*stored.id };
             let parts = [stored.metadata.as_json().as_bytes(), stored.text.as_bytes()];

@@ -12,8 +12,8 @@ const B: f64 = 0.75;
 pub struct Bm25 {
     idfs: SmallVec<[f64; 8]>,
     average_length: f64,
-    /// `K1` in the unit of the term frequencies.
-    saturation: f64,
+    /// The term frequency that stands for one occurrence.
+    frequency_unit: f64,
 }
 
 impl Bm25 {
@@ -28,32 +28,28 @@ impl Bm25 {
         Self {
             idfs: statistics.document_frequencies.iter().map(compute_idf).collect(),
             average_length: if has_tokens { statistics.total_length as f64 / document_count } else { 1.0 },
-            saturation: K1,
+            frequency_unit: 1.0,
         }
     }
 
     /// Makes a term frequency of `unit` stand for one occurrence, so that weighted frequencies stay integers.
     pub fn with_frequency_unit(self, unit: u32) -> Self {
-        Self { saturation: K1 * f64::from(unit), ..self }
+        Self { frequency_unit: unit.into(), ..self }
     }
 
     /// Returns the score of a document of `length` tokens. Terms are summed in query order.
     #[inline]
     pub fn score(&self, term_frequencies: &[u32], length: u32) -> f64 {
-        let norm = self.compute_norm(f64::from(length));
+        let norm = self.compute_occurrence_norm(f64::from(length));
         let mut score = 0.0;
         for (term_index, &frequency) in (0..self.idfs.len()).zip(term_frequencies) {
             if frequency > 0 {
-                score += self.score_term(term_index, frequency, norm);
+                // The division is exact for whole occurrences, so the unit does not change their score.
+                let frequency = f64::from(frequency) / self.frequency_unit;
+                score += self.idfs[term_index] * frequency / (frequency + norm);
             }
         }
         score
-    }
-
-    /// Returns what the term at `term_index` adds to the score of a document whose [`Bm25::compute_norm`] is `norm`.
-    #[inline]
-    pub(crate) fn score_term(&self, term_index: usize, frequency: u32, norm: f64) -> f64 {
-        self.idfs[term_index] * f64::from(frequency) / (f64::from(frequency) + norm)
     }
 
     /// Returns the inverse document frequency of the term at `term_index`, which is positive.
@@ -69,6 +65,11 @@ impl Bm25 {
     /// Returns what is added to a term frequency in the denominator, for a document of `length` tokens.
     #[inline]
     pub fn compute_norm(&self, length: f64) -> f64 {
-        self.saturation * (1.0 - B + B * length / self.average_length)
+        self.frequency_unit * self.compute_occurrence_norm(length)
+    }
+
+    #[inline]
+    fn compute_occurrence_norm(&self, length: f64) -> f64 {
+        K1 * (1.0 - B + B * length / self.average_length)
     }
 }

@@ -7,6 +7,7 @@ use super::lists::TermLists;
 use super::scope::{Scope, Scopes, TenantRows};
 use crate::bitmap::count_bits;
 use crate::hashing::hash_term;
+use crate::length_sum::LengthSum;
 
 /// A row has one language, so the cache of a segment takes less than one byte per row.
 const MIN_CACHED_ROWS: u32 = 64;
@@ -27,7 +28,7 @@ pub(super) fn restrict_to_language(scopes: &mut Scopes<'_>, language_term: &str)
 }
 
 /// Returns the summed length of the rows of `mask`. In a segment they are those of `term_hash`, so the sum is cached.
-fn sum_lengths(scope: &Scope<'_>, term_hash: u64, mask: &[u64]) -> Result<u64, Corruption> {
+fn sum_lengths(scope: &Scope<'_>, term_hash: u64, mask: &[u64]) -> Result<LengthSum, Corruption> {
     let (cache, key) = match scope.tenant_rows {
         TenantRows::Segment(segment, _) if count_bits(mask) >= MIN_CACHED_ROWS => {
             (Some(&segment.language_lengths), (scope.rows.start, term_hash))

@@ -21,7 +21,7 @@ use std::sync::LazyLock;
 
 use raftsearch_blockfile::{ReadScope, prefetch_slice};
 use raftsearch_columns::DocumentFilter;
-use raftsearch_model::Filter;
+use raftsearch_model::{Filter, FormatVersion};
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
@@ -35,6 +35,7 @@ pub use query::{
 };
 
 use crate::hashing::hash_term;
+use crate::length_sum::LengthSum;
 use crate::vector_copy::{TenantCopies, TenantCopy};
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
@@ -129,7 +130,7 @@ impl<'a> SearchPlan<'a> {
                 Summary { tenants: extended::list_tenants(&extended_views, tenant_query)?, ..Summary::default() };
             return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
         }
-        scopes.compute_live_masks();
+        scopes.compute_live_masks()?;
         first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
         if let Some(term) = &query.language_term {
             language::restrict_to_language(&mut scopes, term)?;
@@ -161,11 +162,12 @@ impl<'a> SearchPlan<'a> {
         }
         let mut all_scores = Vec::new();
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
+            let visible_lengths = matches.and_then(|matches| matches.patterns.as_ref()?.get_visible_length());
+            let LengthSum { token_count, empty_row_count } = visible_lengths.unwrap_or(scopes.lengths);
+            let uncounted_rows = if query.version >= FormatVersion::V4 { empty_row_count } else { 0 };
             candidates.statistics = Statistics {
-                document_count: scopes.document_count,
-                total_length: matches
-                    .and_then(|matches| matches.patterns.as_ref()?.get_visible_length())
-                    .unwrap_or(scopes.total_length),
+                document_count: scopes.document_count.saturating_sub(uncounted_rows),
+                total_length: token_count,
                 document_frequencies: lists.count_documents(&scopes),
             };
             let joined_statistics = join.filter(|_| statistics.is_none()).map(|join| join(&candidates.statistics));

@@ -95,7 +95,7 @@ impl VectorQuery {
 /// BM25 statistics over a tenant's live documents, whatever the filter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
-    /// The documents, including those without text.
+    /// The documents that have a token. Below version 4, the others count too.
     pub document_count: u64,
     /// The sum of their lengths in tokens.
     pub total_length: u64,

@@ -13,6 +13,7 @@ use raftsearch_runtime::should_stop;
 
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
+use crate::length_sum::LengthSum;
 use crate::memtable::Memtable;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
@@ -58,9 +59,9 @@ impl Scope<'_> {
     }
 
     /// Returns the summed length of the rows of `mask`.
-    pub fn sum_lengths(&self, mask: &[u64]) -> Result<u64, Corruption> {
+    pub fn sum_lengths(&self, mask: &[u64]) -> Result<LengthSum, Corruption> {
         let rows = iterate_bits(mask).take_while(|_| !should_stop(5)).map(|offset| self.rows.start + offset);
-        rows.map(|row| self.snapshot.read_length(row).map(u64::from)).sum()
+        rows.map(|row| self.snapshot.read_length(row)).sum()
     }
 
     /// Returns the time of computing one of the scope's masks.
@@ -80,8 +81,7 @@ pub(crate) struct Scopes<'a> {
     pub scopes: Vec<Scope<'a>>,
     /// The tenant's live documents, after [`Scopes::compute_live_masks`].
     pub document_count: u64,
-    /// Their tokens.
-    pub total_length: u64,
+    pub lengths: LengthSum,
     words: Vec<u64>,
     filter: Option<CompiledFilter>,
 }
@@ -150,7 +150,7 @@ impl<'a> Scopes<'a> {
             scope_count += 1;
             true
         });
-        Ok(Self { tenant, scopes, document_count: 0, total_length: 0, words: Vec::new(), filter: None })
+        Ok(Self { tenant, scopes, document_count: 0, lengths: LengthSum::default(), words: Vec::new(), filter: None })
     }
 
     /// Returns about how many rows the tenant has, including deleted ones.
@@ -164,16 +164,17 @@ impl<'a> Scopes<'a> {
 
     /// Sets each scope's live mask and the tenant's statistics. An interruption removes all scopes.
     #[inline(always)]
-    pub fn compute_live_masks(&mut self) {
+    pub fn compute_live_masks(&mut self) -> Result<(), Corruption> {
         self.words.reserve(self.scopes.iter().map(Scope::get_word_count).sum());
         for scope in &mut self.scopes {
             if should_stop(scope.estimate_mask_cost_ns()) {
-                return self.scopes.clear();
+                self.scopes.clear();
+                return Ok(());
             }
             let (changes, deletion_count) = (scope.snapshot.get_changes(), scope.snapshot.counts.deletions);
             match scope.tenant_rows {
-                TenantRows::Segment(_, partition) => {
-                    self.total_length = self.total_length.wrapping_add(partition.total_length);
+                TenantRows::Segment(segment, partition) => {
+                    self.lengths += segment.sum_lengths(partition)?;
                     self.document_count += scope.rows.len() as u64;
                     if deletion_count == 0 || !changes.may_have_deletions(partition.index) {
                         continue;
@@ -182,7 +183,7 @@ impl<'a> Scopes<'a> {
                     let deleted = changes.copy_live_rows(scope.rows.start, partition.index, deletion_count, mask);
                     clear_trailing_bits(mask, scope.rows.len() as u32);
                     self.document_count = self.document_count.saturating_sub(deleted.row_count.into());
-                    self.total_length = self.total_length.wrapping_sub(deleted.length);
+                    self.lengths -= deleted.lengths;
                     scope.live_mask = Some(id);
                 }
                 TenantRows::Memtable(memtable, tenant) => {
@@ -205,10 +206,11 @@ impl<'a> Scopes<'a> {
             {
                 for row in iterate_bits(&self.words[mask.0 as usize..][..scope.get_word_count()]) {
                     self.document_count += 1;
-                    self.total_length = self.total_length.wrapping_add(memtable.get_length(row).into());
+                    self.lengths += memtable.get_length(row).into();
                 }
             }
         }
+        Ok(())
     }
 
     /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.
@@ -245,7 +247,7 @@ impl<'a> Scopes<'a> {
             for offset in iterate_bits(&removed).take_while(|_| !should_stop(5)) {
                 let length = scope.snapshot.read_length(scope.rows.start + offset)?;
                 self.document_count = self.document_count.saturating_sub(1);
-                self.total_length = self.total_length.wrapping_sub(length.into());
+                self.lengths -= length.into();
             }
         }
         Ok(())
@@ -253,19 +255,19 @@ impl<'a> Scopes<'a> {
 
     /// Keeps only the live rows that are in the mask of their scope, and computes their statistics. Each of `masks`
     /// comes with the summed length of its rows. An interruption removes all scopes.
-    pub fn retain_live_rows(&mut self, masks: Vec<(Vec<u64>, u64)>) -> Result<(), Corruption> {
-        (self.document_count, self.total_length) = (0, 0);
+    pub fn retain_live_rows(&mut self, masks: Vec<(Vec<u64>, LengthSum)>) -> Result<(), Corruption> {
+        (self.document_count, self.lengths) = Default::default();
         for (index, (mut mask, mut length)) in masks.into_iter().enumerate() {
             let scope = &self.scopes[index];
             let live_mask = self.get_mask(scope, scope.live_mask).unwrap_or_default();
             for ((first_row, word), live) in (scope.rows.start..).step_by(64).zip(&mut mask).zip(live_mask) {
                 for bit in iterate_word(*word & !live).take_while(|_| !should_stop(5)) {
-                    length = length.wrapping_sub(scope.snapshot.read_length(first_row + bit)?.into());
+                    length -= scope.snapshot.read_length(first_row + bit)?.into();
                 }
                 *word &= live;
             }
             self.document_count += u64::from(count_bits(&mask));
-            self.total_length = self.total_length.wrapping_add(length);
+            self.lengths += length;
             self.replace_candidates(index, &mask);
             self.scopes[index].live_mask = self.scopes[index].candidate_mask;
         }

@@ -66,7 +66,8 @@ pub(crate) struct Partition {
     /// It is 0 only in an empty slot of the tenant table.
     pub row_count: u32,
     pub index: u32,
-    pub padding: u32,
+    /// The rows without tokens. It is 0 below version 4.
+    pub empty_row_count: u32,
     /// Out of line, it is in the section of tenant names.
     pub tenant_name: InlineString<16>,
 }

@@ -26,6 +26,7 @@ use raftsearch_vector::{SegmentVectors, VectorSpace};
 
 use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
+use crate::length_sum::LengthSum;
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
 use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
@@ -42,6 +43,7 @@ pub(crate) struct Segment {
     row_count: u32,
     partition_count: u32,
     key_layout: KeyLayout,
+    has_empty_row_counts: bool,
     postings: Section,
     pub vocabulary: Vocabulary,
     rows: Section,
@@ -56,8 +58,10 @@ pub(crate) struct Segment {
     row_shards: OnceLock<Result<Box<[ShardId]>, Corruption>>,
     id_orders: IdOrders,
     /// By a tenant's first row and the hash of a language's term, the summed length of its rows, deleted or not.
-    pub language_lengths: parking_lot::Mutex<std::collections::BTreeMap<(u32, u64), u64>>,
+    pub language_lengths: parking_lot::Mutex<std::collections::BTreeMap<(u32, u64), LengthSum>>,
     pub visible_lengths: LengthCache,
+    /// Below version 4, the [`Partition::empty_row_count`] of each partition.
+    empty_row_counts: OnceLock<Result<Box<[u32]>, Corruption>>,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
     checksums: OnceLock<Result<ReplicaChecksum, Corruption>>,
     pub format_version: FormatVersion,
@@ -72,7 +76,8 @@ impl Segment {
         let blocks = file.get_blocks();
         let header = blocks.get_section(section::HEADER)?;
         let Header { version, row_count } = header.read_value(0)?;
-        let Some(format_version) = u8::try_from(version).ok().and_then(|version| version.try_into().ok()) else {
+        let Some(format_version) = u8::try_from(version).ok().and_then(|version| FormatVersion::try_from(version).ok())
+        else {
             return Err(header.create_error(format_args!("segment format version {version} is unknown")));
         };
         let (rows, partitions) = (blocks.get_section(section::ROWS)?, blocks.get_section(section::PARTITIONS)?);
@@ -89,6 +94,7 @@ impl Segment {
             row_count,
             partition_count: (partitions.len() / size_of::<Partition>()) as u32,
             key_layout: KeyLayout::new(vocabulary.get_term_count()),
+            has_empty_row_counts: format_version >= FormatVersion::V4,
             vocabulary,
             rows,
             vectors: SegmentVectors::open(space, blocks.get_section(section::VECTORS)?)?,
@@ -103,6 +109,7 @@ impl Segment {
             id_orders: IdOrders::default(),
             language_lengths: Default::default(),
             visible_lengths: LengthCache::default(),
+            empty_row_counts: OnceLock::new(),
             version_order: OnceLock::new(),
             checksums: OnceLock::new(),
             format_version,
@@ -118,6 +125,24 @@ impl Segment {
     /// Returns the rows by their stored versions. The first call sorts them, and may block.
     pub fn load_version_order(&self) -> Result<&[u32], Corruption> {
         self.version_order.get_or_init(|| crate::feed::compute_version_order(self)).as_deref().map_err(Clone::clone)
+    }
+
+    /// Returns the lengths of all rows of `partition`. Below version 4, the first call reads every row header.
+    #[inline]
+    pub fn sum_lengths(&self, partition: &Partition) -> Result<LengthSum, Corruption> {
+        let empty_row_count =
+            if self.has_empty_row_counts { partition.empty_row_count } else { self.count_empty_rows(partition)? };
+        Ok(LengthSum { token_count: partition.total_length, empty_row_count: empty_row_count.into() })
+    }
+
+    #[cold]
+    fn count_empty_rows(&self, partition: &Partition) -> Result<u32, Corruption> {
+        let count_rows = |partition: Result<&Partition, _>| {
+            partition?.get_tenant_rows().map(|row| Ok(u32::from(self.read_row_header(row)?.length == 0))).sum()
+        };
+        let counts =
+            self.empty_row_counts.get_or_init(|| self.iterate_tenants().map::<Result<u32, _>, _>(count_rows).collect());
+        Ok(counts.as_deref().map_err(Clone::clone)?.get(partition.index as usize).copied().unwrap_or(0))
     }
 
     pub fn get_partition_count(&self) -> u32 {

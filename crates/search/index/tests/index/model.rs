@@ -98,7 +98,10 @@ impl Model {
             let count_documents =
                 |term: usize| counts.iter().filter(|(frequencies, _)| frequencies[term] > 0).count() as u64;
             let statistics = Statistics {
-                document_count: documents.len() as u64,
+                document_count: counts
+                    .iter()
+                    .filter(|&&(_, length)| length > 0 || query.version < raftsearch_model::FormatVersion::V4)
+                    .count() as u64,
                 total_length: counts.iter().map(|&(_, length)| u64::from(length)).sum(),
                 document_frequencies: (0..keyword.terms.len()).map(count_documents).collect(),
             };

@@ -7,7 +7,7 @@ mod samples;
 use std::sync::Arc;
 
 use anyhow::Result;
-use raftsearch_model::CollectionSettings;
+use raftsearch_model::{CollectionSettings, FormatVersion};
 use tokio::runtime::Handle;
 
 use crate::arguments::Phase;
@@ -16,13 +16,22 @@ pub(crate) use samples::Sample;
 
 impl Driver {
     /// Adds the results of all checks to `checks`. An error means that a check could not be made.
-    pub fn verify_run(self: &Arc<Self>, settings: &CollectionSettings, thread_count: usize) -> Result<()> {
+    pub fn verify_run(
+        self: &Arc<Self>,
+        settings: &CollectionSettings,
+        first_version: FormatVersion,
+        thread_count: usize,
+    ) -> Result<()> {
         let share = self.options.traffic.share;
         if share.count > 1 && self.options.phases == [Phase::Load] {
             return Ok(());
         }
+        let versions = [Handle::current().block_on(self.fetch_cluster_version()), first_version];
         eprintln!("Comparing {} searches with brute force", self.samples.lock().len());
-        rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?.install(|| self.check_samples(settings))?;
+        rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()?
+            .install(|| self.check_samples(settings, versions))?;
         Handle::current().block_on(async {
             eprintln!("Reading back the written documents");
             self.read_back_documents().await?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use raftsearch_model::json::decode_search_response;
-use raftsearch_model::{CollectionSettings, Document, Hit, LogIndex, SearchRequest, Token};
+use raftsearch_model::{CollectionSettings, Document, FormatVersion, Hit, LogIndex, SearchRequest, Token};
 use raftsearch_oracle::{Case, DocumentSource, Oracle};
 use raftsearch_workload::{Search, TenantIndex};
 use rayon::prelude::*;
@@ -42,7 +42,8 @@ struct DecodedSample {
 }
 
 impl Driver {
-    pub(super) fn check_samples(&self, settings: &CollectionSettings) -> Result<()> {
+    /// `versions` are the cluster versions at the end and at the start of the run.
+    pub(super) fn check_samples(&self, settings: &CollectionSettings, versions: [FormatVersion; 2]) -> Result<()> {
         let oracle = Oracle::new(settings)?;
         let mut tenants = BTreeMap::<TenantIndex, (Vec<DecodedSample>, Vec<u64>)>::new();
         for Sample { search, body } in std::mem::take(&mut *self.samples.lock()) {
@@ -67,7 +68,7 @@ impl Driver {
             }
         }
         tenants.into_par_iter().for_each(|(tenant, (samples, written_documents))| {
-            TenantSource { driver: self, tenant, samples, written_documents }.check(&oracle);
+            TenantSource { driver: self, tenant, samples, written_documents }.check(&oracle, versions);
         });
         Ok(())
     }
@@ -83,16 +84,25 @@ struct TenantSource<'a> {
 }
 
 impl TenantSource<'_> {
-    fn check(&self, oracle: &Oracle) {
+    fn check(&self, oracle: &Oracle, [last_version, first_version]: [FormatVersion; 2]) {
         let cases: Vec<_> =
             self.samples.iter().map(|sample| Case { request: &sample.request, hits: &sample.hits }).collect();
-        for (Case { request, .. }, evaluation) in cases.iter().zip(oracle.evaluate_batch(&cases, self)) {
+        let check_cases = |version| {
+            Vec::from_iter(
+                oracle.with_version(version).evaluate_batch(&cases, self).iter().map(|evaluation| evaluation.check()),
+            )
+        };
+        let mut results = check_cases(last_version);
+        if first_version != last_version {
+            results = results.into_iter().zip(check_cases(first_version)).map(|(last, first)| last.or(first)).collect();
+        }
+        for (Case { request, .. }, result) in cases.iter().zip(results) {
             let ranking = match (&request.text, &request.vector) {
                 (Some(_), Some(_)) => "hybrid",
                 (Some(_), None) => "keyword",
                 (None, _) => "vector",
             };
-            match evaluation.check() {
+            match result {
                 Ok(recall) => {
                     self.driver.checks.lock().add_recall(ranking, self.driver.get_size_class(self.tenant), recall)
                 }

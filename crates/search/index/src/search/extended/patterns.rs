@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
@@ -15,6 +16,8 @@ use super::expansion::Expander;
 use super::occurrences::{Frequencies, Occurrences};
 use super::visible_lengths::VisibleLengths;
 use super::weighting::compute_weight_range;
+use crate::bitmap::{create_mask, get_bit};
+use crate::length_sum::LengthSum;
 use crate::posting::{CHUNK_ROWS, Posting, get_length_class};
 use crate::search::bounds::WeightRange;
 use crate::search::lists::{TermList, TermLists};
@@ -23,6 +26,9 @@ use crate::search::scope::{Scope, Scopes};
 /// The postings between the prefetch of a row's length and its use.
 const PREFETCH_DISTANCE: usize = 16;
 
+/// It earns the whole IDF of a prefix or fuzzy pattern, so the word as it was typed outscores its other terms at any length.
+pub(super) const EXACT_MATCH_FREQUENCY: u32 = u32::MAX;
+
 /// Reads what the stored lists of a text query's exact terms lack.
 pub(in crate::search) struct PatternReader<'a> {
     pub text: &'a TextQuery,
@@ -30,6 +36,8 @@ pub(in crate::search) struct PatternReader<'a> {
     /// By scope and pattern, the frequencies of the derived patterns in the live rows. Only those of the patterns that
     /// restrict fields are weighted.
     pub(super) derived: Vec<BTreeMap<usize, Frequencies>>,
+    /// See [`TextQuery::pair_expanded_patterns`]. A row with the second pattern gets [`EXACT_MATCH_FREQUENCY`] for the first.
+    pub(super) pattern_pairs: Vec<(usize, usize)>,
     scopes: &'a Scopes<'a>,
     pub(super) analyzer: Analyzer,
     visible_lengths: Option<VisibleLengths>,
@@ -39,13 +47,14 @@ pub(in crate::search) struct PatternReader<'a> {
 }
 
 impl<'a> PatternReader<'a> {
-    pub(super) fn new(scopes: &'a Scopes<'a>, text: &'a TextQuery, analyzer: Analyzer) -> Self {
+    pub(super) fn new(scopes: &'a Scopes<'a>, text: &'a TextQuery, analyzer: Analyzer, version: FormatVersion) -> Self {
         let (derived, occurrences) = scopes.scopes.iter().map(|_| Default::default()).unzip();
         let weights = compute_weight_range(text);
         Self {
             text,
             weights,
             derived,
+            pattern_pairs: if version >= FormatVersion::V4 { text.pair_expanded_patterns() } else { Vec::new() },
             scopes,
             analyzer,
             visible_lengths: None,
@@ -68,7 +77,7 @@ impl<'a> PatternReader<'a> {
     }
 
     /// Returns the sum of the live rows' lengths without the hidden fields, if there are any.
-    pub fn get_visible_length(&self) -> Option<u64> {
+    pub fn get_visible_length(&self) -> Option<LengthSum> {
         self.visible_lengths.as_ref().map(|lengths| lengths.total_length)
     }
 
@@ -127,6 +136,14 @@ impl<'a> PatternReader<'a> {
         // The scorer's bounds take a posting's frequency for a count of occurrences, each with any of the weights.
         let is_weighted = self.text.restricts_fields(&self.text.patterns[pattern as usize]);
         let count_occurrences = |sum: u32| if is_weighted { sum.div_ceil(self.weights.max) } else { sum };
+        let mut exact_rows = Vec::new();
+        if let Some(&(_, exact)) = self.pattern_pairs.iter().find(|pair| pair.0 == pattern as usize) {
+            exact_rows = match self.derived[scope.index as usize].get(&exact) {
+                Some(frequencies) => frequencies.clone(),
+                None => self.load_occurrences(scope)?.read_frequencies(exact)?,
+            };
+        }
+        let exact_mask = create_mask(scope.rows.len(), exact_rows.into_iter().map(|(row, _)| row));
         let chunks = frequencies.chunk_by(|left, right| left.0 / CHUNK_ROWS == right.0 / CHUNK_ROWS);
         for chunk in chunks.take_while(|chunk| !should_stop(chunk.len() * 30)) {
             let start = lists.copied_postings.len() as u32;
@@ -134,6 +151,7 @@ impl<'a> PatternReader<'a> {
             later_rows.by_ref().take(PREFETCH_DISTANCE).for_each(drop);
             for &(row, frequency) in chunk {
                 later_rows.next();
+                let frequency = if get_bit(&exact_mask, row) { EXACT_MATCH_FREQUENCY } else { frequency };
                 let length_class = get_length_class(Self::read_length(Some(self), scope, scope.rows.start + row)?);
                 lists.copied_postings.push(Posting::new(row % CHUNK_ROWS, count_occurrences(frequency), length_class));
             }

@@ -8,6 +8,7 @@ use raftsearch_runtime::should_stop;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bitmap::{get_bit, iterate_bits};
+use crate::length_sum::LengthSum;
 use crate::search::scope::{Scope, Scopes, TenantRows};
 use crate::text::TextLayout;
 
@@ -15,14 +16,14 @@ pub(super) struct VisibleLengths {
     /// By scope and by row from its start. An interruption leaves some at 0.
     lengths: Vec<Arc<[u32]>>,
     /// The sum over the live rows.
-    pub total_length: u64,
+    pub total_length: LengthSum,
 }
 
 impl VisibleLengths {
     /// Finds the length of every live row, because the average length depends on all of them.
     pub fn read(scopes: &Scopes<'_>, hidden_fields: &[String]) -> Result<Self, Corruption> {
         let fields_hash = xxh3_128(&postcard::to_stdvec(hidden_fields).expect("strings have a known length"));
-        let (mut all_lengths, mut total_length) = (Vec::new(), 0);
+        let (mut all_lengths, mut total_length) = (Vec::new(), LengthSum::default());
         for scope in &scopes.scopes {
             let live_mask = scopes.get_mask(scope, scope.live_mask);
             let lengths = match scope.tenant_rows {
@@ -38,8 +39,8 @@ impl VisibleLengths {
                 }
             };
             total_length += match live_mask {
-                Some(mask) => iterate_bits(mask).map(|offset| u64::from(lengths[offset as usize])).sum::<u64>(),
-                None => lengths.iter().copied().map(u64::from).sum(),
+                Some(mask) => iterate_bits(mask).map(|offset| lengths[offset as usize]).sum(),
+                None => lengths.iter().copied().sum(),
             };
             all_lengths.push(lengths);
         }

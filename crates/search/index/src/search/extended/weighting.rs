@@ -6,7 +6,7 @@ use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
 use super::occurrences::{Frequencies, unpack_position};
-use super::patterns::PatternReader;
+use super::patterns::{EXACT_MATCH_FREQUENCY, PatternReader};
 use crate::bitmap::{create_mask, iterate_bits};
 use crate::search::bounds::WeightRange;
 use crate::search::scope::Scope;
@@ -86,6 +86,13 @@ impl PatternReader<'_> {
             let layouts = RowLayouts::read(scope, &mask)?;
             for (pattern, positions) in positions.iter_mut().enumerate().filter(|&(pattern, _)| is_pending[pattern]) {
                 copy_frequencies(pattern, &layouts.weigh_positions(text, pattern, positions));
+            }
+        }
+        for frequencies in frequencies.chunks_mut(pattern_count).take(rows.len()) {
+            for &(expanded, exact) in &self.pattern_pairs {
+                if frequencies[exact] > 0 && frequencies[expanded] > 0 {
+                    frequencies[expanded] = EXACT_MATCH_FREQUENCY;
+                }
             }
         }
         Ok(())
