@@ -48,7 +48,7 @@ def test_score_fusion_counts_the_last_match(cluster):
     assert list_indexes(run_search(text="chargeback", vector=[1, 0], fusion=fusion, limit=3)) == [20, 21, 0]
 
 
-@pytest.mark.parametrize("options", [{}, {"sort": ["$id"]}])
+@pytest.mark.parametrize("options", [{}, {"sort": [{"$id": "asc"}]}])
 def test_ranking_of_weight_zero_adds_no_hit(cluster, options):
     collection, run_search = load_texts(cluster, ["parcel", "refund", "spam"])
     cluster.write_bulk(collection, [{"id": "003", "text": "refund"}])

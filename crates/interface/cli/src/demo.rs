@@ -14,7 +14,7 @@ const SAMPLE_TICKETS: &[u8] = include_bytes!("../data/tickets.jsonl");
 const COLLECTION: &str = "tickets";
 const DIMENSIONS: usize = 64;
 const TENANT: &str = "acme";
-const QUERY: &str = "refund not received";
+const QUERY: &str = "refund not received for headphones";
 
 pub async fn run() -> Result<()> {
     let directory = tempfile::Builder::new().prefix("raftsearch-demo-").tempdir()?;

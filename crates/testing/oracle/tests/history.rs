@@ -367,7 +367,7 @@ fn unknown_outcomes_may_show_only_in_the_statistics() {
     let mut history = Builder::new();
     let mut documents = vec![create_document("a", 1, 1)];
     for (id, number) in [("b", 2), ("c", 3)] {
-        let content = Content { text: None, ..create_content(number) };
+        let content = Content { text: Some(Text::Plain("parcel".to_owned())), ..create_content(number) };
         history = history.write_unknown(create_operation(id, Change::Put(content.clone())));
         documents.push(Document { content, ..create_document(id, number, 0) });
     }

@@ -77,9 +77,9 @@ fn assert_ranking(request: &SearchRequest, expected: &[(&str, f64)]) {
 
 #[test]
 fn keyword_statistics_cover_the_tenant_whatever_the_filter() {
-    // N = 4, df = 2 and the average length is 7 / 4.
-    let score_a = 2f64.ln() * 2.0 / (2.0 + 1.2 * (0.25 + 0.75 * 3.0 / 1.75));
-    let score_b = 2f64.ln() / (1.0 + 1.2 * (0.25 + 0.75 / 1.75));
+    // N = 3, df = 2 and the average length is 7 / 3.
+    let score_a = 1.6f64.ln() * 2.0 / (2.0 + 1.2 * (0.25 + 0.75 * 3.0 / (7.0 / 3.0)));
+    let score_b = 1.6f64.ln() / (1.0 + 1.2 * (0.25 + 0.75 / (7.0 / 3.0)));
     let mut request = create_request(Some("refund REFUND"), None);
     assert_ranking(&request, &[("b", score_b), ("a", score_a)]);
     request.filter = Some(decode_filter(r#"{"status": "open"}"#).unwrap());
@@ -95,8 +95,11 @@ fn ties_go_to_the_smaller_id() {
 
 #[test]
 fn fusion_counts_only_ranks_inside_the_window() {
-    let request = SearchRequest { rank_window: 3, limit: 3, ..create_request(Some("refund"), Some([1.0, 0.0])) };
-    assert_ranking(&request, &[("b", 1.0 / 61.0 + 1.0 / 63.0), ("c", 1.0 / 61.0), ("a", 1.0 / 62.0)]);
+    let request = SearchRequest { rank_window: 3, limit: 4, ..create_request(Some("refund"), Some([1.0, 0.0])) };
+    assert_ranking(
+        &request,
+        &[("b", 1.0 / 61.0 + 1.0 / 63.0), ("c", 1.0 / 61.0), ("d", 1.0 / 61.0), ("a", 1.0 / 62.0)],
+    );
 }
 
 #[test]
@@ -107,7 +110,7 @@ fn rounding_may_move_a_document_into_a_window_and_onto_an_earlier_page() {
     }
     let request = SearchRequest { rank_window: 3, limit: 2, ..create_request(Some("absent"), Some([1.0, 0.0])) };
     let mut hits = compute_hits(&request, &documents);
-    (hits[0].score, hits[1].score) = (1.0 / 62.0, 1.0 / 63.0);
+    (hits[0].score, hits[1].score) = (1.0 / 62.0, 1.0 / 62.0);
     create_oracle().check(&SearchRequest { offset: 1, ..request }, &documents, &hits).unwrap();
 }
 

@@ -29,23 +29,34 @@ struct Fixture {
     directory: TempDir,
     binary: PathBuf,
     admin_key: String,
+    /// Whether the node stays at version 3, the last one with the recorded scores.
+    is_held: bool,
 }
 
 impl Fixture {
     fn start_empty(binary: &str) -> Self {
+        Self::start_with_hold(binary, false)
+    }
+
+    fn start_with_hold(binary: &str, is_held: bool) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let credentials = format!("{}/credentials", directory.path().display());
         run_command(&["create-credentials", &credentials]).unwrap();
         let cluster = TestCluster::start_with(1, |config| {
             config.binary = binary.into();
             config.node_arguments = vec![format!("--credentials={credentials}/node"), "--allow-plain-http".into()];
+            config.node_arguments.extend(is_held.then(|| "--hold-cluster-version=3".into()));
         });
         let admin_key = fs::read_to_string(format!("{credentials}/node/admin-key")).unwrap().trim().to_owned();
-        Self { cluster, directory, binary: binary.into(), admin_key }
+        Self { cluster, directory, binary: binary.into(), admin_key, is_held }
     }
 
     fn open_archive(version: u64) -> Self {
-        let mut fixture = Self::start_empty(BINARY);
+        Self::open_with_hold(version, false)
+    }
+
+    fn open_with_hold(version: u64, is_held: bool) -> Self {
+        let mut fixture = Self::start_with_hold(BINARY, is_held);
         fixture.run_program("tar".as_ref(), &["-xzf", &get_archive_path(version)]);
         fixture.cluster.kill_node(1).unwrap();
         fixture.cluster.wipe_node(1).unwrap();
@@ -181,7 +192,16 @@ impl Fixture {
                     *cursor = recorded.clone();
                 }
             }
-            let [request, expected, actual] = [request, expected, &actual].map(Value::to_string);
+            let has_new_scores = !self.is_held && request["body"]["text"].is_string() && expected["hits"].is_array();
+            let [expected, actual] = [expected.clone(), actual].map(|mut response| {
+                if has_new_scores {
+                    response["cursor"].take();
+                    crate::format::remove_ranks(response)
+                } else {
+                    response
+                }
+            });
+            let [request, expected, actual] = [request, &expected, &actual].map(Value::to_string);
             assert!(actual == expected, "{request:.500}\nexpected {expected:.3000}\nactual {actual:.3000}");
         }
         assert!(self.read_documents() == self.read_json("documents.json"));
@@ -195,9 +215,9 @@ fn generate_vector(seed: usize) -> Vec<i64> {
 
 #[test]
 fn node_gives_the_recorded_responses_before_and_after_a_rewrite() {
-    for version in RELEASED_VERSIONS {
-        let mut fixture = Fixture::open_archive(version);
-        fixture.check_recorded_responses(version, false);
+    for (version, is_held) in RELEASED_VERSIONS.into_iter().flat_map(|version| [(version, true), (version, false)]) {
+        let mut fixture = Fixture::open_with_hold(version, is_held);
+        fixture.check_recorded_responses(false);
         for collection in [TICKETS, ARTICLES] {
             fixture.send_as_admin("POST", &format!("{collection}/purge"), json!({}));
         }

@@ -61,7 +61,7 @@ fn fusion_weights_scale_each_ranking() {
             .collect::<Vec<_>>()
     };
     assert_eq!(list_scores(json!({"k": 1, "weights": {"vector": 6}})), ["3=3.000", "2=2.500", "1=1.833"]);
-    assert_eq!(list_scores(json!({"method": "score", "weights": {"keyword": 0.5}})), ["2=1.207", "3=1.000", "1=0.000"]);
+    assert_eq!(list_scores(json!({"method": "score", "weights": {"keyword": 0.5}})), ["2=1.305", "3=1.000", "1=0.583"]);
 }
 
 #[test]
