@@ -51,7 +51,7 @@ pub(super) fn merge_parts(parts: &[Part], window: usize, version: FormatVersion)
     let mut statistics = Statistics::default();
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
     let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
-    let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit);
+    let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit, version);
     let mut rankings = Rankings {
         keyword: Vec::with_capacity(window),
         vector: Vec::with_capacity(window),

@@ -1,5 +1,6 @@
 //! The BM25 formula.
 
+use raftsearch_model::FormatVersion;
 use smallvec::SmallVec;
 
 use super::Statistics;
@@ -12,8 +13,9 @@ const B: f64 = 0.75;
 pub struct Bm25 {
     idfs: SmallVec<[f64; 8]>,
     average_length: f64,
-    /// The term frequency that stands for one occurrence.
-    frequency_unit: f64,
+    /// What [`Bm25::score`] divides a term frequency by, and `K1` in the unit of the quotient.
+    divisor: f64,
+    saturation: f64,
 }
 
 impl Bm25 {
@@ -28,24 +30,27 @@ impl Bm25 {
         Self {
             idfs: statistics.document_frequencies.iter().map(compute_idf).collect(),
             average_length: if has_tokens { statistics.total_length as f64 / document_count } else { 1.0 },
-            frequency_unit: 1.0,
+            divisor: 1.0,
+            saturation: K1,
         }
     }
 
     /// Makes a term frequency of `unit` stand for one occurrence, so that weighted frequencies stay integers.
-    pub fn with_frequency_unit(self, unit: u32) -> Self {
-        Self { frequency_unit: unit.into(), ..self }
+    pub fn with_frequency_unit(self, unit: u32, version: FormatVersion) -> Self {
+        let frequency_unit = f64::from(unit);
+        // The division is exact for whole occurrences, so from version 4 the unit does not change their score.
+        let divisor = if version >= FormatVersion::V4 { frequency_unit } else { 1.0 };
+        Self { divisor, saturation: K1 * (frequency_unit / divisor), ..self }
     }
 
     /// Returns the score of a document of `length` tokens. Terms are summed in query order.
     #[inline]
     pub fn score(&self, term_frequencies: &[u32], length: u32) -> f64 {
-        let norm = self.compute_occurrence_norm(f64::from(length));
+        let norm = self.compute_divided_norm(f64::from(length));
         let mut score = 0.0;
         for (term_index, &frequency) in (0..self.idfs.len()).zip(term_frequencies) {
             if frequency > 0 {
-                // The division is exact for whole occurrences, so the unit does not change their score.
-                let frequency = f64::from(frequency) / self.frequency_unit;
+                let frequency = f64::from(frequency) / self.divisor;
                 score += self.idfs[term_index] * frequency / (frequency + norm);
             }
         }
@@ -65,11 +70,11 @@ impl Bm25 {
     /// Returns what is added to a term frequency in the denominator, for a document of `length` tokens.
     #[inline]
     pub fn compute_norm(&self, length: f64) -> f64 {
-        self.frequency_unit * self.compute_occurrence_norm(length)
+        self.divisor * self.compute_divided_norm(length)
     }
 
     #[inline]
-    fn compute_occurrence_norm(&self, length: f64) -> f64 {
-        K1 * (1.0 - B + B * length / self.average_length)
+    fn compute_divided_norm(&self, length: f64) -> f64 {
+        self.saturation * (1.0 - B + B * length / self.average_length)
     }
 }

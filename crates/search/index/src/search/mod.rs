@@ -172,7 +172,7 @@ impl<'a> SearchPlan<'a> {
             };
             let joined_statistics = join.filter(|_| statistics.is_none()).map(|join| join(&candidates.statistics));
             let statistics = statistics.as_ref().or(joined_statistics.as_ref()).unwrap_or(&candidates.statistics);
-            let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit());
+            let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit(), query.version);
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.masks) };
             let patterns = matches.and_then(|matches| matches.patterns.as_ref()).filter(|reader| !reader.is_plain());
             if let Some(matches) = matches.filter(|_| query.sorts_by_keyword_score()) {
