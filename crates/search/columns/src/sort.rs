@@ -14,8 +14,10 @@ use crate::filter::{Node, ValueSet};
 use crate::value::{ColumnKey, Tag, convert_to_instant, encode_float, encode_to_vec};
 use crate::{ColumnsReader, CompiledFilter, ParsedRow};
 
-/// Strings that are equal in this many bytes sort as equal, which bounds the size of a cursor.
-const MAX_VALUE_BYTES: usize = 1024;
+/// Below format version 4, a key has only this many bytes of a value.
+const PREFIX_BYTES: usize = 1024;
+/// Follows [`PREFIX_BYTES`] of a value from version 4, so that no truncated value is read as a whole one.
+const CONTINUATION: u8 = 1;
 const PRESENT: u8 = 0;
 const ABSENT: u8 = 1;
 /// The last byte of every key. `memcmp` on the dangling pointer of an empty `Vec` is slow on some CPUs.
@@ -128,7 +130,7 @@ impl SortOrder {
             (value, vec![u8::MAX])
         } else {
             // A truncated string stands for all of its continuations, and no UTF-8 byte is 0xff.
-            value.push(if value.len() == MAX_VALUE_BYTES { u8::MAX } else { 0 });
+            value.push(if value.len() == PREFIX_BYTES { u8::MAX } else { 0 });
             (Vec::new(), value)
         };
         let select_values = |first: Tag, last: Tag| {
@@ -189,11 +191,18 @@ impl Field {
     fn append_value(&self, value: &[u8], key: &mut Vec<u8>) {
         let mask = self.get_inversion_mask();
         key.push(PRESENT);
-        for &byte in value.iter().take(MAX_VALUE_BYTES) {
-            key.push(byte ^ mask);
-            if byte == 0 {
-                key.push(1 ^ mask);
+        let mut append_bytes = |bytes: &[u8]| {
+            for &byte in bytes {
+                key.push(byte ^ mask);
+                if byte == 0 {
+                    key.push(1 ^ mask);
+                }
             }
+        };
+        match value.split_at_checked(PREFIX_BYTES) {
+            None => append_bytes(value),
+            Some((prefix, _)) if self.version < FormatVersion::V4 => append_bytes(prefix),
+            Some((prefix, rest)) => [prefix, &[CONTINUATION], rest].into_iter().for_each(append_bytes),
         }
         key.extend([mask, mask]);
     }
@@ -207,9 +216,14 @@ impl Field {
         let mut value = Vec::new();
         loop {
             match bytes.next()? {
-                0 if bytes.next()? == 0 => return Some(Some(value.into())),
+                0 if bytes.next()? == 0 => break,
                 byte => value.push(byte),
             }
         }
+        if value.len() >= PREFIX_BYTES && self.version >= FormatVersion::V4 {
+            value.get(PREFIX_BYTES).filter(|&&byte| byte == CONTINUATION)?;
+            value.remove(PREFIX_BYTES);
+        }
+        Some(Some(value.into()))
     }
 }

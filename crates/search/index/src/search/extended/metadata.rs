@@ -20,6 +20,10 @@ use crate::{Candidate, IndexError, RowAddress};
 const SORT_BLOCK_WORDS: usize = 32;
 /// The time to compute one row's sort key.
 const KEY_COST_NS: usize = 300;
+/// The size of the sort keys of all candidates of a search, unless each is within [`ALWAYS_ALLOWED_KEY_BYTES`].
+const MAX_TOTAL_KEY_BYTES: usize = 16 << 20;
+/// It covers every key of format version 3.
+const ALWAYS_ALLOWED_KEY_BYTES: usize = 17 << 10;
 
 /// A row by its sort key, id, view, address and the bits of its score.
 type SortedRow<'a> = (Vec<u8>, Cow<'a, str>, u32, RowAddress, u64);
@@ -52,10 +56,12 @@ fn get_columns<'a>(scope: &Scope<'a>) -> Option<&'a ColumnsReader> {
 pub(super) struct MetadataReader {
     counters: Vec<FacetCounter>,
     order: SortOrder,
+    max_key_bytes: usize,
 }
 
 impl MetadataReader {
-    pub fn new(extension: &Extension, version: FormatVersion) -> crate::Result<Self> {
+    pub fn new(extension: &Extension, version: FormatVersion, neighbor_count: usize) -> crate::Result<Self> {
+        let key_count = neighbor_count + extension.sort.as_ref().map_or(0, |sort| sort.limit);
         let create_counter = |(index, key): (usize, &String)| {
             FacetCounter::new(key, extension.facet_buckets.get(index).and_then(Option::as_ref))
                 .map_err(|error| IndexError::InvalidArgument(error.message))
@@ -63,7 +69,18 @@ impl MetadataReader {
         Ok(Self {
             counters: extension.facet_keys.iter().enumerate().map(create_counter).collect::<Result<_, _>>()?,
             order: SortOrder::new(extension.sort.as_ref().map_or(&[], |sort| &sort.fields), version),
+            max_key_bytes: ALWAYS_ALLOWED_KEY_BYTES.max(MAX_TOTAL_KEY_BYTES / key_count.max(1)),
         })
+    }
+
+    fn check_key_size(&self, key: &[u8]) -> crate::Result<()> {
+        if key.len() <= self.max_key_bytes {
+            return Ok(());
+        }
+        Err(IndexError::InvalidArgument(format!(
+            "a document's values of `sort` exceed {} bytes; lower `offset`, `limit` or `rank_window`, or sort by shorter values",
+            self.max_key_bytes
+        )))
     }
 
     /// Counts the values of each facet key in the rows of each scope's mask.
@@ -78,9 +95,10 @@ impl MetadataReader {
         Ok(facets)
     }
 
-    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32, score: f64) -> Result<Neighbor, Corruption> {
+    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32, score: f64) -> crate::Result<Neighbor> {
         let mut neighbor = Neighbor { sort_key: Vec::new(), facets: vec![FacetCounts::default(); self.counters.len()] };
         self.read_sort_key(scope, row, score, &mut neighbor.sort_key)?;
+        self.check_key_size(&neighbor.sort_key)?;
         self.add_rows(scope, row..row + 1, &[1], &mut neighbor.facets)?;
         Ok(neighbor)
     }
@@ -92,7 +110,7 @@ impl MetadataReader {
         masks: impl Iterator<Item = (&'a Scope<'a>, &'a [u64])>,
         all_scores: &[Vec<f64>],
         sort: &SortQuery,
-    ) -> Result<Vec<(Vec<u8>, Candidate)>, Corruption> {
+    ) -> crate::Result<Vec<(Vec<u8>, Candidate)>> {
         // Rows are in order of age, and so are most sort keys. Starting at the better end gives a tight cutoff early.
         let is_descending = sort.fields.first().is_some_and(|field| field.direction == Direction::Descending);
         let mut first_rows = Selection::new(sort.limit);
@@ -119,9 +137,10 @@ impl MetadataReader {
         }
         let rows = first_rows.into_sorted_items().into_iter();
         let rows = rows.map(|(key, id, view, row, score)| {
-            (key, Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None })
+            self.check_key_size(&key)?;
+            Ok((key, Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None }))
         });
-        Ok(rows.collect())
+        rows.collect()
     }
 
     /// Selects from the rows of `id_order` that follow `after`, in a sort without fields.
@@ -168,7 +187,10 @@ impl MetadataReader {
         }
         let after = sort.after.as_ref().map(|after| (after.sort_key.as_slice(), after.id.as_str()));
         let mut key = Vec::new();
-        for row in iterate_bits(&mask).map(|bit| first_row + bit).take_while(|_| !should_stop(KEY_COST_NS)) {
+        for row in iterate_bits(&mask).map(|bit| first_row + bit) {
+            if should_stop(KEY_COST_NS + key.len()) {
+                break;
+            }
             let score = scores.get((row - scope.rows.start) as usize).copied().unwrap_or_default();
             self.read_sort_key(scope, row, score, &mut key)?;
             let cutoff = first_rows.get_cutoff().map(|(key, id, ..)| (key.as_slice(), &**id));
@@ -178,7 +200,9 @@ impl MetadataReader {
             let id = scope.snapshot.read_id_and_length(row)?.0;
             let position = (key.as_slice(), &*id);
             if after.is_none_or(|after| position > after) && cutoff.is_none_or(|cutoff| position < cutoff) {
-                first_rows.push_item((key.clone(), id, scope.view, scope.get_address(row), score.to_bits()));
+                // A key that is too long fails the search only if its row stays among the first, so its end is not needed.
+                let kept_key = key[..key.len().min(self.max_key_bytes + 1)].to_vec();
+                first_rows.push_item((kept_key, id, scope.view, scope.get_address(row), score.to_bits()));
             }
         }
         Ok(())

@@ -146,7 +146,7 @@ impl<'a> Matches<'a> {
         all_scores: &[Vec<f64>],
         vector_candidates: &[Candidate],
     ) -> Result<Summary> {
-        let reader = MetadataReader::new(self.extension, version)?;
+        let reader = MetadataReader::new(self.extension, version, vector_candidates.len())?;
         let facets = reader.count_facets(self.iterate_masks(&self.masks))?;
         let mut summary = Summary { match_count: self.count_rows(&self.masks), facets, ..Summary::default() };
         if let Some(sort) = &self.extension.sort {
