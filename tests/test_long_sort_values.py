@@ -40,7 +40,7 @@ def test_values_beyond_the_budget_fail_only_a_search_that_selects_them():
         hits = search_sorted(cluster, collection, "desc", limit=2).body["hits"]
         assert [hit["metadata"]["path"][-1] for hit in hits] == ["b", "a"]
         response = search_sorted(cluster, collection, "desc", limit=100)
-        assert response.status == 400 and "values of `sort` exceed" in response.body["error"]["message"]
+        assert response.status == 400 and "values of `sort` are too long" in response.body["error"]["message"]
 
 
 def test_truncated_cursor_of_version_3_is_refused_and_a_whole_one_continues():

@@ -128,7 +128,7 @@ impl Node {
 impl Lifecycle {
     async fn run(self: Arc<Self>, startup: Option<Startup>, config: NodeConfig) {
         let serve = async {
-            let reason = self.serve(startup, config).await;
+            let reason = self.serve(startup, config.clone()).await;
             self.is_ready.store(false, Ordering::Relaxed);
             self.stop_reason.set(reason).expect("a node stops once");
             std::future::pending().await
@@ -141,6 +141,11 @@ impl Lifecycle {
         self.is_ready.store(false, Ordering::Relaxed);
         if let Some(multiraft) = self.multiraft.get() {
             multiraft.shutdown().await;
+        }
+        if removal_marker::has_marker(&self.runtime, &config)
+            && let Err(error) = removal_marker::delete_data(&self.runtime, &config, self.multiraft.initialized()).await
+        {
+            tracing::error!("the node has left the cluster, but cannot delete its data: {error}");
         }
         self.has_shut_down.set(()).expect("a node shuts down once");
     }

@@ -1,4 +1,4 @@
-//! The empty file by which a drained node knows at a start that it has left. Its peers may be gone by then.
+//! What a drained node leaves: no data, and an empty file by which it knows at a start that it has left, even without peers.
 
 use std::io;
 
@@ -21,4 +21,22 @@ pub(crate) async fn write_marker(runtime: &Runtime, config: &NodeConfig) -> io::
         disk.sync_directory(&directory)
     };
     runtime.run_blocking(Pool::Log, write).await
+}
+
+/// Deletes the log and the index files, which no later purge reaches. They are renamed first, so that a start can finish
+/// an interrupted deletion without the directory's lock. `was_member` says that this process has just closed them.
+pub(crate) async fn delete_data(runtime: &Runtime, config: &NodeConfig, was_member: bool) -> io::Result<()> {
+    let (disk, directory) = (runtime.disk.clone(), config.data_directory.clone());
+    let removed_path = directory.join(format_file_name(config) + "-data");
+    let delete = move || {
+        if was_member {
+            disk.rename(&directory.join(raftsearch_multiraft::DATA_NAME), &removed_path)?;
+            disk.sync_directory(&directory)?;
+        }
+        match disk.remove_directory(&removed_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|()| disk.sync_directory(&directory)),
+        }
+    };
+    runtime.run_blocking(Pool::Log, delete).await
 }

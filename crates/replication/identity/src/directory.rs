@@ -23,7 +23,8 @@ use crate::identity_file::IdentityFiles;
 use crate::space::RESERVE_FILE_NAME;
 use crate::{IdentityConfig, IdentityError, RESERVED_RECORD_KIND, log};
 
-const DATA_NAME: &str = "data";
+/// The subdirectory with the log and the replicas' files.
+pub const DATA_NAME: &str = "data";
 const QUARANTINE_PREFIX: &str = "quarantine-";
 /// A log segment takes at most the disk's capacity divided by this, because space is freed by whole segments.
 const SEGMENT_DIVISOR: u64 = 256;

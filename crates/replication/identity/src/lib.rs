@@ -56,6 +56,7 @@ mod version_1_tests;
 pub use adoption::adopt_directory;
 pub use bootstrap::{BootstrapRecord, InitialMember};
 pub use config::IdentityConfig;
+pub use directory::DATA_NAME;
 pub use error::IdentityError;
 pub use log::Log;
 pub use node_identity::NodeIdentity;

@@ -57,7 +57,11 @@ pub(super) fn count_facets(parts: &[Part], rankings: &Rankings, request: &Search
 }
 
 /// Returns the requested page of the result set in the sort order.
-pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &SearchRequest) -> Vec<PageEntry> {
+pub(super) fn select_sorted_page(
+    parts: &[Part],
+    rankings: &Rankings,
+    request: &SearchRequest,
+) -> Result<Vec<PageEntry>> {
     let matches = iterate_summaries(parts).flat_map(|(part_index, summary)| {
         summary
             .sorted
@@ -67,6 +71,12 @@ pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &
     let neighbors = iterate_neighbors(parts, rankings).map(|(hit, neighbor)| (&neighbor.sort_key, hit));
     let mut documents: Vec<_> =
         matches.chain(neighbors).map(|(key, hit)| ((key.as_slice(), hit.candidate.id.as_str()), hit)).collect();
+    if documents.iter().any(|((key, _), _)| key.is_empty()) {
+        return Err(Error::invalid_request(format!(
+            "a candidate's values of `sort` are too long for an `offset + limit` of {}; lower that or `rank_window`",
+            request.get_page_end()
+        )));
+    }
     if let Some(after) = &request.search_after {
         documents.retain(|(position, _)| *position > (after.sort_key.as_slice(), after.id.as_str()));
     }
@@ -76,11 +86,11 @@ pub(super) fn select_sorted_page(parts: &[Part], rankings: &Rankings, request: &
         rankings.vector.iter().map(|hit| (hit.candidate.id.as_str(), hit.score)).collect();
     let has_scores = request.sorts_by_score();
     let page = documents.into_iter().skip(request.offset).take(request.limit);
-    page.map(|((sort_key, id), hit)| PageEntry {
+    let entries = page.map(|((sort_key, id), hit)| PageEntry {
         keyword_score: (has_scores && request.text.is_some()).then_some(hit.score),
         vector_score: vector_scores.get(id).copied(),
         cursor: Some(Cursor { sort_key: sort_key.to_vec(), id: id.to_owned() }),
         ..PageEntry::new(parts, Ranked { score: if has_scores { hit.score } else { 0.0 }, ..hit })
-    })
-    .collect()
+    });
+    Ok(entries.collect())
 }

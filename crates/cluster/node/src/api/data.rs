@@ -31,7 +31,8 @@ impl Node {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
             member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
-        context.run_on_collection(collection, |_| false, read).await
+        // Without `keys`, no shard confirms that the collection exists.
+        context.run_on_collection(collection, Vec::is_empty, read).await
     }
 
     /// Returns the first `limit` tenants whose names follow `after`, with their document counts. It is linearizable.

@@ -73,14 +73,9 @@ impl MetadataReader {
         })
     }
 
-    fn check_key_size(&self, key: &[u8]) -> crate::Result<()> {
-        if key.len() <= self.max_key_bytes {
-            return Ok(());
-        }
-        Err(IndexError::InvalidArgument(format!(
-            "a document's values of `sort` exceed {} bytes; lower `offset`, `limit` or `rank_window`, or sort by shorter values",
-            self.max_key_bytes
-        )))
+    /// Replaces a `key` that is too long with an empty one, for which the coordinator refuses the search.
+    fn limit_key(&self, key: Vec<u8>) -> Vec<u8> {
+        if key.len() <= self.max_key_bytes { key } else { Vec::new() }
     }
 
     /// Counts the values of each facet key in the rows of each scope's mask.
@@ -95,10 +90,10 @@ impl MetadataReader {
         Ok(facets)
     }
 
-    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32, score: f64) -> crate::Result<Neighbor> {
+    pub fn describe_neighbor(&self, scope: &Scope<'_>, row: u32, score: f64) -> Result<Neighbor, Corruption> {
         let mut neighbor = Neighbor { sort_key: Vec::new(), facets: vec![FacetCounts::default(); self.counters.len()] };
         self.read_sort_key(scope, row, score, &mut neighbor.sort_key)?;
-        self.check_key_size(&neighbor.sort_key)?;
+        neighbor.sort_key = self.limit_key(neighbor.sort_key);
         self.add_rows(scope, row..row + 1, &[1], &mut neighbor.facets)?;
         Ok(neighbor)
     }
@@ -110,7 +105,7 @@ impl MetadataReader {
         masks: impl Iterator<Item = (&'a Scope<'a>, &'a [u64])>,
         all_scores: &[Vec<f64>],
         sort: &SortQuery,
-    ) -> crate::Result<Vec<(Vec<u8>, Candidate)>> {
+    ) -> Result<Vec<(Vec<u8>, Candidate)>, Corruption> {
         // Rows are in order of age, and so are most sort keys. Starting at the better end gives a tight cutoff early.
         let is_descending = sort.fields.first().is_some_and(|field| field.direction == Direction::Descending);
         let mut first_rows = Selection::new(sort.limit);
@@ -137,10 +132,9 @@ impl MetadataReader {
         }
         let rows = first_rows.into_sorted_items().into_iter();
         let rows = rows.map(|(key, id, view, row, score)| {
-            self.check_key_size(&key)?;
-            Ok((key, Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None }))
+            (self.limit_key(key), Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None })
         });
-        rows.collect()
+        Ok(rows.collect())
     }
 
     /// Selects from the rows of `id_order` that follow `after`, in a sort without fields.
