@@ -62,11 +62,30 @@ impl KeyLease {
     }
 }
 
-/// What a node knows of revocations and members.
+/// The changes of the metadata that a vote is about. Its value is the request.
+#[derive(Clone, Copy)]
+pub enum Subject {
+    /// Keys that have stopped working.
+    Revocations = 1,
+    /// Synonyms and field weights. It needs version 4.
+    TextSettings = 2,
+}
+
+impl Subject {
+    /// Returns the log index of the last change in `state`.
+    pub fn get_change_index(self, state: &ClusterState) -> LogIndex {
+        match self {
+            Self::Revocations => state.get_revocation_index(),
+            Self::TextSettings => state.synonyms.last_index.max(state.last_settings_index),
+        }
+    }
+}
+
+/// What a node knows of a [`Subject`] and of the members.
 #[derive(Default, Serialize, Deserialize)]
 struct LeaseVote {
     #[serde(with = "postcard::fixint::le")]
-    revocation_index: LogIndex,
+    change_index: LogIndex,
     /// The version of the metadata group's target, which every join and removal raises.
     membership_version: u64,
     is_voter: bool,
@@ -75,7 +94,9 @@ struct LeaseVote {
 fn register_service(lease: &Arc<KeyLease>) {
     let weak_lease = Arc::downgrade(lease);
     lease.member.multiraft.get_transport().register_service(REVOCATION_SERVICE, move |request| {
-        let Some(vote) = weak_lease.upgrade().map(|lease| lease.create_vote()) else { return };
+        let is_about_text = *request.payload == [Subject::TextSettings as u8];
+        let subject = if is_about_text { Subject::TextSettings } else { Subject::Revocations };
+        let Some(vote) = weak_lease.upgrade().map(|lease| lease.create_vote(subject)) else { return };
         request.responder.respond(&postcard::to_stdvec(&vote).expect("a vote has a known length"));
     });
 }
@@ -103,7 +124,8 @@ pub async fn clear_member_lists(lease: &KeyLease) -> Infallible {
         let state = lease.member.catalog.get_state();
         let is_leader = lease.member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader());
         if is_leader && !state.earlier_member_lists.is_empty() {
-            let (mut votes, base_version) = (lease.collect_votes(&state).await, state.metadata_target.version);
+            let (mut votes, base_version) =
+                (lease.collect_votes(&state, Subject::Revocations).await, state.metadata_target.version);
             votes.retain(|_, vote| vote.membership_version >= base_version);
             if votes.len() == state.nodes.len() || has_every_majority(&state, &votes) {
                 let deadline = lease.member.runtime.now() + LEASE;
@@ -126,19 +148,21 @@ impl KeyLease {
         let start = self.member.runtime.now();
         let is_synced = self.member.sync_catalog(start + CALL_TIMEOUT).await;
         self.is_voter.fetch_or(is_synced, Ordering::Release);
-        let is_current = is_synced || {
-            let state = self.member.catalog.get_state();
-            let votes = self.collect_votes(&state).await;
-            let own_index = self.member.catalog.get_state().get_revocation_index();
-            let is_valid =
-                |vote: &&LeaseVote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
-            votes.values().all(|vote| vote.revocation_index <= own_index)
-                && votes.values().filter(is_valid).count() > state.nodes.len() / 2
-        };
+        let is_current = is_synced || self.is_confirmed_by_majority(Subject::Revocations).await;
         if is_current {
             self.end.fetch_max((start + LEASE).as_nanos(), Ordering::Release);
         }
         is_current
+    }
+
+    /// Returns whether a majority of all nodes answers, and none knows a later change of `subject` than this node.
+    pub async fn is_confirmed_by_majority(&self, subject: Subject) -> bool {
+        let state = self.member.catalog.get_state();
+        let votes = self.collect_votes(&state, subject).await;
+        let own_index = subject.get_change_index(&self.member.catalog.get_state());
+        let is_valid = |vote: &&LeaseVote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
+        votes.values().all(|vote| vote.change_index <= own_index)
+            && votes.values().filter(is_valid).count() > state.nodes.len() / 2
     }
 
     /// Returns once no node accepts a key whose revocation this node has applied.
@@ -147,8 +171,8 @@ impl KeyLease {
         let (has_recent_departure, mut lease_end) = (self.observe_departures(), None);
         while self.held_index.load(Ordering::Acquire) < own_index {
             let state = self.member.catalog.get_state();
-            let mut votes = self.collect_votes(&state).await;
-            votes.retain(|_, vote| vote.revocation_index >= own_index);
+            let mut votes = self.collect_votes(&state, Subject::Revocations).await;
+            votes.retain(|_, vote| vote.change_index >= own_index);
             let now = self.member.runtime.now();
             if has_every_majority(&state, &votes) {
                 lease_end.get_or_insert(now + LEASE + LEASE_MARGIN);
@@ -186,26 +210,27 @@ impl KeyLease {
         last_departure.is_some_and(|time| now < time + LEASE + LEASE_MARGIN)
     }
 
-    fn create_vote(&self) -> LeaseVote {
+    fn create_vote(&self, subject: Subject) -> LeaseVote {
         // This is read first, so that the state is at least as new.
         let is_voter = self.is_voter.load(Ordering::Acquire);
         let state = self.member.catalog.get_state();
         LeaseVote {
-            revocation_index: state.get_revocation_index(),
+            change_index: subject.get_change_index(&state),
             membership_version: state.metadata_target.version,
             is_voter,
         }
     }
 
     /// Returns the vote of each member in `state` that answers.
-    async fn collect_votes(&self, state: &ClusterState) -> BTreeMap<NodeId, LeaseVote> {
+    async fn collect_votes(&self, state: &ClusterState, subject: Subject) -> BTreeMap<NodeId, LeaseVote> {
         let deadline = self.member.runtime.now() + CALL_TIMEOUT;
         let calls = state.nodes.keys().map(|&node| async move {
             if node == self.member.config.id {
-                return Some((node, self.create_vote()));
+                return Some((node, self.create_vote(subject)));
             }
+            let request = [subject as u8];
             let call =
-                self.member.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &[1], deadline);
+                self.member.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &request, deadline);
             Some((node, postcard::from_bytes(&call.await.ok()?).ok()?))
         });
         join_all(calls).await.into_iter().flatten().collect()

@@ -11,7 +11,7 @@ use raftsearch_forced_recovery::RecoveryService;
 use raftsearch_metadata::{ClusterState, encode_descriptor};
 use raftsearch_multiraft::{BootstrapRecord, GroupId, MultiRaft};
 use raftsearch_replica::Service;
-use raftsearch_runtime::Runtime;
+use raftsearch_runtime::{Instant, Runtime};
 
 use crate::NodeConfig;
 use crate::peers::{self, Peers};
@@ -21,6 +21,8 @@ pub(crate) struct Member {
     pub service: Arc<Service>,
     pub key_lease: Arc<KeyLease>,
     pub recovery: Arc<RecoveryService>,
+    /// When the last confirmation of the synonyms and field weights began, and whether it succeeded.
+    pub text_settings_confirmation: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
 
 impl std::ops::Deref for Member {
@@ -72,7 +74,13 @@ impl Member {
         service.member.get_or_init(|| Arc::downgrade(&context));
         let recovery = RecoveryService::start(context.clone(), service.clone());
         raftsearch_forced_recovery::check_epochs_at_start(&recovery).await;
-        let member = Arc::new(Self { key_lease: KeyLease::start(context.clone()), context, service, recovery });
+        let member = Arc::new(Self {
+            key_lease: KeyLease::start(context.clone()),
+            context,
+            service,
+            recovery,
+            text_settings_confirmation: None.into(),
+        });
         peers::register_services(&member);
         crate::health::register_service(&member);
         crate::upgrade::register_service(&member);

@@ -44,6 +44,9 @@ impl Node {
             context.check_share(&caller)?;
         }
         context.wait_for_text_settings(&request.selection).await?;
+        if request.selection.text.is_some() {
+            context.confirm_text_settings().await?;
+        }
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();
         let run_steps = async {

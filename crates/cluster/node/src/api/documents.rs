@@ -161,7 +161,8 @@ impl Node {
             entry.routes.settings.check_search(request)?;
             member.coordinator.search(&entry.routes, request, deadline).await
         };
-        let result = context.run_on_collection(collection, |_| false, search).await;
+        let search = || context.run_on_collection(collection, |_| false, search);
+        let result = context.search_with_current_settings(request, search).await;
         permit.record_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result.map_err(|error| context.report_error(&permit, collection, error))
     }

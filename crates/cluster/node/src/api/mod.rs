@@ -14,6 +14,7 @@ mod reindex;
 mod requests;
 mod restores;
 mod synonyms;
+mod text_settings;
 mod timeouts;
 mod upgrade;
 
@@ -25,7 +26,7 @@ use raftsearch_admission::{Access, Permit};
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, LogIndex, Result, SearchRequest};
+use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, LogIndex, Result};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
@@ -136,18 +137,6 @@ impl<'a> Context<'a> {
         let code = if matches!(self.access, Access::Write) { ErrorCode::OutcomeUnknown } else { ErrorCode::Overloaded };
         let result = member.runtime.timeout_at(deadline, persist).await;
         result.map_err(|_| Error::new(code, "the node's disk has not stored the committed metadata by the deadline"))
-    }
-
-    /// If `request` has a text, waits until the catalog has the synonyms and field weights from before this node's start.
-    /// That needs only the local log.
-    async fn wait_for_text_settings(&self, request: &SearchRequest) -> Result<()> {
-        let Self { member, deadline, .. } = *self;
-        if request.text.is_none() || member.catalog.snapshot.load().state.index >= member.replay_index {
-            return Ok(());
-        }
-        let result = member.runtime.timeout_at(deadline, member.catalog.wait_until_applied(member.replay_index)).await;
-        let cause = "the node is still replaying its metadata, which has the synonyms and field weights for `text`";
-        result.map_err(|_| Error::new(ErrorCode::Overloaded, cause))
     }
 
     /// Brings the catalog up to date if that is quick. Returns whether it was.

@@ -207,3 +207,50 @@ fn drop_succeeds_while_one_node_pauses() {
         paused.host.resume();
     });
 }
+
+async fn count_bills(member: &SimulatedNode) -> Result<usize, ErrorCode> {
+    let request = SearchRequest { text: Some("bill".into()), ..create_search(Consistency::Linearizable) };
+    let result = member.call(TIMEOUT, async |node| node.search("main", request).await).await.unwrap();
+    result.map(|response| response.hits.len()).map_err(|error| error.code)
+}
+
+#[test]
+fn linearizable_search_uses_no_replaced_synonyms() {
+    run_scenario(0..8, (1, 3), async |harness| {
+        let [leader, first, lagging] = harness.list_metadata_roles();
+        let change = Change::Put(decode_content(br#"{"text": "invoice"}"#).unwrap());
+        harness.commit(&first, [Operation { change, ..create_put(0, "open") }]).await;
+        let network = harness.cluster.simulation.get_network();
+        let set_rules = async |rules| {
+            let set = serde_json::from_value(json!({"rules": rules})).unwrap();
+            first.call(TIMEOUT, async |node| node.set_synonyms("main", "", set).await).await.unwrap().unwrap();
+        };
+
+        let latency = Duration::from_millis(100);
+        let link = LinkConditions { latency: latency..=latency, ..LinkConditions::default() };
+        network.set_link_conditions(&leader.host, &lagging.host, link);
+        set_rules(json!([{"terms": ["bill", "invoice"]}])).await;
+        assert_eq!(count_bills(&lagging).await, Ok(1));
+
+        network.block_link(&leader.host, &lagging.host);
+        set_rules(json!([])).await;
+        let count = count_bills(&lagging).await;
+        assert!(count.is_err() || count == Ok(0), "{count:?}");
+        network.heal();
+    });
+}
+
+#[test]
+fn isolated_node_answers_no_empty_read_of_a_dropped_collection() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [first, _, isolated] = harness.list_roles().await;
+        create_other_collection(&isolated, 2).await;
+        let read = async |node: Node| node.get_documents("other", Vec::new(), |_| true, Duration::from_secs(2)).await;
+        assert_eq!(isolated.call(TIMEOUT, read).await.unwrap().unwrap(), []);
+        harness.cluster.isolate_member(&isolated);
+        harness.sleep_millis(3000).await;
+        drop_other_collection(&first).await;
+        assert_eq!(isolated.call(TIMEOUT, read).await.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+        harness.cluster.simulation.get_network().heal();
+    });
+}
