@@ -217,7 +217,7 @@ fn generate_vector(seed: usize) -> Vec<i64> {
 fn node_gives_the_recorded_responses_before_and_after_a_rewrite() {
     for (version, is_held) in RELEASED_VERSIONS.into_iter().flat_map(|version| [(version, true), (version, false)]) {
         let mut fixture = Fixture::open_with_hold(version, is_held);
-        fixture.check_recorded_responses(false);
+        fixture.check_recorded_responses(version, false);
         for collection in [TICKETS, ARTICLES] {
             fixture.send_as_admin("POST", &format!("{collection}/purge"), json!({}));
         }
