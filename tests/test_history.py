@@ -276,3 +276,15 @@ def test_lost_cursor_of_version_3_expires_after_an_upgrade(tmp_path):
         cluster.wait_until_upgraded()
         with pytest.raises(CursorExpiredError):
             collection.read_changes(pages[0].cursor)
+
+
+def test_import_and_export_of_the_previous_release_accept_the_positions(tmp_path):
+    binary, path = get_release_binary(3), tmp_path / "rows.jsonl"
+    path.write_bytes(encode_lines([{"id": str(index)} for index in range(10)]))
+    with Cluster(1) as cluster:
+        cluster.create_collection(shards=2)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})
+        for command in (["import", "current", path, "--checkpoint", tmp_path / "checkpoint"], ["export", "current"]):
+            result = run_command(*command, "--url", cluster.get_url(1), binary=binary)
+            assert result.returncode == 0, result.stderr
+        assert len(result.stdout.splitlines()) == 10

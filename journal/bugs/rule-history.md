@@ -66,3 +66,9 @@ The times are three runs of a loop on one core of a busy machine, in a standalon
   once at version 4. Hashed tokens are gone at once, so during an upgrade only the epoch and the log's length check an import or re-embedding.
 - A number in `if_version` can still match another write. The request is the same, byte for byte, as a right one.
 - A lost token beyond the end of the log makes a search time out instead of failing at once, because a replica cannot tell it from its own lag.
+
+## The simulator
+
+A fifth of the runs without another ending copy all disks during a write, write on with or without a restart, return to the copy, and write until the logs are as long as
+before. Half of those then reindex. The check `rollback` requires that searches, resolutions, conditional writes and the feed refuse exactly the lost positions. No mistake
+was planted to test that check itself.

@@ -197,12 +197,14 @@ def _check_target_writes(target: Collection, tokens: SessionTokens) -> None:
     """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost."""
     for group in tokens.group_by_collection():
         for start in range(0, len(group), _MAX_RESOLVED_TOKENS):
+            batch = group[start : start + _MAX_RESOLVED_TOKENS]
             try:
-                response = target._resolve_tokens(group[start : start + _MAX_RESOLVED_TOKENS])
+                response = target._resolve_tokens(batch)
             except ApiError as error:
                 raise _convert_lost_token_error(error) from None
             if not response["tokens"]:
                 raise CursorExpiredError("cursor_expired", _LOST_WRITES_MESSAGE)
+            tokens.remove_superseded_tokens(batch)
 
 
 def _convert_lost_token_error(error: ApiError) -> ApiError:
