@@ -43,8 +43,19 @@ dependency, and `FinishSplit` the publication. That needs the unit to become a s
 | When a backup became surplus | Stored in `surplus.json` | The time of the backup that displaced it needs no file, but the first `--keep`, or a lower one, would delete at once what a read-only restore is reading |
 | Cluster version 3 | Visible collections, with the status that version has | A refusal is less code, but a cluster that loses a node during an upgrade stays at version 3, and is the one that needs a restore |
 
-**A wrong first design** compared only the metadata's epochs in the publishing entry. A shard reports its new epoch some time after its recovery, so the
-node now also asks every leader. Conditional puts alone did not fix the lock either: the manifest's own put can be the delayed request.
+These options were compared by reasoning, not built.
+
+Two parts of the rule as first proposed were not enough. The publishing entry can compare only the epochs that the metadata knows, and a shard reports its new epoch some time
+after its recovery, so the node also asks every leader. And conditional puts alone do not fix the lock, because the manifest's own put can be the delayed request.
+
+## Checks and cost
+
+The simulator runs restore jobs in the seeds that create other collections. 200 seeds published 79 jobs, interrupted 60 and cancelled 44, without a violation.
+A planted mistake that kept a hidden collection whatever its hash failed 5 of 80 seeds. One that did not ask the leaders passed the first version of the
+forced-recovery scenario, whose shards had reported before it published. The scenario now sends that request before the recovery, and fails with that mistake.
+
+A restore sends two more requests that change the metadata, and each of its bulk requests reads the metadata's commit index, as a write through an alias does.
+Other requests gain one search for `@` in the collection's name, if their API key has `collections`. None of this was timed. Backups take one more day of space.
 
 ## What remains
 

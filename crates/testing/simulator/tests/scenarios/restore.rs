@@ -42,9 +42,14 @@ fn forced_recovery_refuses_the_publication_until_the_restore_is_repeated() {
                 member.host.kill();
                 member.host.get_disk().wipe();
             }
-            harness.sleep_millis(10_000).await;
-            assert!(!recover_groups(&harness.cluster.get_member(1), &[], true).await.unwrap().groups.is_empty());
-            assert_eq!(client.publish_job().await.unwrap().unwrap_err().code, ErrorCode::VersionConflict);
+            let recover = async {
+                harness.sleep_millis(10_000).await;
+                recover_groups(&harness.cluster.get_member(1), &[], true).await.unwrap()
+            };
+            // The request begins while the metadata knows nothing of the loss.
+            let (result, report) = futures::join!(client.publish_job(), recover);
+            assert!(!report.groups.is_empty());
+            assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::VersionConflict);
             harness.sleep_millis(1_000).await;
             client.check_collections(false).await;
             client.begin_job().await.unwrap().unwrap();
