@@ -26,6 +26,7 @@ pub(super) struct Election {
     /// The tick of the last removal inquiry.
     pub inquiry_tick: u64,
     campaign_time: Option<Instant>,
+    last_pre_vote_time: Instant,
     /// The pre-votes since a leader was last known.
     attempt_count: u32,
     /// The changes of term or vote since a leader was last known.
@@ -43,6 +44,7 @@ impl Election {
             contact_tick: tick,
             inquiry_tick: tick,
             campaign_time: None,
+            last_pre_vote_time: Instant::default(),
             attempt_count: 0,
             vote_change_count: 0,
             observed_vote: (state.term, state.vote),
@@ -197,6 +199,17 @@ impl Group {
         self.election.vote_change_count > 0 && !context.writer.is_durable(self.durability.vote_batch)
     }
 
+    /// Returns whether a pre-vote of `rival`, whose log ends at `last`, has crossed one of this replica and ranks below it.
+    /// If each granted the other's, both would campaign and split the vote.
+    pub(super) fn wins_pre_vote_tie(&self, context: &Context, rival: &GroupMember, last: Position) -> bool {
+        let (log, own) = (&self.raft.raft_log, self.configuration.find_member(self.raft.id));
+        self.raft.state == StateRole::PreCandidate
+            && context.now < self.election.last_pre_vote_time + context.shared.tuning.campaign_interval
+            && (last.term, last.index) == (log.last_term(), log.last_index())
+            && !self.declines_leadership(context)
+            && own.is_some_and(|own| self.get_leader_rank(own) < self.get_leader_rank(rival))
+    }
+
     /// Starts a pre-vote if its time has come. Returns whether the group must be processed.
     pub fn campaign_if_due(&mut self, context: &mut Context) -> bool {
         self.observe_role(context);
@@ -218,6 +231,7 @@ impl Group {
             return false;
         }
         self.election.attempt_count += 1;
+        self.election.last_pre_vote_time = context.now;
         if self.raft.state != StateRole::PreCandidate {
             let votes = self.raft.prs().votes().iter().filter(|_| self.raft.state == StateRole::Candidate);
             self.election.suspended_votes = votes.map(|(&voter, &is_granted)| (voter, is_granted)).collect();

@@ -77,6 +77,8 @@ impl Group {
                 if index > self.raft.raft_log.committed && !self.revoke_refusal(context) => {}
             Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(envelope),
             Body::VoteRequest { is_pre_vote: true, .. } if self.is_storing_vote(context) => {}
+            Body::VoteRequest { is_pre_vote: true, last, .. }
+                if envelope.term == self.raft.term + 1 && self.wins_pre_vote_tie(context, &sender, last) => {}
             Body::VoteRequest { last, .. } => {
                 if sender.replica == self.raft.leader_id && envelope.term > self.raft.term {
                     // The leader itself campaigns, so it has stepped down.

@@ -57,6 +57,27 @@ fn writes_resume_within_500_ms_after_a_pause() {
 }
 
 #[test]
+fn followers_that_time_out_at_different_times_do_not_split_the_vote() {
+    for seed in 0..10 {
+        run_cluster(seed, 3, Tuning::default(), async |cluster| {
+            create_groups(cluster, 96).await;
+            let latency = milliseconds(2)..=milliseconds(4);
+            cluster.simulation.get_network().set_conditions(LinkConditions { latency, ..LinkConditions::default() });
+            // This shifts the ticks of node 2 against those of node 3.
+            cluster.get_host(2).pause();
+            cluster.sleep(60 + seed * 5).await;
+            cluster.get_host(2).resume();
+            cluster.sleep(200).await;
+            cluster.get_host(1).pause();
+            let start = cluster.simulation.get_elapsed();
+            join_all(list_groups(96).map(|group| cluster.write_through(&[2, 3], group, 100))).await;
+            let stall = cluster.simulation.get_elapsed() - start;
+            assert!(stall <= milliseconds(500), "seed {seed}: writes stalled for {stall:?}");
+        });
+    }
+}
+
+#[test]
 fn writes_resume_within_500_ms_after_a_partition() {
     check_failover(500, |cluster| cluster.isolate(1));
 }
