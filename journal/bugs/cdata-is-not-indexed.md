@@ -13,7 +13,7 @@
 **Cost.** None.
 
 **What remains.** The output of analyzer version 2 cannot change, so its collections need a reindex. Its deletions could only find such documents by
-reading all, which was not implemented. `known_issue_cdata_is_text_under_analyzer_version_2` is an expected failure.
+reading all, which was not implemented. `GET C` recommends the reindex that corrects it, as `test_recommended_reindex_finds_what_an_earlier_analyzer_version_misses` shows.
 
 **Independent test.** A model that wrote none of the fix wrote 193,000 random, malformed texts and 13 of 900 kB, and sent 23,000 searches with highlights
 and dry runs of deletions. No node crashed. The text after `<b` in `<![CDATA[if a<b mail jo@example.com]]>` was still omitted, as a tag. That model

@@ -16,7 +16,6 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
-| Under analyzer version 2: CDATA | `known_issue_cdata_is_text_under_analyzer_version_2` |
 
 A bug with several triggers or symptoms has a test for at least one: a reindex on slow disks only for 500 ms.
 

@@ -18,7 +18,7 @@ more candidates: for a word of two characters, each document with a term that st
 
 **Open.** A search under version 2 still misses both. Its terms cannot change. The last character of a run is only the end of a term, and a format character also shifts
 the positions, so only reading the tenant's texts for each search would find them. A reindex fixes it.
-`test_text_without_spaces_is_found_in_a_longer_or_interrupted_run_at_analyzer_version_2` is an expected failure.
+`GET C` recommends the reindex that corrects it, as `test_recommended_reindex_finds_what_an_earlier_analyzer_version_misses` shows.
 
 **Independent test.** A model that wrote none of the fix compared the terms, positions and ranges of versions 1 and 2 with b27c869 for 400,000 random
 texts under three analyzers, and none differed. About 1,200 random deletions in scripts without spaces selected the same documents under all three

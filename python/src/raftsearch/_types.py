@@ -133,7 +133,10 @@ class ReindexStatus:
 
 @dataclass(frozen=True, kw_only=True)
 class CollectionInfo:
-    """A collection's settings. Only `get_collection` returns `document_count`."""
+    """A collection's settings. Only `get_collection` returns `document_count`.
+
+    It also returns `reindex_recommendation` if a reindex would improve searches, with the reason and the request.
+    """
 
     name: str
     dimensions: int
@@ -147,6 +150,7 @@ class CollectionInfo:
     document_count: int | None = None
     reindex: ReindexStatus | None = None
     reindex_error: str | None = None
+    reindex_recommendation: str | None = None
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -124,6 +124,8 @@ pub struct CollectionInfo {
     pub reindex: Option<ReindexStatus>,
     /// Why the cluster has cancelled the last reindex.
     pub reindex_error: Option<String>,
+    /// What searches miss until the collection is reindexed with the current analyzer version, and the request that does so.
+    pub reindex_recommendation: Option<String>,
     /// The restore that created the collection.
     pub restore: Option<RestoreStatus>,
 }

@@ -108,9 +108,17 @@ impl Client {
 
     /// Returns a collection's settings, its document count and the progress of a reindex.
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
-        let CollectionJson { settings, document_count, reindex, reindex_error, restore, .. } =
-            self.get(format_collection_path(name)).await?;
-        Ok(CollectionInfo { settings, document_count: document_count.unwrap_or(0), reindex, reindex_error, restore })
+        let CollectionJson {
+            settings, document_count, reindex, reindex_error, reindex_recommendation, restore, ..
+        } = self.get(format_collection_path(name)).await?;
+        Ok(CollectionInfo {
+            settings,
+            document_count: document_count.unwrap_or(0),
+            reindex,
+            reindex_error,
+            reindex_recommendation,
+            restore,
+        })
     }
 
     /// Returns the unfinished restore jobs.

@@ -1,4 +1,4 @@
-//! Measures an analyzer on the `text` of a JSON Lines file: `analyzer_throughput ANALYZER FILE`.
+//! Measures an analyzer on the `text` of a JSON Lines file: `analyzer_throughput ANALYZER VERSION FILE`.
 
 use std::error::Error;
 use std::hint::black_box;
@@ -7,10 +7,10 @@ use std::time::Instant;
 use raftsearch_analyzer::{Analyzer, Scratch};
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, name, path] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: analyzer_throughput ANALYZER FILE".into());
+    let [_, name, version, path] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: analyzer_throughput ANALYZER VERSION FILE".into());
     };
-    let analyzer = Analyzer::new(name, Analyzer::CURRENT_VERSION)?;
+    let analyzer = Analyzer::new(name, version.parse()?)?;
     let mut texts = Vec::new();
     for line in std::fs::read_to_string(path)?.lines() {
         texts.extend(serde_json::from_str::<serde_json::Value>(line)?["text"].as_str().map(str::to_owned));

@@ -3,6 +3,7 @@
 //! Every analyzer applies NFKC, splits the text into words, folds case and accents, and emits unspaced scripts (CJK,
 //! Thai, Lao, Khmer, Myanmar) as overlapping bigrams. A language analyzer also stems, and `english` has stop words.
 //! Version 2 adds the terms of the other [`TokenKind`]s, and reads HTML. Version 3 is version 2 with corrections.
+//! Version 4 has all terms of version 3, and adds the second reading of an ambiguous tag or e-mail address.
 //!
 //! Invariants:
 //!
@@ -15,6 +16,7 @@
 
 mod ascii;
 mod folding;
+mod identifiers;
 mod language;
 mod multilingual;
 mod normalization;
@@ -29,6 +31,7 @@ use std::ops::Range;
 use raftsearch_model::{Error, FormatVersion, Result};
 
 pub use folding::is_invisible;
+pub use identifiers::Identifier;
 use language::Language;
 pub use multilingual::LanguageChoice;
 use multilingual::MULTILINGUAL;
@@ -36,7 +39,7 @@ pub use normalization::may_normalize_to_cjk;
 use token::shorten_term;
 pub use token::{MAX_TERM_BYTES, STEM_SEPARATOR, SYMBOL_TERM_PREFIX, Token, TokenKind};
 pub use unicode::is_mark;
-pub use version2::{CharacterClass, Spelling, collect_alphanumerics, has_markup, list_readings};
+pub use version2::{CharacterClass, Spelling, VisibleText, collect_alphanumerics, has_markup, list_readings};
 
 const STANDARD: &str = "standard";
 
@@ -57,7 +60,7 @@ pub struct Analyzer {
 
 impl Analyzer {
     /// The latest version.
-    pub const CURRENT_VERSION: u32 = 3;
+    pub const CURRENT_VERSION: u32 = 4;
 
     /// Returns the analyzer `name` at `version`, or an error that lists the supported ones.
     pub fn new(name: &str, version: u32) -> Result<Self> {
@@ -84,7 +87,8 @@ impl Analyzer {
         match cluster_version {
             FormatVersion::V1 => 1,
             FormatVersion::V2 => 2,
-            FormatVersion::V3 | FormatVersion::V4 => 3,
+            FormatVersion::V3 => 3,
+            FormatVersion::V4 => 4,
         }
     }
 
@@ -106,6 +110,18 @@ impl Analyzer {
     /// Returns the version.
     pub fn get_version(self) -> u32 {
         self.version.into()
+    }
+
+    /// Describes what searches miss under this version, but find under `later_version`.
+    pub fn list_defects(self, later_version: u32) -> &'static [&'static str] {
+        /// What each version from 2 on has corrected.
+        static DEFECTS: [&str; Analyzer::CURRENT_VERSION as usize - 1] = [
+            "parts of addresses and codes, stop words in phrases, and emoji",
+            "the start of a CDATA section, and some words and phrases in scripts without spaces",
+            "text after a `<` in HTML, addresses that touch other text, short keys such as IT-7 in hybrid rankings, and \
+             some prefixes",
+        ];
+        DEFECTS.get(usize::from(self.version) - 1..later_version.saturating_sub(1) as usize).unwrap_or_default()
     }
 
     /// Returns whether the analyzer indexes terms with a [`STEM_SEPARATOR`].
@@ -146,28 +162,6 @@ impl Analyzer {
     pub fn analyze_query(&self, text: &str) -> Vec<String> {
         let terms = self.collect_terms(text, |token| token.kind.is_searched());
         if terms.is_empty() { self.collect_terms(text, |token| token.kind == TokenKind::StopWord) } else { terms }
-    }
-
-    /// Returns those terms of [`Analyzer::analyze_query`] that stand for whole identifiers: order ids, error codes, long
-    /// numbers, phone numbers, e-mail addresses, host names, URLs and paths. It leaves out an identifier inside
-    /// another, such as the host of an address. Version 1 has none.
-    ///
-    /// Each has a weight: 2 if its form names one case, person or resource, and 1 if it names a class of them, as a
-    /// version, a host, a model or a flight does.
-    pub fn list_identifiers(&self, text: &str) -> Vec<(String, usize)> {
-        if self.version == 1 || version2::find_complex_byte(text, 0).is_none() {
-            return Vec::new();
-        }
-        let (mut end, mut specific_terms) = (0, BTreeSet::new());
-        let terms = self.collect_terms(text, |token| {
-            let is_outermost = token.is_identifier && token.position >= end;
-            if is_outermost {
-                end = token.position + token.word_count;
-                specific_terms.extend(version2::is_specific_identifier(token, text).then(|| token.term.to_owned()));
-            }
-            is_outermost
-        });
-        terms.into_iter().map(|term| (term.clone(), 1 + usize::from(specific_terms.contains(&term)))).collect()
     }
 
     fn collect_terms(&self, text: &str, mut is_selected: impl FnMut(&Token<'_>) -> bool) -> Vec<String> {

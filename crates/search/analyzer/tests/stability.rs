@@ -103,3 +103,15 @@ fn versions_2_and_3_are_unchanged_where_they_differ() {
         [13_539_554_620_631_037_957, 16_150_239_847_224_123_401]
     );
 }
+
+#[test]
+fn versions_3_and_4_are_unchanged_where_they_differ() {
+    let text = format!(
+        "{MIXED_TEXT} k=sales&service@shop.de jo@shop.de.Please jo@shop.com.au IT-7 24/0042 <p>if a<b please reorder</p> \
+         <td nowrap data-v-1> </b or else> <?php echo 1 ?> <?xml version='1.0'?> <![endif]>"
+    );
+    assert_eq!(
+        [3, 4].map(|version| hash_mixed_text_and_every_character(version, &text)),
+        [180_512_229_184_590_466, 12_513_828_443_935_628_860]
+    );
+}

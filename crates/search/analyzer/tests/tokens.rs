@@ -88,7 +88,7 @@ fn query_terms_are_distinct_and_ordered() {
 #[test]
 fn unknown_names_and_versions_are_refused() {
     assert!(Analyzer::new("klingon", 1).unwrap_err().message.contains("\"klingon\""));
-    assert!(Analyzer::new("standard", 4).unwrap_err().message.contains("is 4"));
+    assert!(Analyzer::new("standard", 5).unwrap_err().message.contains("is 5"));
 }
 
 proptest! {

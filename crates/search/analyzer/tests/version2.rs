@@ -24,10 +24,8 @@ fn list_tokens(name: &str, version: u32, text: &str) -> (Vec<(String, u32)>, u32
 }
 
 fn has_identifier(document: &str, query: &str) -> bool {
-    let [(identifier, _)] = &create_standard().list_identifiers(query)[..] else {
-        panic!("{query} is not one identifier")
-    };
-    list_tokens("standard", 2, document).0.iter().any(|(term, _)| term == identifier)
+    let [identifier] = &create_standard().list_identifiers(query)[..] else { panic!("{query} is not one identifier") };
+    list_tokens("standard", 2, document).0.iter().any(|(term, _)| *term == identifier.term)
 }
 
 #[test]
@@ -114,7 +112,7 @@ proptest! {
 
     #[test]
     fn tokens_are_well_formed_in_any_text(text in IRREGULAR_TEXT, name in prop::sample::select(Vec::from_iter(Analyzer::list_names()))) {
-        for analyzer in [create_standard(), Analyzer::new(name, 2).unwrap()] {
+        for analyzer in [create_standard(), Analyzer::new(name, 2).unwrap(), Analyzer::new(name, 4).unwrap()] {
             let mut last_position = 0;
             analyzer.tokenize(&text, &mut Scratch::default(), |token| {
                 assert!((1..=MAX_TERM_BYTES).contains(&token.term.len()));
@@ -123,7 +121,7 @@ proptest! {
                 last_position = token.position;
             });
             let terms = analyzer.analyze_query(&text);
-            prop_assert!(analyzer.list_identifiers(&text).iter().all(|(identifier, _)| terms.contains(identifier)));
+            prop_assert!(analyzer.list_identifiers(&text).iter().all(|identifier| terms.contains(&identifier.term)));
         }
     }
 
@@ -146,7 +144,7 @@ fn identifiers_of_one_case_weigh_more_than_those_of_a_class() {
         ("11.0.3 AK6044 E1234 northwind.example British_Airways", 1),
     ] {
         for text in texts.split(' ') {
-            assert_eq!(create_standard().list_identifiers(text)[0].1, expected, "{text}");
+            assert_eq!(create_standard().list_identifiers(text)[0].weight, expected, "{text}");
         }
     }
 }

@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use raftsearch_analyzer::Analyzer;
+use raftsearch_analyzer::{Analyzer, VisibleText};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
 use raftsearch_model::{Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
 use raftsearch_runtime::should_stop;
 use unicode_segmentation::UnicodeSegmentation;
 
-use crate::matcher::{FieldMatcher, FieldMatches, list_fields};
-use crate::{Clause, Role, TextQuery};
+use crate::matcher::{FieldMatcher, list_fields};
+use crate::{Role, TextQuery};
 
 /// A fragment cuts graphemes that are longer on average, because each match in one would otherwise scan all of its rest.
 const MAX_GRAPHEME_BYTES: usize = 64;
@@ -42,8 +42,8 @@ impl<'a> Highlighter<'a> {
         self.matcher.analyzer = analyzer;
     }
 
-    /// Returns the fragments of each field of `text` that has a match. All of the document's text in them is escaped.
-    /// It fails as soon as the output exceeds `max_bytes`.
+    /// Returns the fragments of each field of `text` that has a match. All of the document's text in them is escaped,
+    /// and the markup of HTML is left out. It fails as soon as the output exceeds `max_bytes`.
     pub fn highlight_text(&mut self, text: &Text) -> Result<Highlights> {
         let mut highlights = Highlights::new();
         for (name, text) in list_fields(text) {
@@ -68,11 +68,18 @@ impl<'a> Highlighter<'a> {
             }
         }
         merge_ranges(&mut ranges);
+        if ranges.is_empty() {
+            return Ok(Vec::new());
+        }
+        let rendered = VisibleText::render_html(self.matcher.analyzer, text, &ranges);
+        let text = rendered.as_ref().map_or(text, |rendered| &rendered.text);
+        let map_range = |range: Range<usize>| rendered.as_ref().map_or(range.clone(), |it| it.map_from_source(range));
+        ranges = ranges.into_iter().map(map_range).filter(|range| !range.is_empty()).collect();
         // The clause with the fewest and longest matches says most about the field.
         clauses.sort_unstable();
         let fragments = create_fragments(text, &ranges, self.options.fragment_size);
-        let clauses = clauses.into_iter().map(|(_, _, clause)| clause);
-        let indexes = select_fragments(&fragments, &matches, clauses, self.options.max_fragments);
+        let clauses = clauses.into_iter().map(|(_, _, clause)| matches.find_ranges(clause).map(map_range));
+        let indexes = select_fragments(&fragments, clauses, self.options.max_fragments);
         indexes.into_iter().map(|index| self.render_fragment(text, &fragments[index])).collect()
     }
 
@@ -149,11 +156,10 @@ fn create_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], fragment_si
 }
 
 /// Returns the indexes of at most `limit` fragments: first one for each of `clauses` that the earlier ones do not show,
-/// then those with the most matches.
-fn select_fragments<'a>(
+/// then those with the most matches. A clause is given as the ranges of its matches.
+fn select_fragments(
     fragments: &[Fragment<'_>],
-    matches: &FieldMatches,
-    clauses: impl Iterator<Item = &'a Clause>,
+    clauses: impl Iterator<Item = impl Iterator<Item = Range<usize>>>,
     limit: usize,
 ) -> BTreeSet<usize> {
     if fragments.len() <= limit {
@@ -163,9 +169,12 @@ fn select_fragments<'a>(
     let find_fragment = |found: Range<usize>| fragments[1..].partition_point(|next| next.range.start <= found.start);
     let mut selected = BTreeSet::new();
     for clause in clauses {
-        let iterate_indexes = || matches.find_ranges(clause).map(find_fragment);
-        if selected.len() < limit && !iterate_indexes().any(|index| selected.contains(&index)) {
-            selected.extend(iterate_indexes().min_by_key(get_rank));
+        if selected.len() == limit {
+            break;
+        }
+        let indexes = Vec::from_iter(clause.map(find_fragment));
+        if !indexes.iter().any(|index| selected.contains(index)) {
+            selected.extend(indexes.into_iter().min_by_key(get_rank));
         }
     }
     let mut others: Vec<_> = (0..fragments.len()).filter(|index| !selected.contains(index)).collect();

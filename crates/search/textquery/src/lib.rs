@@ -7,6 +7,7 @@
 //!
 //! Invariant: every string parses. The crate knows nothing of indexes.
 
+mod hangul;
 mod highlight;
 mod matcher;
 mod parse;
@@ -22,7 +23,7 @@ use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
 pub use highlight::Highlighter;
-pub use pattern::{TermMatcher, TermPattern, TermSignature};
+pub use pattern::{PrefixRange, TermMatcher, TermPattern, TermSignature};
 pub use selection::{TextSelection, Verdict};
 pub use synonyms::{SynonymGroup, SynonymMap};
 

@@ -45,7 +45,7 @@ impl<'a> FieldMatcher<'a> {
         let (mut exact_patterns, mut expanded_patterns) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for (index, pattern) in query.patterns.iter().enumerate() {
             if pattern.is_expanded() {
-                expanded_patterns.push((index, TermMatcher::new(pattern)));
+                expanded_patterns.push((index, TermMatcher::new(pattern, analyzer)));
             } else {
                 exact_patterns.entry(pattern.term.as_str()).or_default().push(index);
             }

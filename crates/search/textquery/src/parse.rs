@@ -7,10 +7,11 @@ use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit}
 use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextOptions};
 use raftsearch_runtime::should_stop;
 
+use crate::pattern::COMPOSITION_SUFFIX;
 use crate::synonyms::GROUP_TERM_PREFIX;
-use crate::syntax::{Item, iterate_items};
+use crate::syntax::{Item, ends_with_wildcard, iterate_items};
 use crate::tokens::{QueryToken, TokenList, is_unspaced, iterate_covering, split_connected, split_positions};
-use crate::{Clause, Role, SynonymGroup, TermPattern, TextQuery};
+use crate::{Clause, Role, SynonymGroup, TermPattern, TextQuery, hangul};
 
 impl TextQuery {
     /// Parses `text`. `default_weights` apply unless `options` has weights. It fails only past [`MAX_QUERY_TERMS`].
@@ -78,6 +79,8 @@ struct AnalyzedItem<'a> {
     role: Role,
     /// The position of the word that is a prefix.
     prefix_position: Option<u32>,
+    /// Whether an input method may still be composing the last character.
+    is_composing: bool,
     allows_edits: bool,
 }
 
@@ -120,22 +123,37 @@ impl<'a> Parser<'a> {
                 Operator::And | Operator::Whole => self.add_phrase(&item, tokens, None),
             }?;
         }
-        // A final stop word may be complete, and is then ignored, so nothing requires it.
         if let Some(position) = item.prefix_position
             && !tokens.iter().any(|token| token.position == position && self.is_searched(token))
             && let Some(word) = item.written_list.find_word(position)
         {
-            let pattern = TermPattern { term: word.into(), prefix: Some(word.into()), max_edits: 0, field: None };
-            let index = self.add_pattern(pattern, true);
-            self.stop_word_prefixes.insert(index);
-            self.add_clause(Role::Optional, vec![(index, 0)], Vec::new())?;
+            self.add_stop_word_prefix(&item, word, position)?;
         }
         Ok(())
     }
 
+    /// Adds the prefix `word`, which equals a stop word. Before analyzer version 4, nothing requires it.
+    fn add_stop_word_prefix(&mut self, item: &AnalyzedItem<'_>, word: &str, position: u32) -> Result<()> {
+        let (mut role, mut term, mut alternatives) = (Role::Optional, word, Vec::new());
+        if self.analyzer.get_version() >= 4 && item.role == Role::Required {
+            (role, term) = (item.role, item.list.find_word(position).unwrap_or(word));
+            // `check-in` also finds `checkin`.
+            let has_word = |tokens: &&[QueryToken]| tokens[tokens.len() - 1].position == position;
+            let last_tokens = split_connected(&item.list.tokens).find(has_word).unwrap_or_default();
+            alternatives = self.add_searched_tokens(item, iterate_covering(last_tokens));
+        }
+        let pattern = TermPattern { term: term.into(), prefix: Some(word.into()), max_edits: 0, field: None };
+        let index = self.add_pattern(pattern, true);
+        self.stop_word_prefixes.insert(index);
+        self.add_clause(role, vec![(index, 0)], alternatives)
+    }
+
     fn analyze_item<'b>(&mut self, item: Item<'b>) -> AnalyzedItem<'b> {
         let is_typed = self.options.prefix && item.is_unfinished && !item.is_excluded;
-        let has_prefix = is_typed || (item.has_wildcard && self.expanded_count < MAX_EXPANDED_WORDS);
+        let has_version_4 = self.analyzer.get_version() >= 4;
+        let has_wildcard =
+            item.has_wildcard || (has_version_4 && item.is_quoted && ends_with_wildcard(item.text.trim_end()));
+        let has_prefix = is_typed || (has_wildcard && self.expanded_count < MAX_EXPANDED_WORDS);
         let allows_edits = !item.is_excluded && !item.is_quoted && self.options.fuzziness != Fuzziness::Edits(0);
         let mut written_list = TokenList::default();
         if has_prefix || (allows_edits && self.analyzer.has_written_forms()) {
@@ -146,6 +164,7 @@ impl<'a> Parser<'a> {
             field: item.field,
             role: item.get_role(self.options.operator),
             prefix_position: written_list.tokens.last().filter(|_| has_prefix).map(|token| token.position),
+            is_composing: is_typed && has_version_4 && item.text.ends_with(is_unspaced),
             written_list,
             allows_edits,
         }
@@ -227,15 +246,40 @@ impl<'a> Parser<'a> {
         let (role, item) = (source.get_role(self.options.operator), AnalyzedItem { role: Role::Excluded, ..item });
         let tokens = split_positions(&item.list.tokens).filter_map(|forms| find_phrase_token(forms, false));
         let words = tokens.take(MAX_QUERY_TERMS).map(|token| (self.add_token(&item, token, false), token.position));
-        let phrases = vec![Clause { role, words: words.collect(), alternatives: Vec::new() }];
+        let words = words.collect();
+        Some(self.add_group(role, words))
+    }
+
+    /// Adds the other reading of `words` if they end with an incomplete Hangul syllable: its last consonant starts the next.
+    fn add_next_syllable(&mut self, role: Role, words: &[(usize, u32)]) -> Option<usize> {
+        let (&(last_index, mut offset), earlier_words) = words.split_last()?;
+        let last = &self.query.patterns[last_index];
+        let mut bigram = last.prefix.as_ref()?.strip_suffix(COMPOSITION_SUFFIX)?.to_owned();
+        let (syllable, initial) = hangul::split_final_consonant(bigram.pop()?)?;
+        let (mut words, field) = (earlier_words.to_vec(), last.field.clone());
+        if !bigram.is_empty() {
+            bigram.push(syllable);
+            let pattern = TermPattern { term: bigram, prefix: None, max_edits: 0, field: field.clone() };
+            words.push((self.add_pattern(pattern, false), offset));
+            offset += 1;
+        }
+        let term = String::from_iter([syllable, initial]);
+        let pattern = TermPattern { prefix: Some(format!("{term}{COMPOSITION_SUFFIX}")), term, max_edits: 0, field };
+        words.push((self.add_pattern(pattern, false), offset));
+        Some(self.add_group(role, words))
+    }
+
+    /// Returns the index of a pattern that stands for the phrase `words`.
+    fn add_group(&mut self, role: Role, words: Vec<(usize, u32)>) -> usize {
+        let phrases = vec![Clause { role, words, alternatives: Vec::new() }];
         if let Some(group) = self.query.synonyms.iter().find(|group| group.phrases == phrases) {
-            return Some(group.pattern);
+            return group.pattern;
         }
         self.word_count += phrases[0].words.len();
         let term = format!("{GROUP_TERM_PREFIX}{}", self.query.synonyms.len());
         let pattern = self.query.push_exact_pattern(term, role != Role::Excluded);
         self.query.synonyms.push(SynonymGroup { pattern, phrases });
-        Some(pattern)
+        pattern
     }
 
     fn add_searched_tokens<'b>(
@@ -261,6 +305,11 @@ impl<'a> Parser<'a> {
         let is_prefix = item.prefix_position == Some(token.get_positions().end - 1);
         let exact = TermPattern { term: term.into(), prefix: None, max_edits: 0, field: item.field.map(Into::into) };
         let mut pattern = TermPattern { prefix: written.filter(|_| is_prefix).map(Into::into), ..exact.clone() };
+        if let Some(prefix) = pattern.prefix.as_mut().filter(|_| item.is_composing)
+            && prefix.ends_with(|last| hangul::find_completions(last).is_some())
+        {
+            prefix.push(COMPOSITION_SUFFIX);
+        }
         if allows_edits && item.allows_edits && (token.kind == TokenKind::Word || token.is_identifier) {
             let spelling = written.filter(|_| self.analyzer.has_written_forms()).unwrap_or(term);
             pattern.max_edits = self.choose_max_edits(spelling);
@@ -271,6 +320,12 @@ impl<'a> Parser<'a> {
         let is_scored = item.role != Role::Excluded;
         if is_scored && pattern.is_expanded() {
             self.add_pattern(exact, true);
+        }
+        if pattern.find_prefix_with_edits(self.analyzer).is_some() {
+            // The completions of the prefix as it was typed rank higher too. The word counts once toward the limit.
+            let expanded_count = self.expanded_count;
+            self.add_pattern(TermPattern { term: term.into(), max_edits: 0, ..pattern.clone() }, is_scored);
+            self.expanded_count = expanded_count;
         }
         self.add_pattern(pattern, is_scored)
     }
@@ -295,6 +350,7 @@ impl<'a> Parser<'a> {
     }
 
     fn add_clause(&mut self, role: Role, words: Vec<(usize, u32)>, mut alternatives: Vec<usize>) -> Result<()> {
+        alternatives.extend(self.add_next_syllable(role, &words));
         alternatives.retain(|&index| words != [(index, 0)]);
         alternatives.sort_unstable();
         alternatives.dedup();

@@ -57,13 +57,19 @@ pub(crate) fn list_word_forms(analyzer: Analyzer, text: &str, scratch: &mut Scra
         if token.is_identifier {
             identifier_end = identifier_end.max(token.position + token.word_count);
         }
+        let is_punctuated_form = |(earlier, word_count): &(String, usize)| {
+            *word_count == token.word_count as usize
+                && earlier.contains(|next: char| next.is_ascii_punctuation() && next != '\'')
+        };
         match token.kind {
             TokenKind::Word | TokenKind::StopWord => {
                 (forms.word, forms.with_symbols) = (term, symbol_terms.remove(&token.range.start))
             }
             TokenKind::Unaccented if forms.unaccented.is_none() => forms.unaccented = Some(term),
             TokenKind::QueryOnly => forms.query_only = Some(term),
-            TokenKind::Span if token.position >= identifier_end && forms.joined.is_none() => {
+            TokenKind::Span
+                if token.position >= identifier_end && forms.joined.as_ref().is_none_or(is_punctuated_form) =>
+            {
                 forms.joined = Some((term, token.word_count as usize));
             }
             _ => {}

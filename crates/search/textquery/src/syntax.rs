@@ -82,10 +82,14 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
         let length = get_first_word(input).len();
         (item.text, *input) = input.split_at(find_number_end(analyzer, input).unwrap_or(length));
         item.text_with_field = item.field.map(|_| &operand[..operand.len() - input.len()]);
-        item.has_wildcard = item.text.ends_with('*') && !item.text.ends_with("**");
+        item.has_wildcard = ends_with_wildcard(item.text);
         item.is_unfinished = input.is_empty();
     }
     item
+}
+
+pub(crate) fn ends_with_wildcard(text: &str) -> bool {
+    text.ends_with('*') && !text.ends_with("**")
 }
 
 fn get_first_word(input: &str) -> &str {

@@ -27,7 +27,7 @@ fn is_selected(analyzer: Analyzer, selection: &TextSelection, text: &str) -> boo
 }
 
 fn generate_analyzer() -> impl Strategy<Value = Analyzer> {
-    (select(vec!["standard", "english", "german"]), 1..=3u32)
+    (select(vec!["standard", "english", "german"]), 1..=4u32)
         .prop_map(|(name, version)| Analyzer::new(name, version).unwrap())
 }
 
@@ -205,12 +205,5 @@ fn check_cdata_selection(version: u32) {
 
 #[test]
 fn cdata_is_text() {
-    (1..=3).for_each(check_cdata_selection);
-}
-
-#[test]
-#[should_panic(expected = "the section is not indexed")]
-fn known_issue_cdata_is_text_under_analyzer_version_2() {
-    let terms = Analyzer::new("standard", 2).unwrap().analyze_query("<p>Log:</p><![CDATA[for jo@example.com]]>");
-    assert!(terms.contains(&"jo".into()), "the section is not indexed");
+    (1..=4).for_each(check_cdata_selection);
 }

@@ -64,7 +64,7 @@ fn an_occurrence_counts_once_whether_its_stem_or_its_written_form_matches() {
     let options = TextOptions { prefix: true, fuzziness: Fuzziness::Auto, ..TextOptions::default() };
     for text in ["ins", "instal", "installat", "installation", "instalation", "installs"] {
         let query = parse(analyzer, text, &options);
-        let (mut matcher, mut count) = (TermMatcher::new(&query.patterns[query.clauses[0].words[0].0]), 0);
+        let (mut matcher, mut count) = (TermMatcher::new(&query.patterns[query.clauses[0].words[0].0], analyzer), 0);
         analyzer
             .analyze("installation", &mut Scratch::default(), |term, _, _| count += u32::from(matcher.matches(term)));
         assert_eq!(count, 1, "{text}");
@@ -79,8 +79,6 @@ fn highlights_mark_the_source_of_each_kind_of_term() {
         ("standard", "dana.reyes@x.example", "Dana <[dana.reyes@x.example]>"),
         ("standard", "2025550143", "Call [202 555-0143]."),
         ("standard", "wifi contoso", "[Ｗｉ－Ｆｉ] at [Contoso]™ is [Contoso's]"),
-        ("standard", "café \"not received\"", "<p>é\r\n[Caf&eacute;] is [not&nbsp;<b>received]</b></p>"),
-        ("standard", "help", "<a href='https://x.example/?a&amp;b=[help]'>[Help]</a>"),
         ("standard", "卡 丢 👍", "我[丢]了银行[卡]。[👍🏽]"),
         ("standard", "Error:timeout", "An [Error:timeout], no timeout"),
         ("english", "\"not received\" installat*", "Not [installation], [not received]"),
@@ -88,6 +86,19 @@ fn highlights_mark_the_source_of_each_kind_of_term() {
     ] {
         let text = expected.replace(['[', ']'], "");
         assert_eq!(mark_matches(Analyzer::new(name, 2).unwrap(), query, &options, &text).as_deref(), Some(expected));
+    }
+    for (query, html, expected) in [
+        (
+            "café \"not received\"",
+            "<p>é\r\nCaf&eacute; is not&nbsp;<b>received</b></p>",
+            "é\n[Café] is [not\u{a0}received]",
+        ),
+        ("help", "<a href='https://x.example/?a&amp;b=help'>Help</a>", "https://x.example/?a&b=[help]\n[Help]"),
+    ] {
+        assert_eq!(
+            mark_matches(Analyzer::new("standard", 2).unwrap(), query, &options, html).as_deref(),
+            Some(expected)
+        );
     }
 }
 

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use foldhash::HashMap;
-use raftsearch_analyzer::{Analyzer, Scratch};
+use raftsearch_analyzer::{Analyzer, Identifier, Scratch};
 use raftsearch_model::{CollectionSettings, Document, FormatVersion, Hit, Metric, Result, SearchRequest, Text};
 
 use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument, is_in_cursor};
@@ -98,8 +98,8 @@ struct Batch<'a, 'b> {
     term_numbers: HashMap<String, usize>,
     /// For each case, the numbers of its terms.
     case_terms: Vec<Vec<usize>>,
-    /// For each case, the number and the weight of each identifier among its terms, if it is hybrid.
-    case_identifiers: Vec<Vec<(usize, usize)>>,
+    /// For each case, the identifiers among its terms, if it is hybrid.
+    case_identifiers: Vec<Vec<Identifier<usize>>>,
 }
 
 /// The frequencies of the batch's query terms in one document.
@@ -150,7 +150,7 @@ impl<'a, 'b> Batch<'a, 'b> {
             .iter()
             .map(|case| case.request.text.as_deref().filter(|_| case.request.is_hybrid()).unwrap_or_default())
             .map(|text| oracle.analyzer.list_identifiers(text).into_iter())
-            .map(|identifiers| identifiers.map(|(term, weight)| (number_term(term), weight)).collect())
+            .map(|identifiers| identifiers.map(|it| it.with_term(number_term(it.term.clone()))).collect())
             .collect();
         Self { oracle, cases, term_numbers, case_terms, case_identifiers }
     }
@@ -222,7 +222,9 @@ impl<'a, 'b> Batch<'a, 'b> {
             evaluation.keyword.offer(id, score, || hash_values(frequencies.chain([counter.length])));
         }
         for (number, &frequency) in self.case_terms[index].iter().zip(&statistics.document_frequencies) {
-            if let Some(&(_, weight)) = self.case_identifiers[index].iter().find(|(other, _)| other == number)
+            if let Some(&Identifier { weight, requires_rarity, .. }) =
+                self.case_identifiers[index].iter().find(|it| it.term == *number)
+                && (!requires_rarity || frequency as usize <= request.rank_window)
                 && counter.frequencies[*number] > 0
             {
                 evaluation.identifier_frequencies.entry(id.to_string()).or_default().push((frequency as usize, weight));

@@ -39,6 +39,10 @@ pub struct CollectionJson {
     /// Why the cluster has cancelled the last reindex. It is omitted if it has not.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reindex_error: Option<String>,
+    /// What searches miss until the collection is reindexed with the current analyzer version, and the request that does so.
+    /// It is omitted if a reindex would improve nothing, and in the response to a change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reindex_recommendation: Option<String>,
     /// The restore that created the collection. It is omitted if there was none, and in the response to a change.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore: Option<crate::RestoreStatus>,

@@ -3,6 +3,7 @@
 //! An embedding hardly tells two identifiers apart, and fusion favors what is in both rankings. So these documents
 //! are put first.
 
+use raftsearch_analyzer::Identifier;
 use raftsearch_index::{Candidate, KeywordCandidate, RowAddress, Statistics};
 use raftsearch_model::Result;
 use raftsearch_runtime::should_stop;
@@ -40,13 +41,15 @@ impl Search<'_> {
         let get_frequency = |statistics: &Statistics, term| {
             statistics.document_frequencies.get(term).map_or(0, |&count: &u64| count as usize)
         };
-        let mut rare_terms: Vec<_> = self.queries.identifiers.iter().map(|&(term, _)| term).collect();
+        let mut rare_terms: Vec<_> = self.queries.identifiers.iter().map(|identifier| identifier.term).collect();
         rare_terms.retain(|&term| get_frequency(&statistics, term) <= self.request.rank_window);
         if self.queries.waive_required_words(&rare_terms) {
             let parts = self.change_window(self.queries.window);
             return self.gather_parts(parts, None).await.map(|()| None);
         }
-        let (identifiers, step_rare_terms) = (self.queries.identifiers.clone(), rare_terms.clone());
+        let mut identifiers = self.queries.identifiers.clone();
+        identifiers.retain(|identifier| !identifier.requires_rarity || rare_terms.contains(&identifier.term));
+        let (step_identifiers, step_rare_terms) = (identifiers.clone(), rare_terms.clone());
         let inspect_parts = move |parts: &mut Vec<Part>, _: &_| {
             let is_complete = |part: &Part| {
                 let candidates = &part.candidates.keyword;
@@ -61,7 +64,7 @@ impl Search<'_> {
                     .is_none_or(|query| candidates.len() < query.limit && !part.query.collapses_keyword_ranking())
                     || step_rare_terms.iter().all(has_all_documents)
             };
-            Ok((collect_matches(parts, parts, &identifiers, &step_rare_terms), parts.iter().all(is_complete)))
+            Ok((collect_matches(parts, parts, &step_identifiers, &step_rare_terms), parts.iter().all(is_complete)))
         };
         let (mut matches, is_complete) = self.resources.run_step(&mut self.parts, inspect_parts).await?;
         if is_complete {
@@ -97,7 +100,6 @@ impl Search<'_> {
             return Ok(None);
         }
         self.parts = parts;
-        let identifiers = self.queries.identifiers.clone();
         let collect =
             move |parts: &mut Vec<Part>, _: &_| Ok(collect_matches(parts, &lookup_parts, &identifiers, &rare_terms));
         matches.extend(self.resources.run_step(&mut self.parts, collect).await?);
@@ -111,13 +113,13 @@ impl Search<'_> {
 fn collect_matches(
     parts: &[Part],
     sources: &[Part],
-    identifiers: &[(usize, usize)],
+    identifiers: &[Identifier<usize>],
     rare_terms: &[usize],
 ) -> Vec<ExactMatch> {
     let mut matches = Vec::new();
     for source in sources {
         for found in source.candidates.keyword.iter().take_while(|_| !should_stop(50 + identifiers.len())) {
-            let weight = identifiers.iter().filter(|&&(term, _)| has_term(found, term)).map(|(_, weight)| weight).sum();
+            let weight = identifiers.iter().filter(|it| has_term(found, it.term)).map(|it| it.weight).sum();
             if weight > 0 {
                 let (part_index, view) = locate_shard(parts, source.shards[found.candidate.view as usize]);
                 let candidate = Candidate { view, row: RowAddress::UNKNOWN, ..found.candidate.clone() };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_analyzer::Analyzer;
+use raftsearch_analyzer::{Analyzer, Identifier};
 use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, VectorQuery};
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, FormatVersion, Result, SearchRequest, TextOptions};
@@ -24,7 +24,7 @@ pub(super) struct ParsedText {
     text: Option<TextQuery>,
     /// `None` if the search has no text.
     terms: Option<Vec<String>>,
-    identifiers: Vec<(usize, usize)>,
+    identifiers: Vec<Identifier<usize>>,
 }
 
 fn needs_summary(request: &SearchRequest) -> bool {
@@ -79,9 +79,10 @@ pub(super) fn parse_text(
     let mut identifiers = Vec::new();
     if request.is_hybrid() && !request.is_sorted() && request.fusion_weights.keyword > 0.0 {
         let is_literal = |index: usize| query.as_ref().is_none_or(|query| !query.patterns[index].is_expanded());
-        let find_term = |term: String| (0..terms.len()).find(|&index| terms[index] == term && is_literal(index));
+        let find_term = |term: &str| (0..terms.len()).find(|&index| terms[index] == term && is_literal(index));
         let candidates = analyzer.list_identifiers(text).into_iter().take_while(|_| !should_stop(3 * terms.len()));
-        identifiers.extend(candidates.filter_map(|(term, weight)| Some((find_term(term)?, weight))));
+        identifiers
+            .extend(candidates.filter_map(|identifier| Some(identifier.with_term(find_term(&identifier.term)?))));
     }
     Ok(ParsedText { text: query, terms: Some(terms), identifiers })
 }
@@ -91,8 +92,8 @@ pub(super) struct QueryBuilder {
     pub window: usize,
     /// The parsed text, unless the search is a plain one.
     pub text: Option<TextQuery>,
-    /// The index and the weight of each keyword term whose documents a hybrid search puts first.
-    pub identifiers: Vec<(usize, usize)>,
+    /// The keyword terms, by index, whose documents a hybrid search puts first.
+    pub identifiers: Vec<Identifier<usize>>,
     shard_count: usize,
     /// The query that asks for the whole window.
     full_query: Arc<Query>,

@@ -7,8 +7,8 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{ClusterState, Collection, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
-    CollectionId, CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, ReplicaState, Result,
-    ShardStatus, check_collection_name,
+    CollectionId, CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState,
+    Result, ShardStatus, check_collection_name,
 };
 
 use super::requests::create_committed_error;
@@ -56,7 +56,14 @@ impl Node {
             let reindex = state.get_reindex_status(&current.name);
             let restore = state.get_restore_status(current);
             let reindex_error = state.reindex_errors.get(&current.name).cloned();
-            Ok(CollectionInfo { settings: current.settings.clone(), document_count, reindex, reindex_error, restore })
+            Ok(CollectionInfo {
+                settings: current.settings.clone(),
+                document_count,
+                reindex,
+                reindex_error,
+                reindex_recommendation: recommend_reindex(&current.settings, state.version),
+                restore,
+            })
         };
         context.run_on_collection(name, |_| false, count).await
     }
@@ -106,6 +113,18 @@ impl Node {
         };
         context.run_on_collection(name, |_| false, describe).await
     }
+}
+
+/// Returns why and how to reindex a collection with `settings`, if it would get a later analyzer version at `cluster_version`.
+fn recommend_reindex(settings: &CollectionSettings, cluster_version: FormatVersion) -> Option<String> {
+    let CollectionSettings { analyzer: name, analyzer_version, .. } = settings;
+    let new_version = Analyzer::select_version(cluster_version);
+    let analyzer = Analyzer::new(name, *analyzer_version).ok().filter(|_| *analyzer_version < new_version)?;
+    Some(format!(
+        "`analyzer_version` is {analyzer_version}, so searches can miss: {}. A reindex with {{\"analyzer\": \"{name}\"}} \
+         upgrades it to version {new_version} online",
+        analyzer.list_defects(new_version).join("; ")
+    ))
 }
 
 impl Context<'_> {

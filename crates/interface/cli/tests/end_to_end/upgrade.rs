@@ -34,6 +34,7 @@ fn held_version_rises_on_request_once_every_node_answers() {
         TestCluster::start_with(3, |config| config.node_arguments = vec!["--hold-cluster-version=3".into()]);
     let collections = cluster.create_collection(json!({"dimensions": 2, "shards": 3}));
     assert_eq!(collections[0].get("").expect_success()["analyzer_version"], 3);
+    assert_eq!(collections[0].get("").expect_success().get("reindex_recommendation"), None);
     collections[0].load(generate_tickets(50));
     let tokens = collections[0].load(generate_tickets(50));
     collections[0].post("/purge", json!({})).expect_success();

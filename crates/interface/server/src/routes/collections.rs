@@ -59,6 +59,7 @@ pub(super) async fn create_collection(
         document_count: None,
         reindex: None,
         reindex_error: None,
+        reindex_recommendation: None,
         restore: None,
     }))
 }
@@ -74,7 +75,7 @@ pub(super) async fn get_collection(
 ) -> ApiResult {
     caller.authorize_collection(DESCRIPTION, &collection)?;
     let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
-    let CollectionInfo { settings, document_count, reindex, reindex_error, restore } =
+    let CollectionInfo { settings, document_count, reindex, reindex_error, reindex_recommendation, restore } =
         state.node.get_collection(&name).await?;
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
@@ -82,6 +83,7 @@ pub(super) async fn get_collection(
         document_count: Some(document_count),
         reindex,
         reindex_error,
+        reindex_recommendation,
         restore,
     }))
 }

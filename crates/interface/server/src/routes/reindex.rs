@@ -23,6 +23,7 @@ fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<R
         document_count: None,
         reindex,
         reindex_error: None,
+        reindex_recommendation: None,
         restore: None,
     })
 }

@@ -1,8 +1,9 @@
-//! Versions 2 and 3: words, and further terms by which users search for them.
+//! Versions 2 to 4: words, and further terms by which users search for them.
 //!
 //! Plain ASCII words take the bit mask path of version 1. Only the whitespace-delimited chunks with a digit, inner
 //! punctuation or a non-ASCII character go through [`words`].
 
+mod addresses;
 mod compounds;
 mod html;
 mod phone;
@@ -18,7 +19,7 @@ use raftsearch_runtime::should_stop;
 
 use crate::language::Language;
 use crate::{Token, ascii};
-pub use html::has_markup;
+pub use html::{VisibleText, has_markup};
 pub(crate) use spans::is_specific_identifier;
 pub use spelling::{CharacterClass, Spelling, collect_alphanumerics, list_readings};
 use terms::{TermBuffers, TokenWriter};
@@ -49,7 +50,7 @@ pub(crate) fn tokenize(
             writer.write_plain_word(word, range)
         });
     }
-    let visible_text = html::extract_text(text, version);
+    let visible_text = html::extract_text(text, version, version >= 4);
     let text = visible_text.as_ref().map_or(text, |visible_text| {
         complex_offset = find_complex_byte(&visible_text.text, 0);
         &visible_text.text
@@ -124,7 +125,7 @@ mod tests {
         #[test]
         fn the_ascii_path_agrees_with_the_general_path(
             text in "[\\x00-\\x7f&&[^<&]]{0,200}|([aB]{1,3}[.,:'\"?-]{0,2} ?|[1_é(+#$%@ ]){0,80}|[a-c]{250,300}|(the |[a-z]{1,12}(ing|ed|s|ler|im)? ){20}",
-            version in 2..=3u8,
+            version in 2..=4u8,
             language in prop::sample::select(Vec::from_iter(Language::list_languages().map(Some).chain([None; 20]))),
         ) {
             let (mut buffers, mut actual, mut expected) = (Buffers::default(), Vec::new(), Vec::new());

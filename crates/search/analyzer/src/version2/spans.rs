@@ -122,6 +122,9 @@ impl<'a> Group<'a> {
         spans.clear();
         self.add_tree(0..self.words.len(), spans);
         self.add_grouped_numbers(spans);
+        if self.version >= 4 {
+            self.add_address_readings(spans);
+        }
         // A query cannot tell `Error:timeout` from a field and a word, so it looks for this pair too.
         for index in (0..self.words.len()).filter(|&index| self.words[index].connector == Some(Connector::Colon)) {
             let words = index - 1..index + 1;
@@ -172,7 +175,14 @@ impl<'a> Group<'a> {
         let is_joined_exact = self.is_punctuation_redundant(words.clone(), connector, &joined);
         if connector != Connector::Hyphen || digit_count > 0 {
             let text = punctuated.replace(HYPHENS, "-").replace('\\', "/");
-            let role = if is_identifier { SpanRole::select_searched(!is_joined_exact) } else { SpanRole::Indexed };
+            let role = if is_identifier {
+                SpanRole::select_searched(!is_joined_exact)
+            } else if self.version >= 4 && digit_count > 0 && !is_joined_exact {
+                // It is an identifier if it is rare, which only a search for it can tell.
+                SpanRole::Searched
+            } else {
+                SpanRole::Indexed
+            };
             // An ending as in `kim@shop.example's` is no part of the identifier.
             if let Some((identifier, ending)) = text.rsplit_once(['\'', '’']).filter(|_| self.version >= 3)
                 && ending.len() < self.get_word(words.end - 1).len()

@@ -25,10 +25,10 @@ pub struct Spelling {
 }
 
 impl Spelling {
-    /// Returns the spelling of the text that a reader of `source` sees.
+    /// Returns the spelling of the text that a reader of `source` sees. It omits a tag that may also be prose.
     pub fn new(source: &str) -> Self {
         let source = source.replace('\n', " ");
-        let visible_text = html::extract_text(&source, Analyzer::CURRENT_VERSION as u8);
+        let visible_text = html::extract_text(&source, Analyzer::CURRENT_VERSION as u8, false);
         Self::fold_text(&visible_text.map_or(source, |visible_text| visible_text.text))
     }
 
@@ -65,7 +65,7 @@ impl Spelling {
 
 /// Returns `source`, and if it has HTML, also its decoded form with and without the markup.
 pub fn list_readings(source: &str) -> Vec<Cow<'_, str>> {
-    match html::extract_text(source, Analyzer::CURRENT_VERSION as u8) {
+    match html::extract_text(source, Analyzer::CURRENT_VERSION as u8, false) {
         Some(visible_text) => vec![source.into(), html::decode_references(source).into(), visible_text.text.into()],
         None => vec![source.into()],
     }

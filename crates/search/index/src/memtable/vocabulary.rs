@@ -13,6 +13,7 @@ use compact_str::CompactString;
 use parking_lot::Mutex;
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_runtime::{run_uninterrupted, should_stop};
+use raftsearch_textquery::PrefixRange;
 
 use super::{Memtable, MemtableRow};
 use crate::bitmap::{clear_trailing_bits, iterate_bits};
@@ -42,7 +43,7 @@ impl LazyVocabulary {
         self.heap_bytes.load(Relaxed)
     }
 
-    /// Calls `visit` in ascending order for each term that starts with `prefix` and occurs in a row of `tenant` among
+    /// Calls `visit` in ascending order for each term that is in `prefixes` and occurs in a row of `tenant` among
     /// the first `row_count` of `memtable`. It may also visit terms of later rows.
     pub fn visit_prefix(
         &self,
@@ -50,7 +51,7 @@ impl LazyVocabulary {
         tenant: u32,
         row_count: u32,
         analyzer: Analyzer,
-        prefix: &str,
+        prefixes: &PrefixRange,
         mut visit: impl FnMut(&str),
     ) {
         let terms = self.tenants.lock().entry(tenant).or_default().clone();
@@ -80,8 +81,8 @@ impl LazyVocabulary {
             }
             known.row_count = row_count;
         }
-        let later_terms = known.terms.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-        later_terms.take_while(|term| term.starts_with(prefix)).for_each(|term| visit(term));
+        let later_terms = known.terms.range::<str, _>((Bound::Included(prefixes.first.as_str()), Bound::Unbounded));
+        later_terms.take_while(|term| prefixes.contains(term)).for_each(|term| visit(term));
     }
 
     /// Adds the terms of `row`, or only some if the search is interrupted.

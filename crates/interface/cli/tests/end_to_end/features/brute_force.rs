@@ -75,9 +75,11 @@ pub fn compare_values(left: &Value, right: &Value) -> Ordering {
 impl Word {
     fn matches(&self, field: &str, token: &str) -> bool {
         let is_near = || token[..1] == self.text[..1] && strsim::osa_distance(token, self.text) <= self.max_edits;
+        let is_near_start =
+            |end| strsim::osa_distance(&token[..end], self.text) <= self.max_edits.min(self.text.len() / 3);
         self.field.is_none_or(|name| name == field)
             && (token == self.text
-                || (self.is_prefix && token.starts_with(self.text))
+                || (self.is_prefix && token[..1] == self.text[..1] && (1..=token.len()).any(is_near_start))
                 || (self.max_edits > 0 && is_near()))
     }
 }
@@ -124,7 +126,9 @@ impl TextSearch {
     pub fn compute_scores(&self, tickets: &[&Ticket]) -> Vec<f64> {
         let mut terms = Vec::new();
         for &word in self.clauses.iter().filter(|clause| clause.0 != Kind::Excluded).flat_map(|clause| &clause.1) {
-            for term in [Word { is_prefix: false, max_edits: 0, ..word }, word] {
+            let typed_prefix =
+                if word.is_prefix && word.text.len() >= 3 { Word { max_edits: 0, ..word } } else { word };
+            for term in [Word { is_prefix: false, max_edits: 0, ..word }, typed_prefix, word] {
                 if !terms.contains(&term) {
                     terms.push(term);
                 }

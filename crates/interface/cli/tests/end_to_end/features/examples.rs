@@ -70,7 +70,7 @@ fn hits_carry_highlights_and_only_the_included_fields() {
     let search = load_tickets(&cluster, json!({"dimensions": 2}));
     let body = json!({"text": "again", "highlight": true, "include_fields": ["text.subject", "metadata.user.name"]});
     let hit = &search(body)["hits"][0];
-    assert_eq!(hit["highlights"], json!({"body": ["Error ERR-4012 &lt;b&gt;<em>again</em>&lt;/b&gt;"]}));
+    assert_eq!(hit["highlights"], json!({"body": ["Error ERR-4012 <em>again</em>"]}));
     assert_eq!(hit["text"], json!({"subject": "Refund not received"}));
     assert_eq!(hit["metadata"], json!({"user": {"name": "jo"}}));
 }

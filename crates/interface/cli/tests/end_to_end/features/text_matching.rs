@@ -80,9 +80,13 @@ fn a_prefix_keeps_the_stop_words_of_a_query_and_counts_twice() {
     check_ids(&collection, json!({"prefix": true, "operator": "and"}), &[("Will is", "1")]);
     check_ids(&collection, json!({"prefix": true}), &[("Will is", "1 2 3")]);
     let get_score = |options| search_text(&collection, "48213", options)["hits"][0]["score"].as_f64().unwrap();
-    let added_score = get_score(json!({"syntax": "simple", "prefix": true, "fuzziness": 1})) - get_score(json!({}));
     let idf = (1.0f64 + 2.5 / 1.5).ln();
-    assert!((added_score - idf).abs() < 1e-8, "{added_score} differs from {idf}");
+    // A fuzzy prefix also counts as the prefix without edits.
+    for (is_prefix, fuzziness, expected) in [(true, 0, idf), (false, 1, idf), (true, 1, 2.0 * idf)] {
+        let options = json!({"syntax": "simple", "prefix": is_prefix, "fuzziness": fuzziness});
+        let added_score = get_score(options) - get_score(json!({}));
+        assert!((added_score - expected).abs() < 1e-8, "{added_score} differs from {expected}");
+    }
 }
 
 #[test]

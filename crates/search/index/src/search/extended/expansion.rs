@@ -5,7 +5,7 @@ use std::ops::Range;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::{HashMap, should_stop};
-use raftsearch_textquery::{TermMatcher, TermPattern};
+use raftsearch_textquery::{PrefixRange, TermMatcher, TermPattern};
 
 use crate::hashing::hash_term;
 use crate::memtable::Memtable;
@@ -84,7 +84,7 @@ struct OrdinalRanges {
 
 impl<'q> PatternExpander<'q> {
     fn new(pattern: &'q TermPattern, analyzer: Analyzer) -> Self {
-        let (exact_hash, matcher) = (hash_term(pattern.get_exact_term()), TermMatcher::new(pattern));
+        let (exact_hash, matcher) = (hash_term(pattern.get_exact_term()), TermMatcher::new(pattern, analyzer));
         Self {
             pattern,
             exact_hash,
@@ -98,7 +98,14 @@ impl<'q> PatternExpander<'q> {
         let mut hashes = vec![self.exact_hash];
         for prefix in self.pattern.prefix.as_deref().into_iter().chain(self.pattern.get_fuzzy_prefix()) {
             let visit_term = |term: &str| hashes.extend(self.matcher.matches(term).then(|| hash_term(term)));
-            memtable.vocabulary.visit_prefix(memtable, tenant, row_count, analyzer, prefix, visit_term);
+            memtable.vocabulary.visit_prefix(
+                memtable,
+                tenant,
+                row_count,
+                analyzer,
+                &PrefixRange::new(prefix),
+                visit_term,
+            );
         }
         hashes.sort_unstable();
         hashes.dedup();
@@ -110,10 +117,12 @@ impl<'q> PatternExpander<'q> {
     fn find_entries(&mut self, segment: &Segment, partition: &Partition) -> Result<Vec<TermEntry>, Corruption> {
         let vocabulary = &segment.vocabulary;
         let find_range = |prefix: Option<&str>| prefix.map_or(Ok(0..0), |prefix| vocabulary.find_prefix(prefix));
-        let ranges = OrdinalRanges {
-            prefix: find_range(self.pattern.prefix.as_deref())?,
-            fuzzy: find_range(self.pattern.get_fuzzy_prefix())?,
-        };
+        let prefixes = self.matcher.get_prefixes();
+        let mut prefix = find_range(prefixes.map(|range| range.first.as_str()))?;
+        if let Some(range) = prefixes.filter(|range| range.first != range.last) {
+            prefix.end = vocabulary.find_prefix(&range.last)?.end;
+        }
+        let ranges = OrdinalRanges { prefix, fuzzy: find_range(self.pattern.get_fuzzy_prefix())? };
         let (mut entries, dictionary) = (Vec::new(), segment.get_dictionary(partition));
         if partition.bucket_count as usize * BUCKET_SCAN_COST < ranges.prefix.len() * PROBE_COST + ranges.fuzzy.len() {
             entries = self.scan_dictionary(segment, partition, &ranges)?;

@@ -3,6 +3,8 @@
 //! No field says whether a text is HTML, and `<dana@x.example>`, `List<Object>` and `a<b and c>d` are valid tags. So only
 //! the tags of HTML's own elements are markup, and only in a text with one that prose does not have.
 
+mod prose;
+
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -30,9 +32,10 @@ const MAX_REFERENCE_BYTES: usize = 33;
 const CDATA_START: &str = "<![CDATA[";
 const CDATA_END: &str = "]]>";
 
-/// The text of an HTML document, followed by the targets of its links.
+/// The text of an HTML document, with the source of each byte.
 #[derive(Default)]
-pub(super) struct VisibleText {
+pub struct VisibleText {
+    /// The text without markup and character references.
     pub text: String,
     pieces: Vec<Piece>,
 }
@@ -45,13 +48,16 @@ struct Piece {
     is_verbatim: bool,
 }
 
-/// Returns the text of `source` without markup and character references, or `None` if it can have neither.
-pub(super) fn extract_text(source: &str, version: u8) -> Option<VisibleText> {
+/// Returns the text of `source` without markup and character references, or `None` if it can have neither. The targets of
+/// its links follow it. With `appends_prose`, so does each ambiguous tag, as prose with the text around it.
+pub(super) fn extract_text(source: &str, version: u8, appends_prose: bool) -> Option<VisibleText> {
     let markup = find_html_markup(source, version);
     if markup.is_none() && !(source.contains('&') && source.contains(';')) {
         return None;
     }
-    let Markup { ranges, link_targets, .. } = markup.unwrap_or_default();
+    let markup = markup.unwrap_or_default();
+    let prose_ranges = if appends_prose { markup.list_prose_ranges(source) } else { Vec::new() };
+    let Markup { ranges, link_targets, .. } = markup;
     let (mut visible_text, mut offset) = (VisibleText::default(), 0);
     for (range, is_inline) in ranges {
         visible_text.append_decoded(source, offset..range.start);
@@ -59,7 +65,7 @@ pub(super) fn extract_text(source: &str, version: u8) -> Option<VisibleText> {
         visible_text.append_piece(if is_inline { "" } else { "\n" }, range, false);
     }
     visible_text.append_decoded(source, offset..source.len());
-    for range in link_targets {
+    for range in link_targets.into_iter().chain(prose_ranges) {
         visible_text.append_piece("\n", range.clone(), false);
         visible_text.append_decoded(source, range);
     }
@@ -133,6 +139,8 @@ struct Markup {
     is_html: bool,
     /// The ascending ranges that a reader does not see, and whether a word continues across each.
     ranges: Vec<(Range<usize>, bool)>,
+    /// The ascending ranges of the tags among `ranges` that may also be prose, as in `if a<b and c>d`.
+    ambiguous_tags: Vec<Range<usize>>,
     link_targets: Vec<Range<usize>>,
     tag: Tag,
     /// The offset of the last tag, if it starts a script or a style sheet.
@@ -153,6 +161,8 @@ struct Tag {
     has_fallback_content: bool,
     attribute_count: usize,
     has_value: bool,
+    /// Whether an attribute may be a word of prose.
+    has_bare_word: bool,
     is_link: bool,
     is_in_link_target: bool,
     link_target: Option<Range<usize>>,
@@ -234,6 +244,7 @@ impl Markup {
             CallbackEvent::OpenStartTag { name } => *tag = Tag::new(name, range.start, version),
             CallbackEvent::AttributeName { name } => {
                 tag.attribute_count += 1;
+                tag.has_bare_word |= prose::is_bare_word(name, source.get(range.end..).unwrap_or_default());
                 tag.is_in_link_target = tag.is_link && name == b"href";
             }
             CallbackEvent::AttributeValue { .. } => {
@@ -255,11 +266,18 @@ impl Markup {
                 self.hidden_start = tag.hides_content.then_some(tag.start);
                 self.link_targets.extend(tag.link_target.take());
                 self.ranges.push((tag.start..range.end, tag.is_inline));
+                if tag.has_bare_word || prose::find_inner_tag(source, tag.start..range.end).is_some() {
+                    self.ambiguous_tags.push(tag.start..range.end);
+                }
             }
             CallbackEvent::EndTag { name } => {
                 *tag = Tag::new(name, range.start, version);
                 // The later elements are also common in XML.
                 self.is_html |= Tag::new(name, range.start, 2).is_element;
+                if tag.is_element {
+                    let rest = source.get(range.start + "</".len() + name.len()..range.end).unwrap_or_default();
+                    self.ambiguous_tags.extend((rest.trim_ascii_start() != ">").then(|| range.clone()));
+                }
                 match (self.hidden_start.take(), self.ranges.last_mut()) {
                     (Some(start), Some((last, _))) if tag.hides_content && last.start == start => last.end = range.end,
                     _ => self.ranges.extend(tag.is_element.then_some((range, tag.is_inline))),
@@ -276,7 +294,12 @@ impl Markup {
             {
                 self.add_cdata_markup(range, source, version);
             }
-            CallbackEvent::Comment { .. } => self.ranges.push((range, false)),
+            CallbackEvent::Comment { .. } => {
+                if !source.get(range.clone()).is_none_or(prose::is_intended_comment) {
+                    self.ambiguous_tags.push(range.clone());
+                }
+                self.ranges.push((range, false));
+            }
             CallbackEvent::Doctype { name: b"html", .. } => {
                 self.is_html = true;
                 self.ranges.push((range, false));

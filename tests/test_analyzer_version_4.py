@@ -1,0 +1,104 @@
+"""Searches that analyzer version 4 answers, and the reindex that gives it to an older collection."""
+
+import pytest
+from raftsearch import Client
+
+from support.cluster import Cluster
+from support.system import get_release_binary
+
+TEXTS = {
+    "html": "<p>if a<b please reorder</p>",
+    "parameter": "k=sales&service@shop.de",
+    "sentence": "Write to jo@shop.de.Please hurry",
+    "lost": "card lost",
+    "notice": "card notice",
+    "checkin": "online checkin",
+    "subscription": "subscription renewal",
+    "link": "password reset link",
+    "reset": "reset my password",
+    "refund": "환불 요청",
+    "password": "비밀번호 변경",
+}
+SEARCHES = [
+    ('"please reorder"', {"syntax": "simple"}, ["html"]),
+    ("sales&service@shop.de", {}, ["parameter"]),
+    ("jo@shop.de", {}, ["sentence"]),
+    ("card no", {"prefix": True}, ["notice"]),
+    ("card no ", {"prefix": True}, ["lost", "notice"]),
+    ("online check-in", {"prefix": True}, ["checkin"]),
+    ("subcsrip", {"prefix": True, "fuzziness": "auto"}, ["subscription"]),
+    ("subcsr*", {"syntax": "simple", "fuzziness": 1}, ["subscription"]),
+    ('"password res*"', {"syntax": "simple"}, ["link"]),
+    *[(text, {"prefix": True}, ["refund"]) for text in ("화", "환부", "환불 욫")],
+    *[(text, {"prefix": True}, ["password"]) for text in ("빔", "비밀ㅂ", "비밀벊")],
+]
+
+
+def search_documents(cluster, collection, **body):
+    return cluster.send_checked(1, "POST", f"{collection}/search", body | {"consistency": "linearizable"})["hits"]
+
+
+def test_ambiguous_texts_and_prefixes_are_found_in_memtables_and_segments():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(analyzer="english", shards=1)
+        cluster.write_bulk(collection, [{"id": key, "text": text} for key, text in TEXTS.items()])
+        for _ in range(2):
+            results = []
+            for text, options, _ in SEARCHES:
+                hits = search_documents(cluster, collection, text=text, operator="and", **options)
+                results.append((text, options, sorted(hit["id"] for hit in hits)))
+            assert results == SEARCHES
+            # A purge seals a memtable that has an overwritten row.
+            cluster.write_bulk(collection, [{"id": "lost", "text": TEXTS["lost"]}])
+            cluster.send_checked(1, "POST", f"{collection}/purge")
+
+
+def test_completion_of_the_typed_prefix_outranks_a_fuzzy_one():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1", "text": "return"}, {"id": "2", "text": "refund"}])
+        hits = search_documents(cluster, collection, text="refu", prefix=True, fuzziness="auto")
+        assert [hit["id"] for hit in hits] == ["2", "1"]
+
+
+@pytest.mark.parametrize("key_format", ["IT-{}", "2024-{:04}", "24/{}"])
+def test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare(key_format):
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(dimensions=2)
+        lines = [
+            {
+                "id": str(number),
+                "text": f"Ticket {key_format.format(number)} of the 30-day trial",
+                "vector": [number, 9],
+            }
+            for number in range(1, 61)
+        ]
+        cluster.write_bulk(collection, lines)
+        options = {"vector": [1, 0], "rank_window": 20}
+        assert search_documents(cluster, collection, text=key_format.format(7), **options)[0]["id"] == "7"
+        # An identifier would add 4.
+        assert search_documents(cluster, collection, text="30-day", **options)[0]["score"] < 4
+
+
+@pytest.mark.parametrize("release", [2, 3])
+def test_recommended_reindex_finds_what_an_earlier_analyzer_version_misses(release):
+    texts_by_query = {
+        '"ที่3"': "วันที่3",
+        '"王小明"': "王\u2060小明",
+        '"山 月"': "山山月",
+        "jo@example.com": "<p>Log:</p><![CDATA[for jo@example.com]]>",
+        "reorder": TEXTS["html"],
+    }
+    with Cluster(1, binary=get_release_binary(release)) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": query, "text": text} for query, text in texts_by_query.items()])
+        cluster.upgrade_all_nodes()
+        cluster.wait_until_upgraded()
+        with Client(cluster.get_url()) as client:
+            recommendation = client.get_collection("tickets").reindex_recommendation
+            assert '{"analyzer": "standard"}' in recommendation
+            assert ("CDATA" in recommendation) == (release == 2)
+            assert client.reindex("tickets", analyzer="standard").analyzer_version == 4
+        assert "reindex_recommendation" not in cluster.send_checked(1, "GET", collection)
+        for query in texts_by_query:
+            assert list(cluster.scroll_documents(collection, text=query, syntax="simple")) == [query]
