@@ -172,9 +172,9 @@ def test_response_limit_of_mget_counts_nothing_hidden():
             assert [document and document["text"] for document in documents] == [expected] * 300
 
 
-@pytest.mark.parametrize("version", [2, 4])
+@pytest.mark.parametrize("version", [2, 3, 4])
 def test_path_with_the_hash_of_a_hidden_key_reads_nothing(version):
-    with Cluster(1, use_tls=True, binary=get_release_binary(2) if version == 2 else BINARY) as cluster:
+    with Cluster(1, use_tls=True, binary=get_release_binary(version) if version < 4 else BINARY) as cluster:
         collection = cluster.create_collection(shards=1)
         cluster.write_bulk(
             collection, [{"id": "1", "text": "a"}, {"id": "2", "metadata": {"customer_email": "jo@example.com"}}]

@@ -106,7 +106,7 @@ def generate_request(generator):
     return {"text": " ".join(words), "syntax": syntax}
 
 
-@pytest.mark.parametrize("version", [1, 2, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_deletion_selects_the_documents_that_have_its_words_whole_and_as_written(version):
     generator = random.Random(int(os.environ.get("RAFTSEARCH_TEST_SEED", "1")))
     documents, lines = {}, []
@@ -114,7 +114,7 @@ def test_deletion_selects_the_documents_that_have_its_words_whole_and_as_written
         fields = {name: generate_field(generator) for name in ("Name", "body")}
         documents[id] = {name: text for name, (text, _) in fields.items()}
         lines.append({"id": id, "text": {name: source for name, (_, source) in fields.items()}})
-    with Cluster(1, binary=get_release_binary(version) if version < 3 else BINARY) as cluster:
+    with Cluster(1, binary=get_release_binary(version) if version < 4 else BINARY) as cluster:
         collection = cluster.create_collection()
         cluster.upgrade_all_nodes()
         cluster.write_bulk(collection, lines)

@@ -26,8 +26,8 @@ def test_recovery_plan_has_the_commit_index_of_both_releases():
         collection = cluster.create_collection(replicas=4)
         cluster.replace_binary(1)
         version = cluster.write_bulk(collection, [{"id": "1"}])[0]["version"]
-        search = (1, "POST", f"{collection}/count", {"consistency": "local"})
-        wait_until(lambda: cluster.send(*search).body.get("count") == 1)
+        search = ("POST", f"{collection}/count", {"consistency": "local"})
+        wait_until(lambda: all(cluster.send(node, *search).body.get("count") == 1 for node in (1, 2)))
         for node in (3, 4):
             cluster.stop_node(node, signal.SIGTERM)
 
@@ -37,7 +37,7 @@ def test_recovery_plan_has_the_commit_index_of_both_releases():
             return next((group["last_kept_index"] for group in groups if group["shard"] == 0), -1)
 
         wait_until(lambda: get_kept_index(1) >= version)
-        assert get_kept_index(2) > 0
+        wait_until(lambda: get_kept_index(2) >= version)
 
 
 def test_drained_node_exits_with_the_previous_release_and_without_peers():

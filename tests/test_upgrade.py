@@ -1,6 +1,7 @@
 """Rolling upgrades from the previous release, and upgrades of older clusters by a restart of all nodes."""
 
 import signal
+import time
 import tomllib
 from pathlib import Path
 
@@ -40,6 +41,65 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results():
         assert send_keyed_bulk() == response
         search = {"text": "patched", "tokens": response["tokens"]}
         assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_old_cluster_keeps_documents_and_keyed_results_although_nodes_are_killed_during_its_upgrade(version):
+    with Cluster(binary=get_release_binary(version)) as cluster:
+        collection = cluster.create_collection(shards=3)
+        body = encode_lines({"id": str(index), "text": "new"} for index in range(800))
+
+        def send_keyed_bulk():
+            path = f"{collection}/bulk?timeout_ms=30000"
+            return cluster.send_checked(1, "POST", path, body, headers={"Idempotency-Key": "key"})
+
+        response = wait_until(lambda: (result := send_keyed_bulk())["errors"] is False and result)
+        # The first release writes a row for each patch, and so seals a segment that the later ones lack.
+        text = "revision " * 150
+        cluster.write_bulk(collection, [{"op": "patch", "id": str(index % 400), "text": text} for index in range(7200)])
+        expected = cluster.scroll_documents(collection)
+        cluster.stop_all_nodes()
+        cluster.binaries = dict.fromkeys(cluster.nodes, BINARY)
+        for node in cluster.nodes:
+            cluster.start_node(node)
+        for step, node in enumerate(cluster.nodes * 3):
+            time.sleep(0.1 + step / 20)
+            cluster.stop_node(node)
+            cluster.start_node(node)
+        cluster.wait_until_upgraded()
+        cluster.wait_until_green()
+        assert send_keyed_bulk() == response
+        for node in cluster.nodes:
+            assert cluster.scroll_documents(collection, node, tokens=response["tokens"]) == expected
+
+
+@pytest.mark.parametrize("line", [{"id": "a/../b"}, {"id": "2", "metadata": {"iccid": WIDE_INTEGER}}, {"id": 2}])
+def test_keyed_retry_applies_no_line_twice_although_the_first_release_parsed_it_differently(line):
+    with Cluster(1, binary=get_release_binary(1)) as cluster:
+        collection = cluster.create_collection(shards=1)
+        request = (1, "POST", f"{collection}/bulk?timeout_ms=30000", encode_lines([{"id": "1"}, line]))
+        cluster.send_checked(*request, headers={"Idempotency-Key": "key"})
+        cluster.upgrade_all_nodes()
+        expected = cluster.scroll_documents(collection)
+        assert cluster.send(*request, headers={"Idempotency-Key": "key"}).status < 500
+        assert "1" in expected and cluster.scroll_documents(collection) == expected
+
+
+def test_unbounded_entries_of_version_1_are_replayed_in_little_memory():
+    options = {"binary": get_release_binary(3), "environment": {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "1"}}
+    with Cluster(1, arguments=("--cores", "2", "--memory-limit", "512MiB"), **options) as cluster:
+        collection, many_keys = cluster.create_collection(dimensions=3072), {f"k{key}": 1 for key in range(80_000)}
+        cluster.write_bulk(collection, [{"id": "long", "metadata": {"notes": "x" * 1_000_000}}])
+        cluster.write_bulk(collection, [{"id": "wide", "metadata": many_keys}])
+        numbers = range(10_000)
+        cluster.write_bulk(collection, [{"op": "patch", "id": "long", "metadata": {"views": it}} for it in numbers])
+        cluster.write_bulk(collection, [{"op": "patch", "id": "wide", "text": f"a{it}"} for it in numbers])
+        cluster.binaries[1], cluster.environments[1] = BINARY, {}
+        cluster.restart_node(1, signal.SIGKILL)
+        documents = cluster.scroll_documents(collection)
+        assert documents["long"]["metadata"]["views"] == 9999
+        assert (documents["wide"]["text"], documents["wide"]["metadata"]) == ("a9999", many_keys)
+        assert cluster.read_memory_mib(1, "VmHWM") <= 256
 
 
 def test_keyed_patches_of_many_documents_apply_once_through_both_releases():

@@ -12,7 +12,7 @@ type Case = (&'static str, &'static [&'static str], &'static [&'static str]);
 
 fn check_cases(analyzers: &[&str], options: &Value, cases: &[Case]) {
     let mut failures = Vec::new();
-    for version in [1, 2, LATEST_VERSION] {
+    for version in 1..=LATEST_VERSION {
         let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let analyzers = analyzers.iter().filter(|&&analyzer| analyzer != "multilingual" || version > 1);
         let collections = Vec::from_iter(analyzers.map(|analyzer| {

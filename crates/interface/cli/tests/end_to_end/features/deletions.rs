@@ -129,7 +129,7 @@ fn a_dry_run_counts_every_match_and_deletes_nothing() {
 
 #[test]
 fn a_filter_deletes_the_documents_of_every_release_by_the_latest_rules() {
-    for version in [1, 2, LATEST_VERSION] {
+    for version in 1..=LATEST_VERSION {
         let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let values = ["2023-06-01", "2023-06", "2024-06-01", "", "03/15/2025", "19.03.2025"];
         let collection = load_metadata(&cluster, json!(values.map(|value| json!({"at": value, "sent": "2023-01-01"}))));

@@ -108,7 +108,7 @@ fn a_hit_is_highlighted_in_its_own_language() {
 
 #[test]
 fn synonyms_ignore_accents_and_hyphens_but_not_symbols() {
-    for version in [2, LATEST_VERSION] {
+    for version in 2..=LATEST_VERSION {
         let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let texts = ["securite wifi", "protection wlan helpdesk", "cpp", "C++", "csharp", "C#", "USB-C"];
         let collection = load_and_upgrade(&mut cluster, "french", &texts);
@@ -161,7 +161,7 @@ fn a_phrase_skips_no_character_at_the_end_of_a_run() {
         ("\"3号楼\"*", "7"),
         ("\"เลขที่3 ห้อง\"", "8"),
     ];
-    for version in [2, LATEST_VERSION] {
+    for version in 2..=LATEST_VERSION {
         let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         check_ids(&load_and_upgrade(&mut cluster, "standard", &texts), json!({"syntax": "simple"}), &cases);
     }
@@ -214,7 +214,7 @@ fn a_word_without_spaces_is_found_in_a_longer_or_interrupted_run() {
 
 #[test]
 fn a_labelled_value_is_a_phrase_in_its_field_or_after_its_label() {
-    for version in [2, LATEST_VERSION] {
+    for version in 2..=LATEST_VERSION {
         let Some(mut cluster) = TestCluster::start_release(version) else { continue };
         let collection = cluster.create_collection(json!({"dimensions": 1})).remove(0);
         cluster.upgrade_all_nodes();
