@@ -11,6 +11,7 @@ use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
+use crate::loading::call_node;
 
 pub const TIMEOUT: Duration = Duration::from_secs(40);
 
@@ -88,7 +89,13 @@ fn reindex_on_slow_cluster(sync_ms: u64, latency_ms: u64) {
             errors
         };
         let reindex = async {
-            harness.reindex(&request_shards(3)).await;
+            harness.begin_reindex(&request_shards(3)).await.unwrap();
+            let result = harness.finish_reindex(&request_shards(3), TIMEOUT).await;
+            // The timeout may elapse between two attempts to switch, or during one.
+            let collection = call_node(harness, async |node| node.get_collection("main").await).await.unwrap();
+            let status = collection.reindex.filter(|_| result.is_err());
+            assert!(status.is_none_or(|status| status.aborted_switches == 0), "every switch was aborted: {result:?}");
+            result.unwrap();
             is_running.set(false);
         };
         assert_eq!(futures::join!(collect_write_errors, reindex).0, []);
@@ -103,7 +110,7 @@ fn reindex_ends_under_writes_on_slow_disks_and_links() {
 }
 
 #[test]
-#[should_panic(expected = "phase: Following")]
+#[should_panic(expected = "every switch was aborted")]
 fn reindex_ends_under_writes_with_syncs_of_500_ms() {
     reindex_on_slow_cluster(500, 0);
 }
