@@ -25,3 +25,20 @@ was not tried. `test_snapshot_from_a_larger_disk_leaves_headroom` is an expected
 
 **Independent test.** A model that wrote none of the fix saw the test fail in 3 of 3 runs without it, and repeatedly filled disks under overwrites of up to 3.5 MB.
 With disks from 400 MiB, both runs were green within 8 s of the filler's removal. With disks from 128 MiB, [a node could stay full](open-bugs.md).
+
+## A follower stopped counting as full before it could catch up
+
+**Symptom.** In one seed of `full_follower_stalls_no_single_write_and_catches_up_after_deletions`, all 8 replicas of a follower lagged for 60 s. Health reported
+`wal_growing` on its peers, but no `disk_full`.
+
+**Cause.** The headroom does not count the writes that a follower has skipped. The follower regained 61 KB, which ended the full state, but its snapshots did not fit.
+Leaders rewrite segments only for a full follower, so deletions would not have made the snapshots smaller. The code is that of release 0.3.0, in which none of 126 seeds failed.
+
+**Fix.** A full disk stays full while a peer offers a snapshot that does not fit for one of its replicas. Subtracting the snapshots from the headroom was not built:
+the disk would count as exhausted, and so accept no snapshot that adds bytes.
+
+**Test.** `follower_stays_full_while_its_headroom_is_too_small_for_its_snapshots` enlarges the disk slightly. It failed in 3 of 3 seeds without the fix.
+
+**Cost.** Larger bulk writes to the node's shards get 507 until all its replicas fit.
+
+**Limit.** The state is not stored. A node that restarts with some headroom, and too little for its snapshots, is reported only through `reduced_redundancy`.

@@ -130,6 +130,7 @@ struct BudgetState {
     /// Since when there has been neither headroom nor a large build.
     throttle_start: Option<Instant>,
     has_refused_reservation: bool,
+    has_blocked_replica: bool,
     status: SpaceStatus,
 }
 
@@ -230,7 +231,7 @@ impl DiskBudget {
         let uses_reserve = headroom_bytes + ((transient_bytes + margin_bytes) as i64) < 0;
         if is_full && (uses_reserve || state.status.level == SpaceLevel::Exhausted) {
             status.level = SpaceLevel::Exhausted;
-        } else if is_full {
+        } else if is_full || (state.status.level >= SpaceLevel::Full && state.has_blocked_replica) {
             status.level = SpaceLevel::Full;
         } else if headroom_bytes < 0 {
             status.level = SpaceLevel::Throttled;
@@ -242,6 +243,12 @@ impl DiskBudget {
         }
         state.status = status;
         status
+    }
+
+    /// Sets whether a lagging replica has no space for its snapshot. A full disk then stays at [`SpaceLevel::Full`], because
+    /// its headroom does not count the writes that the replica has yet to store.
+    pub fn set_has_blocked_replica(&self, has_blocked_replica: bool) {
+        self.state.lock().has_blocked_replica = has_blocked_replica;
     }
 
     /// Asks for the checkpoints that remove replaced files, as at [`SpaceLevel::Low`].

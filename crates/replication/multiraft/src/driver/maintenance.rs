@@ -115,6 +115,7 @@ impl Driver {
         self.context.tick += 1;
         self.context.transfer_budget = TRANSFERS_PER_TICK;
         self.measure_wal();
+        self.report_blocked_replicas();
         self.update_own_health();
         let late_nodes = std::mem::take(&mut *self.registry.late_nodes.lock());
         self.context.peers.probe_nodes(late_nodes);
@@ -194,6 +195,12 @@ impl Driver {
             pending_bytes: STATE_BYTES_PER_ENTRY_BYTE * entry_bytes,
             ..SpaceUsage::default()
         });
+    }
+
+    fn report_blocked_replicas(&self) {
+        let (shared, now) = (&self.context.shared, self.context.now);
+        let has_blocked_replica = shared.blocked_snapshots.has_current_offer(now, |id| self.groups.contains_key(id));
+        shared.disk_budget.set_has_blocked_replica(has_blocked_replica);
     }
 
     fn compute_wal_limits(&self) -> WalLimits {

@@ -32,6 +32,11 @@ impl BlockedSnapshots {
         let (index, deadline) = *self.purges.lock().get(&group)?;
         (now < deadline).then_some(index)
     }
+
+    /// Returns whether, at `now`, a peer offers a snapshot that does not fit for a group that `has_replica` accepts.
+    pub fn has_current_offer(&self, now: Instant, has_replica: impl Fn(&GroupId) -> bool) -> bool {
+        self.offers.lock().iter().any(|(group, &(_, time))| now < time + OFFER_LIFETIME && has_replica(group))
+    }
 }
 
 impl MultiRaft {

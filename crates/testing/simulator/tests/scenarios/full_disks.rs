@@ -69,8 +69,8 @@ fn overwrites_that_fit_wait_for_a_follower_with_slow_builds() {
     });
 }
 
-fn assert_fast_overwrites_fill_no_disk(document_count: usize) {
-    run_scenario(0..2, (1, 3), async |harness| {
+fn assert_fast_overwrites_fill_no_disk(seeds: Range<u64>, document_count: usize) {
+    run_scenario(seeds, (1, 3), async |harness| {
         harness.cluster.list_hosts().iter().for_each(|host| host.get_disk().set_capacity(CAPACITY_BYTES));
         create_load_collection(harness, 1).await;
         // The nodes measure the new capacity.
@@ -98,12 +98,19 @@ fn assert_fast_overwrites_fill_no_disk(document_count: usize) {
 
 #[test]
 fn fast_overwrites_of_many_documents_do_not_fill_small_disks() {
-    assert_fast_overwrites_fill_no_disk(32);
+    assert_fast_overwrites_fill_no_disk(0..2, 32);
+}
+
+/// About 1 in 25 seeds fails. See `journal/bugs/small-disk-stays-full.md`.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn known_issue_fast_overwrites_fill_no_small_disk_with_any_seed() {
+    assert_fast_overwrites_fill_no_disk(2..300, 32);
 }
 
 #[test]
 fn fast_overwrites_of_one_document_do_not_fill_small_disks() {
-    assert_fast_overwrites_fill_no_disk(1);
+    assert_fast_overwrites_fill_no_disk(0..2, 1);
 }
 
 #[test]
@@ -141,6 +148,23 @@ fn full_follower_stalls_no_single_write_and_catches_up_after_deletions() {
         }
         harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::DiskFull]).await;
         delete_tenants(harness, 0..TENANT_COUNT / 2).await;
+        harness.wait_for_health(&[]).await;
+    });
+}
+
+#[test]
+fn follower_stays_full_while_its_headroom_is_too_small_for_its_snapshots() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        create_collection_on_small_disks(harness, 3..4).await;
+        let first_id = fill_disks(harness).await * BATCH_SIZE;
+        for id in first_id..first_id + 2000 {
+            assert_eq!(put_document(harness, id).await, Ok(()));
+        }
+        harness.cluster.get_member(3).host.get_disk().set_capacity(CAPACITY_BYTES + (320 << 10));
+        harness.sleep_millis(4000).await;
+        let health = call_node(harness, async |node| node.get_health().await).await.unwrap();
+        assert!(health.reasons.iter().any(|reason| reason.code == HealthCode::DiskFull), "{health:?}");
+        delete_tenants(harness, 1..TENANT_COUNT).await;
         harness.wait_for_health(&[]).await;
     });
 }
