@@ -234,7 +234,7 @@ fn a_lost_node_that_restarts_beside_a_peer_acknowledges_no_write_of_its_old_epoc
 }
 
 #[test]
-fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contacts() {
+fn a_lost_node_that_reconnects_halts_a_replica_that_the_new_epoch_never_contacts() {
     run_recovery_scenario(1, async |cluster, _| {
         let [lost, survivor, _] = list_replica_roles(cluster);
         cluster.isolate_member(&lost);
@@ -247,9 +247,10 @@ fn a_lost_node_that_reconnects_deletes_a_replica_that_the_new_epoch_never_contac
         cluster.simulation.get_network().heal();
         cut_link(cluster, &lost, &holder);
         cluster.simulation.sleep(Duration::from_secs(10)).await;
-        assert!(!has_replica(&lost));
+        assert!(cluster.get_multiraft(lost.id).unwrap().get_replica(GroupId(1)).unwrap().is_halted());
         cluster.simulation.get_network().heal();
         assert_eq!(get_write_epoch(cluster, &lost).await, 1);
+        assert!(cluster.simulation.wait_until(Duration::from_secs(10), || !has_replica(&lost)).await);
     });
 }
 
