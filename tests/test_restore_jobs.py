@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,11 +10,13 @@ from support.backups import (
     back_up,
     create_tickets,
     drop_collections,
+    read_texts_after_delayed_write,
     restore_backup,
     run_refused_restore,
     write_tickets,
 )
 from support.cluster import Cluster
+from support.network import PartitionableCluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
 from support.system import get_release_binary, run_checked_command, run_command, wait_until
@@ -125,6 +128,10 @@ def test_repetition_ends_the_writes_of_the_earlier_command(cluster, tmp_path):
     assert result.returncode == 1
 
 
+def test_delayed_write_of_a_replaced_job_reaches_no_published_collection(tmp_path):
+    assert read_texts_after_delayed_write(tmp_path, is_merge=False) == {"edited"}
+
+
 def test_repetition_publishes_no_tenant_that_was_excluded_meanwhile(cluster, tmp_path):
     collection = cluster.create_collection(multi_tenant=True, shards=2)
     for tenant in ("acme", "erased"):
@@ -146,6 +153,61 @@ def test_repetition_with_another_backup_starts_over(cluster, tmp_path):
     run_refused_restore(cluster, tmp_path, "--backup=1", accepted_count=1)
     restore_backup(cluster, tmp_path, "--backup=2", "--merge")
     assert list(cluster.scroll_documents(collection)) == ["0"]
+
+
+def test_repetition_with_another_backup_leaves_the_published_collections(cluster, tmp_path):
+    collections = [create_tickets(cluster, name) for name in ("articles", "tickets")]
+    back_up(cluster, tmp_path)
+    write_tickets(cluster, collections[1], "newer")
+    back_up(cluster, tmp_path)
+    drop_collections(cluster)
+    run_restore_without_tickets(cluster, tmp_path)
+    write_tickets(cluster, collections[0], "edited")
+    run_refused_restore(cluster, tmp_path, "--backup=1")
+    restore_backup(cluster, tmp_path)
+    assert [cluster.scroll_documents(collection)["0"]["text"] for collection in collections] == ["edited", "refund"]
+
+
+def test_restore_waits_until_no_node_can_write_to_the_dropped_collection_of_its_name(tmp_path):
+    def record_response(request, forward):
+        response = forward(request)
+        if request.method == "PUT" and "/v1/restores/" in request.path:
+            responses.append(response)
+        return response
+
+    with PartitionableCluster() as cluster, Proxy(cluster.get_port(1), record_response) as proxy:
+        collection, responses = create_tickets(cluster, shards=3, replicas=1), []
+        back_up(cluster, tmp_path)
+        cluster.isolate_node(3)
+        wait_until(lambda: "down" in [node["state"] for node in cluster.read_json("/v1/cluster").get("nodes", [])])
+        assert "the drop has begun" in cluster.send(1, "DELETE", collection).error["message"]
+        with ThreadPoolExecutor() as executor:
+            restore = executor.submit(run_checked_command, "restore", tmp_path, "--url", proxy.url)
+            first_response = wait_until(lambda: responses)[0]
+            cluster.set_link_faults([])
+            restore.result()
+        assert first_response.status == 503 and b"is being dropped" in first_response.body
+        assert len(cluster.scroll_documents(collection, 3)) == 20
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_merge_succeeds_only_in_the_collection_that_its_alias_names(cluster, tmp_path, is_interrupted):
+    def move_alias(request, forward):
+        if "/bulk" not in request.path:
+            return forward(request)
+        cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "new"})
+        return ProxyResponse(403) if is_interrupted else forward(request)
+
+    create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    collection = cluster.create_collection("new")
+    cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})
+    options = ("--collection=tickets", "--as=current", "--merge")
+    with Proxy(cluster.get_port(1), move_alias) as proxy:
+        result = run_command("restore", tmp_path, "--url", proxy.url, *options)
+    assert result.returncode == 1 and (is_interrupted or 'alias "current" no longer names' in result.stderr)
+    restore_backup(cluster, tmp_path, *options)
+    assert len(cluster.scroll_documents(collection)) == 20 and list_jobs(cluster) == []
 
 
 def test_unfinished_merge_of_one_tenant_stops_no_merge_of_another(cluster, tmp_path):
@@ -266,6 +328,17 @@ def test_surplus_backup_expires_24_hours_after_its_last_restore(cluster, tmp_pat
     assert not list(tmp_path.glob("leases/*"))
 
 
+def test_surplus_backups_expire_if_collections_are_backed_up_separately(cluster, tmp_path):
+    names = ("articles", "tickets")
+    for name in names:
+        create_tickets(cluster, name)
+    for _ in range(3):
+        advance_time(tmp_path, 24)
+        for name in names:
+            back_up(cluster, tmp_path, f"--collection={name}", "--keep=1")
+    assert list_backup_numbers(tmp_path) == [3, 4, 5, 6]
+
+
 def test_repetition_after_its_backup_has_expired_takes_no_other_backup(cluster, source, tmp_path):
     create_tickets(source)
     back_up(source, tmp_path)
@@ -320,3 +393,17 @@ def test_merge_asks_for_the_backup_if_only_the_location_records_a_restore_of_ver
     back_up(cluster, tmp_path)
     assert "restore of backup 000001" in run_command("restore", tmp_path, "--url", cluster.get_url(), "--merge").stderr
     restore_backup(cluster, tmp_path, "--merge", "--backup=1")
+
+
+def test_interrupted_merge_at_version_3_takes_no_backup_of_its_partial_result(source, tmp_path):
+    release, collection = get_release_binary(3), create_tickets(source, shards=2)
+    back_up(source, tmp_path)
+    with Cluster(1, binary=release) as cluster:
+        cluster.create_collection()
+        run_refused_restore(cluster, tmp_path, "--merge", accepted_count=1)
+        back_up(cluster, tmp_path, binary=release)
+        result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+        assert "restore of backup 000001" in result.stderr
+        restore_backup(cluster, tmp_path, "--merge", "--backup=1")
+        assert len(cluster.scroll_documents(collection)) == 20
+        restore_backup(cluster, tmp_path, "--merge")

@@ -1,7 +1,7 @@
 //! The replicated state of restores. A client writes the data, and [`crate::job`] has the transitions.
 //!
 //! Invariants:
-//! - The name of a hidden target is that of no live collection, no alias and no other hidden target.
+//! - The name of a hidden target is that of no live or dropping collection, no alias and no other hidden target.
 //! - A hidden target only ever receives the data of one `content_hash`.
 //! - A job exists exactly as long as one of its targets is not published.
 
@@ -83,8 +83,12 @@ pub enum RestoreCommand {
     Cancel(String),
 }
 
-/// Plans the job `id`. It keeps each hidden target of the replaced job that has the requested content and settings.
-/// `plan_generation` places any other new collection, on a state that has the earlier ones of this plan.
+/// Plans the job `id`. Its hidden targets get new shards, which no delayed write of the replaced job can reach.
+///
+/// After a forced recovery of the metadata, a hidden target may have been published and written to. It is then kept if it
+/// has the requested content and settings.
+///
+/// `plan_generation` places each new collection, on a state that has the earlier ones of this plan.
 pub fn plan_restore(
     state: &ClusterState,
     id: &str,
@@ -99,11 +103,12 @@ pub fn plan_restore(
     targets.retain(|name, target| match (target.state, request.collections.get(name)) {
         (Hidden, Some(requested)) => {
             let generation = state.find_generation(target.generation);
-            target.content_hash == requested.content_hash
+            replaced.is_some_and(|job| job.metadata_epoch != get_epoch(state.index))
+                && target.content_hash == requested.content_hash
                 && generation.is_some_and(|found| check_equal_settings(found, &requested.settings).is_ok())
         }
-        (Merging, Some(_)) => true,
-        (Published, None) => replaced.is_some_and(|job| job.backup == request.backup),
+        (Merging, Some(_)) => state.is_named(target.generation, name),
+        (Published, None) => true,
         _ => false,
     });
     let (mut planned_state, mut generations) = (state.clone(), Vec::new());
@@ -114,7 +119,7 @@ pub fn plan_restore(
     }
     for (name, requested) in &request.collections {
         let earlier = targets.remove(name);
-        let live = || Some((state.find_live_collection(state.aliases.get(name).unwrap_or(name))?, Merging));
+        let live = || Some((state.find_merge_target(name)?, Merging));
         let kept = earlier.as_ref().and_then(|it| Some((state.find_generation(it.generation)?, it.state)));
         let (generation, target_state) = match kept.or_else(live) {
             Some((_, Merging)) if !request.may_merge => {
@@ -122,6 +127,14 @@ pub fn plan_restore(
                 return Err(Error::new(ErrorCode::AlreadyExists, message));
             }
             Some((generation, target_state)) => (generation.clone(), target_state),
+            // A node with older metadata can write to the dropping shards until each has its final entry.
+            None if state.collections.contains_key(name) => {
+                let message = format!(
+                    "collection \"{name}\" is being dropped; if its shards have lost their majority for good, \
+                     `raftsearch recover` lets the drop finish"
+                );
+                return Err(Error::new(ErrorCode::NoQuorum, message));
+            }
             None => {
                 let generation = plan_generation(&planned_state, name, &requested.settings)?;
                 planned_state.collections.insert(name.clone(), Arc::new(generation.clone()));
@@ -210,6 +223,16 @@ impl ClusterState {
         Some(Command::Restore(RestoreCommand::Publish { id: id.clone(), names: vec![name.clone()], is_forced: true }))
     }
 
+    /// Returns the live collection that has the name or the alias `name`.
+    fn find_merge_target(&self, name: &str) -> Option<&Collection> {
+        self.find_live_collection(self.aliases.get(name).map_or(name, String::as_str))
+    }
+
+    /// Returns whether requests for the collection or alias `name` reach `generation`.
+    fn is_named(&self, generation: CollectionId, name: &str) -> bool {
+        self.find_merge_target(name).is_some_and(|live| live.id == generation)
+    }
+
     /// Returns each unpublished target of `generation`, after its job's id, its job and its name.
     fn iter_unfinished_targets(
         &self,
@@ -231,7 +254,7 @@ impl ClusterState {
                         return live.is_some_and(|live| live.id == target.generation);
                     }
                     generation.is_none_or(|generation| !generation.is_dropping)
-                        && self.find_live_collection(name).is_none()
+                        && !self.collections.contains_key(name)
                         && !self.aliases.contains_key(name)
                 };
                 if !job.targets.iter().all(is_available) || !self.begin_job(generations, base_index, index) {
@@ -262,6 +285,11 @@ impl ClusterState {
             })?;
             if !is_forced && (self.is_job_invalidated(target) || job.metadata_epoch != get_epoch(index)) {
                 return Err(create_invalidation_error(name));
+            }
+            if !is_forced && target.state == Merging && !self.is_named(target.generation, name) {
+                let message =
+                    format!("alias \"{name}\" no longer names the collection that the restore has written to");
+                return Err(Error::new(ErrorCode::CollectionNotFound, message));
             }
         }
         let targets = job.targets.iter_mut().filter(|(name, target)| names.contains(name) && target.state != Published);

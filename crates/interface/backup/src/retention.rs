@@ -17,8 +17,8 @@ use crate::{Manifest, Repository};
 const SURPLUS_FILE: &str = "surplus.json";
 const LEASES: &str = "leases";
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
-/// A restore does not need its lease, so it waits no longer for a slow upload.
-const LEASE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// A restore waits no longer for the upload of a file that it does not need.
+const OPTIONAL_UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// By backup id and collection, the Unix time in seconds at which retention first found it surplus.
 type SurplusTimes = BTreeMap<String, BTreeMap<String, i64>>;
@@ -52,16 +52,22 @@ impl Repository {
             let lease_time: i64 = self.read_json(&get_lease_path(&id)).await?.unwrap_or(0);
             let collection_count = manifest.collections.len();
             manifest.collections.retain(|name, _| {
-                let Some(count) = backup_counts.get_mut(name) else { return true };
+                let earlier_time = earlier_times.get(&id).and_then(|times| times.get(name)).copied();
+                let mut record_time = |time| surplus_times.entry(id.clone()).or_default().insert(name.clone(), time);
+                let Some(count) = backup_counts.get_mut(name) else {
+                    // The next backup of that collection decides, and needs the time.
+                    earlier_time.map(record_time);
+                    return true;
+                };
                 *count += 1;
                 if *count <= kept_count || Some(&id) < newest.collections[name].first_backup.as_ref() {
                     return true;
                 }
-                let surplus_time = *earlier_times.get(&id).and_then(|times| times.get(name)).unwrap_or(&now);
+                let surplus_time = earlier_time.unwrap_or(now);
                 if has_expired(surplus_time.max(lease_time)) {
                     return false;
                 }
-                surplus_times.entry(id.clone()).or_default().insert(name.clone(), surplus_time);
+                record_time(surplus_time);
                 true
             });
             manifest.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
@@ -88,8 +94,7 @@ impl Repository {
     /// Runs `task`, and meanwhile keeps the backup `id` from expiring if the repository is writable.
     pub(crate) async fn run_with_lease<T>(&self, id: &str, task: impl Future<Output = T>) -> T {
         let renew_lease = async || {
-            let (path, content) = (get_lease_path(id), jiff::Timestamp::now().as_second().to_string());
-            tokio::time::timeout(LEASE_UPLOAD_TIMEOUT, self.store.put(&path, content.into())).await.ok();
+            self.try_write_file(&get_lease_path(id), jiff::Timestamp::now().as_second().to_string()).await;
         };
         renew_lease().await;
         let renew_periodically = async {
@@ -99,6 +104,11 @@ impl Repository {
             }
         };
         tokio::select! { result = task => result, result = renew_periodically => result }
+    }
+
+    /// Writes a file, unless the repository is read-only, full or slow.
+    pub(crate) async fn try_write_file(&self, path: &Path, content: String) {
+        tokio::time::timeout(OPTIONAL_UPLOAD_TIMEOUT, self.store.put(path, content.into())).await.ok();
     }
 
     /// Returns `None` if the file is missing or damaged.

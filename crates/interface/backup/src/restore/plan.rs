@@ -51,11 +51,14 @@ impl Plan {
                 collections.insert(options.new_name.clone().unwrap_or(name), backup);
             }
         }
-        if let Some(job) = job.filter(|job| job.backup == backup_id) {
+        // Only a merge of another backup asks for more in a published collection than the job has written.
+        if let Some(job) = job.filter(|job| job.backup == backup_id || !options.may_merge) {
             collections.retain(|name, _| job.collections.get(name) != Some(&RestoreTargetState::Published));
-            if let Some(name) = job.list_unfinished_names().into_iter().find(|name| !collections.contains_key(*name)) {
-                bail!("backup {backup_id} no longer holds collection \"{name}\", and {}", job.describe());
-            }
+        }
+        if let Some(job) = job.filter(|job| job.backup == backup_id || collections.is_empty())
+            && let Some(name) = job.list_unfinished_names().into_iter().find(|name| !collections.contains_key(*name))
+        {
+            bail!("backup {backup_id} does not hold collection \"{name}\", and {}", job.describe());
         }
         ensure!(!collections.is_empty(), "backup {backup_id} holds no collection; select another with --backup");
         options.excluded_tenants.iter().for_each(|tenant| excluded_tenants.insert_tenant(tenant));

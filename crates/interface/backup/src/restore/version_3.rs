@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use object_store::path::Path;
 use raftsearch_client::Client;
-use raftsearch_client::model::{CollectionRequest, RestoreStatus};
+use raftsearch_client::model::{CollectionRequest, RestoreRequest, RestoreStatus};
 
 use super::{Outcomes, Restore, RestoreOptions};
+use crate::repository::compute_checksum;
 use crate::{Manifest, Repository, find_collection, list_aliases};
 
-/// The directory in which the release of format version 3 records its restores. A cleared record is an empty file.
+/// The directory of the records of restores at version 3. A record contains its backup's id, and is empty once cleared.
 const RECORDS: &str = "unfinished-restores";
 
 /// Returns the backup of a merge that names none and continues no job: that of an unfinished restore of version 3, or
@@ -55,7 +56,7 @@ async fn check_records(repository: &Repository, selected_id: &str) -> Result<()>
         let content = String::from_utf8_lossy(&content);
         if let Some(id) = ids.iter().find(|id| *id != selected_id && content.contains(*id)) {
             bail!(
-                "an earlier release has recorded an unfinished restore of backup {id}; select that or another backup \
+                "the location records an unfinished restore of backup {id}; select that or another backup \
                  with --backup, and delete {path} once that restore has ended"
             );
         }
@@ -68,8 +69,27 @@ async fn find_unfinished_status(client: &Client, name: &str) -> Result<Option<Re
 }
 
 impl Restore<'_> {
+    /// Records a merge in the repository while it runs, because version 3 cannot mark a collection that exists.
     pub(super) async fn run_without_job(&self) -> Result<Outcomes> {
-        let (client, request) = (self.client, self.plan.create_request(self.client, self.options).await?);
+        let request = self.plan.create_request(self.client, self.options).await?;
+        if !request.may_merge {
+            return self.write_visible_collections(&request).await;
+        }
+        let selection = serde_json::to_vec(&(&request.selection, self.options.get_target_name()))?;
+        let path = Path::from_iter([RECORDS, &compute_checksum(&selection)]);
+        // The release of version 3 requires these fields.
+        let name = request.collections.keys().next();
+        let record = serde_json::json!({"backup": request.backup, "name": name, "had_documents": true});
+        self.repository.try_write_file(&path, record.to_string()).await;
+        let outcomes = self.write_visible_collections(&request).await?;
+        if outcomes.values().all(Result::is_ok) {
+            self.repository.try_write_file(&path, String::new()).await;
+        }
+        Ok(outcomes)
+    }
+
+    async fn write_visible_collections(&self, request: &RestoreRequest) -> Result<Outcomes> {
+        let client = self.client;
         for (name, target) in &request.collections {
             let restore = Some(request.selection.create_status(&request.backup, target.source));
             if find_collection(client, name).await?.is_none() {
