@@ -24,7 +24,7 @@ a manifest stored after a takeover counted as a backup; and a deletion was retri
 - The target's metadata has one job for each restore. One entry creates the job and all its collections, hidden. One entry publishes them if no epoch has changed.
 - The job records no progress within a collection. A repetition writes everything again, and replaces the job under a new id. Writes name that id
   (`tickets@ID`), so the earlier command's next request is refused.
-- A hidden collection survives a repetition only with the same hash of backup objects, tenant and exclusions. The cluster checks that, so no command can mix two backups in one.
+- A hidden collection survives a repetition only after a forced recovery of the metadata, and only with the same hash of backup objects, tenant and exclusions. The cluster checks that, so no command can mix two backups in one.
 - A surplus backup expires 24 hours after the later of two times in the location: when retention first found it surplus, and when a restore last used it.
 - Every put of the lock is conditional. The lock is renewed before each attempt to write a manifest or to delete, and after a new manifest is stored.
 
@@ -39,7 +39,7 @@ dependency, and `FinishSplit` the publication. That needs the unit to become a s
 | How jobs are stored | One map for each kind, behind a trait | One `Job` enum: `Reindex` is part of the checkpoints of versions 2 and 3, so it would need a conversion in both directions and gain no check |
 | How a client writes to hidden shards | A name that the catalog resolves like an alias | Routes of their own would repeat bulk, synonyms and deleted versions, with their limits and authorization |
 | What a damaged collection does to the others | They are published | All or nothing would let one damaged file keep a whole cluster down |
-| After a forced recovery | Write everything again into the same shards | New shards, as a reindex takes: it needs them because its copy follows deletions. A restore only puts, so any prefix of its log is a subset of the backup |
+| After a forced recovery | Write everything again into the same shards. The independent check below limited this to a recovery of the metadata | New shards, as a reindex takes: it needs them because its copy follows deletions. A restore only puts, so any prefix of its log is a subset of the backup |
 | When a backup became surplus | Stored in `surplus.json` | The time of the backup that displaced it needs no file, but the first `--keep`, or a lower one, would delete at once what a read-only restore is reading |
 | Cluster version 3 | Visible collections, with the status that version has | A refusal is less code, but a cluster that loses a node during an upgrade stays at version 3, and is the one that needs a restore |
 
@@ -57,8 +57,37 @@ forced-recovery scenario, whose shards had reported before it published. The sce
 A restore sends two more requests that change the metadata, and each of its bulk requests reads the metadata's commit index, as a write through an alias does.
 Other requests gain one search for `@` in the collection's name, if their API key has `collections`. None of this was timed. Backups take one more day of space.
 
+## Independent check
+
+A model that wrote none of the code read it against `docs/backup.md` and `docs/upgrade.md`, and aimed one fault at each doubt. That found six bugs. Each has a test in
+`tests/test_restore_jobs.py` that failed before its fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A node that was cut off acknowledged 3 writes after a restore, and all were lost | The job took the name of a collection whose drop had not finished | It waits for the drop, as a creation does |
+| A delayed write of an interrupted restore overwrote 20 of 20 edits made after the repetition | Only the receiving node checks the job's id, and the repetition kept the shards | A repetition takes new shards |
+| A merge into an alias succeeded with 0 of 20 documents under that alias | The job kept the collection that the alias had left | The publication and the repetition resolve the name again |
+| At version 3, a repeated merge restored 11 of 20 documents, and succeeded | The command no longer recorded the merge, so it took a backup of the partial result | It writes a record to the location at that version |
+| A repetition with another `--backup` asked for `--merge`, which then overwrote edits | Published collections were skipped only for the same backup | They are skipped unless the command merges another backup |
+| With one `backup --collection --keep` for each collection, 10 of 10 backups remained after 5 days | Each run erased the other collections' surplus times | It keeps them |
+
+Taking new shards in every repetition would remove `content_hash`. That was rejected, because a forced recovery of the metadata can hide a published collection again,
+and the repetition would then drop the documents written since.
+
+Random faults found nothing. Three nodes of each earlier release were upgraded under 18,073 acknowledged writes in all, with kills, and for 0.3.0 a rollback. Their 18 backups, by four releases'
+commands, were restored under killed, paused and emptied nodes and killed commands. Every document matched the recorded history, and no reader saw a partial collection. Six chains of upgrades with held versions
+and an emptied node kept all documents and tokens. In 25 rounds of four concurrent backups to SeaweedFS, each left an intact backup.
+The recorded upgrades and restores also passed after the fixes, with 20,849 writes.
+
+Of 37 scripts that reproduce earlier bugs of backups and upgrades, 22 passed. Eleven need a cluster that serves at version 1, and two wait to see a partial restore. One expects `--keep` to delete at once,
+and passes with `--grace-hours 0`. One has an S3 mock that does not store the lock; its outage of 45 s passes with the tests' mock.
+
 ## What remains
 
+Each has a row in the README and an expected failure in `tests/known_issues/test_backup_and_restore.py`.
+
 - S3 has no deletion that depends on another object. A deletion that is in transit for over a minute can remove an object that the next holder has stored again. `check-backup` finds that, and the next backup replaces it.
-- A write that a node accepted before its job was replaced can apply until its deadline, like any late request.
-- A merge into an existing collection is visible while it runs.
+- A merge's write that a node accepted before its job was replaced can apply until its deadline. A fix needs the shards to know the job's id. Its test depends on a race, so it may pass.
+- At cluster version 3, nothing records a merge from a read-only location into a collection that exists.
+
+A merge is visible while it runs. That is its documented behavior, since the collection keeps serving requests.
