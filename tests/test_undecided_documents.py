@@ -1,5 +1,8 @@
 """A deletion needs its text in one piece, and lists the other documents that have its letters and digits."""
 
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
 import pytest
 from raftsearch import Client
 
@@ -100,3 +103,31 @@ def test_undecided_documents_reveal_nothing_that_a_key_hides():
         for restriction in ({"filter": {"team": "own"}}, {"hidden_fields": ["text.text"]}):
             assert send_dry_run({"actions": ["search"], **restriction}).status == 403
             assert cluster.send(1, "POST", "/v1/keys", {"actions": ["search", "write"], **restriction}).status == 400
+
+
+def test_text_in_a_field_of_weight_0_is_undecided():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(field_weights={"note": 0})
+        cluster.write_bulk(collection, [{"id": name, "text": {name: "jo@example.com"}} for name in ("body", "note")])
+        result = cluster.send_checked(1, "POST", f"{collection}/delete_by_query", {"text": "jo@example.com"})
+        assert (result["deleted"], result["undecided_ids"]) == (1, ["note"])
+
+
+def test_frequently_written_document_does_not_starve_a_deletion():
+    with Cluster(1) as cluster, ThreadPoolExecutor() as executor:
+        collection, is_finished = cluster.create_collection(), Event()
+        # Comparing these texts takes far longer than the interval between two patches.
+        lines = [{"id": str(index), "text": "<b>é</b>&amp;" * 250 + " John Smithson"} for index in range(900)]
+        cluster.write_bulk(collection, [*lines, {"id": "busy", "text": "John Smith"}])
+
+        def send_patches():
+            while not is_finished.wait(0.1):
+                cluster.send(1, "PATCH", f"{collection}/documents/busy", {"append": "reply"})
+
+        executor.submit(send_patches)
+        response = cluster.send(
+            1, "POST", f"{collection}/delete_by_query", {"text": "John Smith", "timeout_ms": 40_000}
+        )
+        is_finished.set()
+        result = response.require_success()
+        assert (result["deleted"], result["undecided"]) == (1, len(lines))

@@ -74,7 +74,6 @@ impl Coordinator {
         selection.check_year_bounds().await?;
         selection.check_wide_integers().await?;
         let witness_ids = selection.find_witnesses().await?;
-        let scan_start = scan.position.clone();
         let mut page = scan.read_page().await?;
         // A deletion that finds nothing is not refused, so that repeating a finished one succeeds.
         let is_guarded = !page.is_empty() && progress.get_deleted_count().is_none();
@@ -84,7 +83,6 @@ impl Coordinator {
             witness_ids => witness_ids.unwrap_or_default(),
         };
         let (mut preview, mut witnesses) = (is_dry_run.then(DeletionPreview::default), Vec::new());
-        let mut page_start = scan_start.clone();
         while !page.is_empty() || !witnesses.is_empty() {
             if let Some(DeletionPreview { matched_count, sample_ids, .. }) = &mut preview {
                 *matched_count += page.len() as u64;
@@ -94,7 +92,7 @@ impl Coordinator {
             } else {
                 // The witnesses go last, because without them the repeat of an interrupted deletion would be refused.
                 if page.is_empty() {
-                    (page, page_start) = (std::mem::take(&mut witnesses), scan_start.clone());
+                    page = std::mem::take(&mut witnesses);
                     // Several shards may apply only a part of this write.
                     if page.len() > 1 {
                         for witness in &page {
@@ -105,28 +103,25 @@ impl Coordinator {
                     witnesses.extend(page.extract_if(.., |document| witness_ids.contains(&document.key.id)));
                 }
                 records.confirm_page().await?;
-                // A document that changed since the search may still match, so its page is searched again.
-                if !self.delete_documents(routes, page, progress, deadline).await? {
-                    scan.position = page_start;
-                }
+                // A document that changed since the search may still match, so it is read again.
+                scan.changed_ids.extend(self.delete_documents(routes, page, progress, deadline).await?);
             }
-            page_start = scan.position.clone();
             page = scan.read_page().await?;
         }
-        let undecided = request.text.is_some().then_some(scan.position.undecided);
+        let undecided = request.text.is_some().then_some(scan.undecided);
         let deleted_count = progress.get_deleted_count().unwrap_or(0);
         let tokens = self.issue_tokens(routes, scan.log_indexes, deadline).await?;
         Ok(Deletion { deleted_count, preview, undecided, tokens })
     }
 
-    /// Deletes each of `documents` at its version. Returns false if one has another version.
+    /// Deletes each of `documents` at its version. Returns the ids of those that have another version.
     async fn delete_documents(
         &self,
         routes: &CollectionRoutes,
         documents: Vec<Document>,
         progress: &DeletionProgress,
         deadline: Instant,
-    ) -> Result<bool> {
+    ) -> Result<Vec<String>> {
         let create_delete =
             |Document { key, version, .. }| Operation { key, change: Change::Delete, if_version: Some(version.into()) };
         let deletes = Vec::from_iter(documents.into_iter().map(create_delete));
@@ -136,9 +131,10 @@ impl Coordinator {
         let deleted_count = results.iter().flatten().filter(|result| result.effect == WriteEffect::Deleted).count();
         progress.deleted_count.fetch_add(deleted_count as u64, Ordering::Relaxed);
         let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        let failed_deletes = deletes.iter().zip(&results).filter(|(_, result)| result.is_err());
         match errors.find(|error| error.code != ErrorCode::VersionConflict) {
             Some(error) => Err(error.clone()),
-            None => Ok(results.iter().all(Result::is_ok)),
+            None => Ok(failed_deletes.map(|(delete, _)| delete.key.id.clone()).collect()),
         }
     }
 }

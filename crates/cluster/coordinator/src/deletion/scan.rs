@@ -10,8 +10,8 @@ use futures::future::try_join_all;
 use raftsearch_index::{TextScanPage, TextScanQuery};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
-    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, LogIndex, Result,
-    SearchRequest, ShardId, TextOptions, UndecidedDocuments,
+    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, LogIndex, Predicate,
+    Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_textquery::{TextSelection, Verdict};
@@ -22,6 +22,8 @@ use crate::{CollectionRoutes, Coordinator};
 
 /// The shards that one deletion scans at a time.
 const MAX_CONCURRENT_SCANS: usize = 64;
+/// The changed documents that one search reads again.
+const MAX_REREAD_IDS: usize = 1000;
 
 /// One call for a deletion.
 #[derive(Clone, Copy)]
@@ -33,15 +35,6 @@ pub(super) struct Selection<'a> {
     pub deadline: Instant,
 }
 
-/// What a scan has read. A scan that is reset to an earlier position reads the later pages again.
-#[derive(Clone, Default)]
-pub(super) struct ScanPosition {
-    search_after: Option<Cursor>,
-    /// The shards whose nodes have not scanned all documents, each with its last scanned id.
-    pending_shards: VecDeque<(ShardId, String)>,
-    pub undecided: UndecidedDocuments,
-}
-
 /// A linearizable read of selected documents.
 pub(super) struct Scan<'a> {
     selection: Selection<'a>,
@@ -50,7 +43,14 @@ pub(super) struct Scan<'a> {
     pub verifier: Arc<dyn Fn(&Document) -> Verdict + Send + Sync>,
     /// If it is set, `request` has no hits, and only checks the client's tokens and returns new ones.
     text_query: Option<Arc<TextScanQuery>>,
-    pub position: ScanPosition,
+    /// What the selected documents must match.
+    filter: Option<Filter>,
+    search_after: Option<Cursor>,
+    /// The shards whose nodes have not scanned all documents, each with its last scanned id.
+    pending_shards: VecDeque<(ShardId, String)>,
+    /// The documents of earlier pages that have changed since. The next pages have those that are still selected.
+    pub changed_ids: Vec<String>,
+    pub undecided: UndecidedDocuments,
     /// The log positions at the start of the last page.
     pub log_indexes: Vec<(ShardId, LogIndex)>,
 }
@@ -61,7 +61,7 @@ impl<'a> Selection<'a> {
         let request = SearchRequest {
             text: None,
             text_options: TextOptions::default(),
-            filter,
+            filter: filter.clone(),
             limit: MAX_RESULT_WINDOW,
             sort: Some(Vec::new()),
             consistency: Consistency::Linearizable,
@@ -69,8 +69,18 @@ impl<'a> Selection<'a> {
             include_fields: Some(include_fields.iter().map(|&field| field.into()).collect()),
             ..self.request.clone()
         };
-        let (verifier, position) = (Arc::new(|_: &Document| Verdict::Selected), ScanPosition::default());
-        Scan { selection: self, request, verifier, text_query: None, position, log_indexes: Vec::new() }
+        Scan {
+            selection: self,
+            request,
+            verifier: Arc::new(|_| Verdict::Selected),
+            text_query: None,
+            filter,
+            search_after: None,
+            pending_shards: VecDeque::new(),
+            changed_ids: Vec::new(),
+            undecided: UndecidedDocuments::default(),
+            log_indexes: Vec::new(),
+        }
     }
 
     /// Returns a scan of the selected documents.
@@ -78,14 +88,15 @@ impl<'a> Selection<'a> {
         let Self { routes, request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
         let Some(text) = self.parse_text().await? else { return Ok(self.scan_filter(filter, &[])) };
-        if self.coordinator.get_cluster_version() < FormatVersion::V4 {
-            let analyzer = routes.analyzer;
-            let verifier = Arc::new(move |document: &Document| text.classify_document(analyzer, &document.content));
-            return Ok(Scan { verifier, ..self.scan_filter(filter, &["text", "metadata.language"]) });
+        let mut scan = self.scan_filter(filter.clone(), &["text", "metadata.language"]);
+        let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), filter, text });
+        if self.coordinator.get_cluster_version() >= FormatVersion::V4 {
+            scan.request.filter = Some(Filter::Or(Vec::new()));
+            scan.text_query = Some(query.clone());
+            scan.pending_shards = (0..routes.settings.shards).map(|shard| (shard, String::new())).collect();
         }
-        let mut scan = self.scan_filter(Some(Filter::Or(Vec::new())), &[]);
-        scan.text_query = Some(Arc::new(TextScanQuery { tenant: request.tenant.clone(), filter, text }));
-        scan.position.pending_shards = (0..routes.settings.shards).map(|shard| (shard, String::new())).collect();
+        let analyzer = routes.analyzer;
+        scan.verifier = Arc::new(move |document| query.text.classify_document(analyzer, &document.content));
         Ok(scan)
     }
 
@@ -120,6 +131,10 @@ impl<'a> Selection<'a> {
 impl Scan<'_> {
     /// Returns the next documents. They are empty only at the end.
     pub async fn read_page(&mut self) -> Result<Vec<Document>> {
+        let documents = self.reread_changed_documents().await?;
+        if !documents.is_empty() {
+            return Ok(documents);
+        }
         let documents = self.search_page().await?;
         match self.text_query.clone() {
             Some(query) => self.scan_shards(query).await,
@@ -127,11 +142,32 @@ impl Scan<'_> {
         }
     }
 
+    /// Reads only `changed_ids`, because a frequently written document would change again during the scan of a page.
+    async fn reread_changed_documents(&mut self) -> Result<Vec<Document>> {
+        let mut selected = Vec::new();
+        for ids in std::mem::take(&mut self.changed_ids).chunks(MAX_REREAD_IDS) {
+            let id_filter = Filter::Id(Predicate::In(ids.iter().cloned().map(Scalar::String).collect()));
+            let filter = Filter::And(self.filter.iter().cloned().chain([id_filter]).collect());
+            let mut scan = Scan { verifier: self.verifier.clone(), ..self.selection.scan_filter(Some(filter), &[]) };
+            scan.request.include_fields = self.request.include_fields.clone();
+            let max_count = selected.len() + ids.len();
+            while selected.len() < max_count {
+                let page = scan.search_page().await?;
+                if page.is_empty() {
+                    break;
+                }
+                selected.extend(page);
+            }
+            self.undecided.merge(scan.undecided);
+        }
+        Ok(selected)
+    }
+
     async fn search_page(&mut self) -> Result<Vec<Document>> {
         let Selection { coordinator, routes, deadline, .. } = self.selection;
         let mut selected = Vec::new();
         while selected.is_empty() {
-            self.request.search_after = self.position.search_after.clone();
+            self.request.search_after = self.search_after.clone();
             let response = coordinator.find_candidates(routes, &self.request, deadline).await;
             if self.request.limit > 1 && response.as_ref().is_err_and(|error| error.code == ErrorCode::TooLarge) {
                 self.request.limit = self.request.limit.div_ceil(8);
@@ -140,7 +176,7 @@ impl Scan<'_> {
             let response = response?;
             self.log_indexes = response.positions.unwrap_or_default();
             let Some(last_hit) = response.hits.last() else { return Ok(Vec::new()) };
-            self.position.search_after = last_hit.cursor.clone();
+            self.search_after = last_hit.cursor.clone();
             let (mut documents, verifier) =
                 (Vec::from_iter(response.hits.into_iter().map(|hit| hit.document)), self.verifier.clone());
             let verify = move |documents: &mut Vec<Document>, _: &SearchRequest| {
@@ -150,7 +186,7 @@ impl Scan<'_> {
             for (document, verdict) in documents.into_iter().zip(verdicts) {
                 match verdict {
                     Verdict::Selected => selected.push(document),
-                    Verdict::Undecided => self.position.undecided.insert_id(document.key.id),
+                    Verdict::Undecided => self.undecided.insert_id(document.key.id),
                     Verdict::Spared => {}
                 }
             }
@@ -161,7 +197,7 @@ impl Scan<'_> {
     /// Returns the keys and versions of the next documents that the shards' nodes select.
     async fn scan_shards(&mut self, query: Arc<TextScanQuery>) -> Result<Vec<Document>> {
         let Selection { coordinator, routes, deadline, .. } = self.selection;
-        let (ScanPosition { pending_shards, undecided, .. }, mut selected) = (&mut self.position, Vec::new());
+        let (pending_shards, undecided, mut selected) = (&mut self.pending_shards, &mut self.undecided, Vec::new());
         while selected.is_empty() && !pending_shards.is_empty() {
             let call_count = pending_shards.len().min(MAX_CONCURRENT_SCANS);
             let (shards, last_ids): (Vec<_>, Vec<_>) = pending_shards.drain(..call_count).unzip();

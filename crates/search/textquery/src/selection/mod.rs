@@ -63,7 +63,7 @@ pub struct TextSelection {
     conditions: BTreeSet<Condition>,
     /// The excluded words, which also spare what they match in a search, such as another form of a word.
     exclusions: TextQuery,
-    /// A field of weight 0 selects no document, but an exclusion applies there.
+    /// A field of weight 0 makes a document at most undecided, but an exclusion applies there.
     weights: FieldWeights,
     hidden_fields: HiddenFields,
 }
@@ -131,8 +131,10 @@ impl TextSelection {
         let fields = Vec::from_iter(texts.iter().map(|&(name, text)| (name, LazyCell::new(|| StoredField::new(text)))));
         let classify_condition = |condition: &Condition| {
             let is_searched = |name| condition.role == Role::Excluded || self.weights.get(name) != Some(&0.0);
-            let fields = fields.iter().take_while(|_| !should_stop(50)).filter(|(name, _)| is_searched(*name));
-            fields.map(|(name, text)| condition.classify_field(name, text)).max().unwrap_or_default()
+            let get_max_verdict = |name| if is_searched(name) { Verdict::Selected } else { Verdict::Undecided };
+            let fields = fields.iter().take_while(|_| !should_stop(50));
+            let verdicts = fields.map(|(name, text)| condition.classify_field(name, text).min(get_max_verdict(*name)));
+            verdicts.max().unwrap_or_default()
         };
         let select_role = |role| self.conditions.iter().filter(move |condition| condition.role == role);
         let verdict = (select_role(Role::Required).chain(select_role(Role::Mandatory)).map(classify_condition).min())
