@@ -95,3 +95,58 @@ def test_128_bit_integer_stops_the_import(convert_file, tmp_path):
         writer.write_table(table)
         writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(message)})
     assert "column `c` has the unsupported type 128-bit integer" in convert_file(None)[1]
+    assert "128-bit integer" in convert_file(None, "--type", "c=string")[1]
+
+
+def test_type_string_accepts_an_unknown_parquet_type_only_if_it_stores_strings(convert_file):
+    def convert_value(value):
+        field = pyarrow.field("c", pyarrow.scalar(value).type, metadata={"ARROW:extension:name": "month"})
+        table = pyarrow.table({"text": ["a"], "c": [value]}, pyarrow.schema([("text", pyarrow.string()), field]))
+        return convert_file(table, "--type", "c=string")
+
+    assert "unsupported type month" in convert_value(650)[1]
+    assert convert_value("2024-03")[0][0]["metadata"] == {"c": "2024-03"}
+
+
+def test_parquet_columns_with_the_same_name_stop_the_import(convert_file):
+    table = pyarrow.table([["a"], [1], [2]], names=["text", "c", "c"])
+    assert "two columns are named `c`" in convert_file(table)[1]
+    assert len(convert_file(table, "--ignore-column", "c")[0]) == 1
+
+
+def test_named_range_index_of_a_data_frame_is_a_column(convert_file):
+    def convert_frame(name, start, stop, step, *arguments):
+        index = {"kind": "range", "name": name, "start": start, "stop": stop, "step": step}
+        metadata = {"pandas": json.dumps({"index_columns": [index]})}
+        return convert_file(pyarrow.table({"text": ["a", "b"]}, metadata=metadata), *arguments)[0]
+
+    assert [line["id"] for line in convert_frame("id", 101, 103, 1)] == ["101", "102"]
+    assert [line["metadata"] for line in convert_frame("year", 2024, 2019, -4)] == [{"year": 2024}, {"year": 2020}]
+    for index in [(None, 0, 2, 1), ("year", 0, 3, 1), ("year", 0, 2, 0), ("year", 0, 2, 1, "--ignore-column=year")]:
+        assert [line["metadata"] for line in convert_frame(*index)] == [{}, {}]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "name,channel\nAl,email\nBo,phone\nEd,Text\nFay,phone\n",
+        "name,channel\nEd,Text\nFay,phone\n",
+        "name,kind,note\nlogo,image,a\n\nintro,text,b\nclip,video,c\n",
+        "name,kind,note\nlogo,image\nintro,text\nclip,video\n",
+    ],
+)
+def test_only_row_with_the_cell_text_is_not_taken_for_the_header(convert_file, content):
+    lines, error = convert_file(content)
+    assert not lines and "--header-line 1" in error
+
+
+def test_title_of_two_cells_is_skipped(convert_file):
+    assert len(convert_file("Tickets, March 2024\ntext,status\na,open\n")[0]) == 1
+    assert len(convert_file("Exported by,Jo\nid,text\n1,a\n")[0]) == 1
+    assert len(convert_file("Exported by,Jo\ntext,status\na,open\n", "--text-column", "text")[0]) == 1
+
+
+def test_header_line_counts_lines_as_the_error_does(convert_file):
+    content = "a,b,c\r\r\nid,text,status\r\r\n1,a,open\r\r\n"
+    assert "line 1 or line 2" in convert_file(content)[1]
+    assert len(convert_file(content, "--header-line", 2)[0]) == 1

@@ -5,6 +5,7 @@ use csv::{ByteRecord, ReaderBuilder};
 use memchr::{memchr_iter, memchr2};
 
 use super::mapping::{Mapping, Role};
+use super::object::is_same_name;
 
 const DELIMITERS: [u8; 4] = [b'|', b'\t', b';', b','];
 /// How many lines, such as titles and comments, may precede the header.
@@ -82,6 +83,20 @@ impl Candidate {
         later.has_value() || (!self.has_value() && (has_last_name || self.match_count > 0))
     }
 
+    /// Returns whether its only sign of a header is one cell such as `Text`, which no option names.
+    fn may_match_by_chance(&self, mapping: &Mapping) -> bool {
+        let has_cell = |name: &String| self.cells.iter().any(|cell| is_same_name(&String::from_utf8_lossy(cell), name));
+        self.match_count == 1 && !mapping.list_columns().iter().any(has_cell)
+    }
+
+    /// Returns whether this record has as many names as `later`, and is no title such as `Tickets, March 2024`.
+    fn has_layout_of(&self, later: &Self) -> bool {
+        let is_prose = |record: &Self| record.cells.iter().skip(1).all(|cell| cell.starts_with(b" "));
+        self.cells.len() >= later.cells.len()
+            && self.count_names() >= later.count_names().max(2)
+            && (!is_prose(self) || is_prose(later))
+    }
+
     fn follows_blank_line(&self, prefix: &[u8]) -> bool {
         let Dialect { delimiter, terminator, header_offset, .. } = self.dialect;
         let line = prefix[..header_offset].rsplit(|&byte| byte == terminator).nth(1);
@@ -123,7 +138,9 @@ impl Dialect {
             let Some(length) = memchr2(b'\r', b'\n', &prefix[offset..]) else {
                 bail!("--header-line is {line_number}, but the file's first {} bytes have fewer lines", prefix.len())
             };
-            offset += length + 1 + usize::from(prefix[offset + length..].starts_with(b"\r\n"));
+            offset += length;
+            let cr_count = prefix[offset..].iter().take_while(|&&byte| byte == b'\r').count();
+            offset += if prefix.get(offset + cr_count) == Some(&b'\n') { cr_count + 1 } else { 1 };
         }
         let is_blank = prefix.get(offset).is_none_or(|byte| b"\r\n".contains(byte));
         let header =
@@ -168,11 +185,15 @@ impl Dialect {
         // delimiter is more likely a title, unless that cell recurs.
         let Self { delimiter, header_offset, .. } = header.dialect;
         let min_column_count = if matches.len() > 1 && header.match_count == 1 { 2 } else { 3 };
+        let is_uncertain = header.cells.len() > 1 && header.may_match_by_chance(mapping);
         let offsets = candidates.iter().map(|candidate| candidate.dialect.header_offset);
         let earlier_header = offsets
-            .take_while(|&offset| offset < header_offset && !header.follows_blank_line(prefix))
+            .take_while(|&offset| offset < header_offset)
             .filter_map(|offset| Candidate::parse(prefix, offset, delimiter, mapping))
-            .find(|line| line.could_be_header_of(header, min_column_count));
+            .find(|line| {
+                (is_uncertain && line.has_layout_of(header))
+                    || (!header.follows_blank_line(prefix) && line.could_be_header_of(header, min_column_count))
+            });
         earlier_header.map_or(Ok(header.dialect), |line| Err(create_header_error(&line, header)))
     }
 

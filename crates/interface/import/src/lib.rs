@@ -15,6 +15,7 @@ mod mapping;
 mod number;
 mod object;
 mod parquet_file;
+mod parquet_index;
 mod parquet_pages;
 mod parquet_types;
 mod records;

@@ -154,7 +154,12 @@ impl Mapping {
 
     /// Returns whether `--type` names `column`. Its values are then converted by [`Mapping::append_line`].
     pub fn has_type(&self, column: &str) -> bool {
-        self.types.iter().any(|(name, _)| is_same_name(name, column))
+        self.find_type(column).is_some()
+    }
+
+    /// Returns the type that `--type` gives `column`.
+    pub fn find_type(&self, column: &str) -> Option<&ColumnType> {
+        self.types.iter().find(|(name, _)| is_same_name(name, column)).map(|(_, column_type)| column_type)
     }
 
     /// Returns the id column, and the columns that options name.

@@ -1,6 +1,6 @@
 //! Reads Parquet as JSON objects.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::fs::File;
 use std::io::Write;
 
@@ -20,6 +20,7 @@ use super::cell::is_json;
 use super::mapping::{Mapping, Role};
 use super::number::is_exact_number;
 use super::object::is_same_name;
+use super::parquet_index::RangeIndex;
 use super::parquet_pages::NonEmptyPages;
 use super::parquet_types::check_column_types;
 use super::source::{Row, RowSink};
@@ -33,6 +34,7 @@ pub struct ParquetFile {
     projection: Type,
     /// For each column of `projection`, whether its decimals are read as text, and so are never rounded.
     keeps_digits: Vec<bool>,
+    range_index: Option<RangeIndex>,
 }
 
 impl ParquetFile {
@@ -42,22 +44,24 @@ impl ParquetFile {
         let is_imported = |name: &str| mapping.get_role(name) != Role::Ignored;
         check_column_types(reader.metadata().file_metadata(), mapping)?;
         let mut fields = schema.root_schema().get_fields().to_vec();
+        let range_index = RangeIndex::find(reader.metadata().file_metadata())
+            .filter(|index| is_imported(&index.name) && fields.iter().all(|field| field.name() != index.name));
         fields.retain(|field| is_imported(field.name()));
+        let mut names = HashSet::new();
+        if let Some(field) = fields.iter().find(|field| !names.insert(field.name())) {
+            bail!("two columns are named `{}`; rename one, or see --ignore-column", field.name());
+        }
         let is_text =
             |name| mapping.has_type(name) || matches!(mapping.get_role(name), Role::Id | Role::Tenant | Role::Text);
         let keeps_digits = fields.iter().map(|field| is_text(field.name())).collect();
         let projection = Type::group_type_builder(schema.name()).with_fields(fields).build()?;
-        Ok(Self { reader, projection, keeps_digits })
+        Ok(Self { reader, projection, keeps_digits, range_index })
     }
 
     pub fn has_column(&self, name: &str) -> bool {
-        self.reader
-            .metadata()
-            .file_metadata()
-            .schema()
-            .get_fields()
-            .iter()
-            .any(|field| is_same_name(field.name(), name))
+        let metadata = self.reader.metadata().file_metadata();
+        metadata.schema().get_fields().iter().any(|field| is_same_name(field.name(), name))
+            || RangeIndex::find(metadata).is_some_and(|index| is_same_name(&index.name, name))
     }
 
     pub fn read_rows(&self, progress_bar: &ProgressBar, sink: RowSink) -> Result<()> {
@@ -80,6 +84,9 @@ impl ParquetFile {
                         defect.get_or_insert(format!("column `{name}` is invalid: {error:#}"));
                     }
                 });
+                if let Some(index) = &self.range_index {
+                    encoder.extend_object(&index.name, index.compute_value(line_number - 1));
+                }
                 progress_bar.set_position((line_number as f64 * bytes_per_row) as u64);
                 let json = str::from_utf8(&encoder.json)?.to_owned();
                 encoder.json.clear();
@@ -153,6 +160,14 @@ impl Encoder {
         self.append_json(name);
         self.json.push(b':');
         self.append_field(field, schema);
+    }
+
+    /// Adds an entry to the object that is all of `json`.
+    fn extend_object(&mut self, name: &str, value: i128) {
+        self.json.pop();
+        self.json.extend((self.json.len() > 1).then_some(b','));
+        self.append_json(name);
+        self.json.extend(format!(":{value}}}").bytes());
     }
 
     fn append_json(&mut self, value: impl Serialize) {

@@ -11,13 +11,15 @@ use parquet::schema::types::Type;
 use polars_arrow_format::ipc::planus::ReadAsRoot;
 use polars_arrow_format::ipc::{FieldRef, MessageHeaderRef, MessageRef, TypeRef};
 
+use super::cell::ColumnType;
 use super::mapping::{Mapping, Role};
 
 /// The Arrow extension types whose stored values keep their meaning.
 const KNOWN_EXTENSIONS: [&str; 5] =
     ["arrow.json", "arrow.uuid", "arrow.fixed_shape_tensor", "ray.data.arrow_tensor", "ray.data.arrow_tensor_v2"];
 
-/// Fails if an imported column has a type that is not known. With `--type`, the user says what a stored integer means.
+/// Fails if an imported column has a type that is not known. Its stored value is imported only if `--type` names
+/// it a number, or converts a stored string: as a string, the period `2024-03` would become "650".
 pub fn check_column_types(metadata: &FileMetaData, mapping: &Mapping) -> Result<()> {
     let is_imported = |name: &str| mapping.get_role(name) != Role::Ignored;
     for field in metadata.schema().get_fields().iter().filter(|field| is_imported(field.name())) {
@@ -27,11 +29,17 @@ pub fn check_column_types(metadata: &FileMetaData, mapping: &Mapping) -> Result<
     }
     let entry = metadata.key_value_metadata().into_iter().flatten().find(|entry| entry.key == "ARROW:schema");
     let Some(text) = entry.and_then(|entry| entry.value.as_ref()) else { return Ok(()) };
-    let column = find_unknown_arrow_column(text, |name| is_imported(name) && !mapping.has_type(name));
+    let is_string = |name: &str| {
+        let mut leaves = metadata.schema_descr().columns().iter().filter(|leaf| leaf.path().parts()[0] == name);
+        leaves.all(|leaf| leaf.converted_type() == ConvertedType::UTF8)
+    };
+    let uses_stored_value =
+        |name: &str| mapping.find_type(name).is_some_and(|it| matches!(it, ColumnType::Number(_)) || is_string(name));
+    let column = find_unknown_arrow_column(text, |name| is_imported(name) && !uses_stored_value(name));
     match column.context("the file's Arrow schema is malformed")? {
         Some((name, type_name)) => bail!(
             "column `{name}` has the unsupported type {type_name}; convert it to a string or a number, pass \
-             --ignore-column {name:?}, or import its stored value with --type"
+             --ignore-column {name:?}, or import a stored number with --type \"{name}=number\""
         ),
         None => Ok(()),
     }

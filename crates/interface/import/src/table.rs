@@ -44,6 +44,9 @@ impl Table {
             Some(line_number) => Dialect::detect_at_line(&prefix, line_number, mapping)?,
             None => Dialect::detect(&prefix, mapping)?,
         };
+        if arguments.header_line.is_none() && !prefix[..dialect.header_offset].trim_ascii().is_empty() {
+            eprintln!("The header is line {}, so the lines above it are skipped.", dialect.header_line_number);
+        }
         let mut records = Records::open(input.open_text(false)?, dialect)?;
         let header = records.read_record()?.context("the header is missing")?;
         header.has_misplaced_quote()?;
