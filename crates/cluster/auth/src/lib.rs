@@ -7,6 +7,8 @@
 //! The two majorities must share a node that remembers the revocation. So a node votes only once it has been up to date
 //! since its start, and a revocation needs half of every list of members that may still be in use.
 
+mod text_settings;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -41,6 +43,8 @@ pub struct KeyLease {
     end: AtomicU64,
     /// Whether the catalog has every revocation that an earlier process of this node has confirmed.
     is_voter: AtomicBool,
+    /// The same for [`Subject::TextSettings`].
+    is_text_voter: AtomicBool,
     /// The log index of a revocation that is known to hold on every node.
     held_index: AtomicU64,
     /// The state in which departures were last looked for, and when one was last found.
@@ -50,8 +54,8 @@ pub struct KeyLease {
 impl KeyLease {
     /// Returns an expired lease, and starts answering peers.
     pub fn start(member: Arc<MemberContext>) -> Arc<Self> {
-        let (end, is_voter, held_index, departures) = Default::default();
-        let lease = Arc::new(Self { member, end, is_voter, held_index, departures });
+        let (end, is_voter, is_text_voter, held_index, departures) = Default::default();
+        let lease = Arc::new(Self { member, end, is_voter, is_text_voter, held_index, departures });
         register_service(&lease);
         lease
     }
@@ -113,6 +117,9 @@ pub async fn keep_key_lease(lease: &KeyLease) -> Infallible {
         if is_needed && lease.renew_key_lease().await && start >= first_recovery {
             is_voter.store(true, Ordering::Release);
         }
+        if start >= first_recovery {
+            lease.become_text_voter().await;
+        }
         next_renewal.await;
     }
 }
@@ -148,6 +155,7 @@ impl KeyLease {
         let start = self.member.runtime.now();
         let is_synced = self.member.sync_catalog(start + CALL_TIMEOUT).await;
         self.is_voter.fetch_or(is_synced, Ordering::Release);
+        self.is_text_voter.fetch_or(is_synced, Ordering::Release);
         let is_current = is_synced || self.is_confirmed_by_majority(Subject::Revocations).await;
         if is_current {
             self.end.fetch_max((start + LEASE).as_nanos(), Ordering::Release);
@@ -212,7 +220,10 @@ impl KeyLease {
 
     fn create_vote(&self, subject: Subject) -> LeaseVote {
         // This is read first, so that the state is at least as new.
-        let is_voter = self.is_voter.load(Ordering::Acquire);
+        let is_voter = match subject {
+            Subject::Revocations => self.is_voter.load(Ordering::Acquire),
+            Subject::TextSettings => self.is_text_voter.load(Ordering::Acquire),
+        };
         let state = self.member.catalog.get_state();
         LeaseVote {
             change_index: subject.get_change_index(&state),
@@ -224,15 +235,19 @@ impl KeyLease {
     /// Returns the vote of each member in `state` that answers.
     async fn collect_votes(&self, state: &ClusterState, subject: Subject) -> BTreeMap<NodeId, LeaseVote> {
         let deadline = self.member.runtime.now() + CALL_TIMEOUT;
-        let calls = state.nodes.keys().map(|&node| async move {
-            if node == self.member.config.id {
-                return Some((node, self.create_vote(subject)));
-            }
-            let request = [subject as u8];
-            let call =
-                self.member.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &request, deadline);
-            Some((node, postcard::from_bytes(&call.await.ok()?).ok()?))
-        });
+        let calls = state
+            .nodes
+            .keys()
+            .map(|&node| async move { Some((node, self.fetch_vote(node, subject, deadline).await?)) });
         join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    async fn fetch_vote(&self, node: NodeId, subject: Subject, deadline: Instant) -> Option<LeaseVote> {
+        if node == self.member.config.id {
+            return Some(self.create_vote(subject));
+        }
+        let (transport, request) = (self.member.multiraft.get_transport(), [subject as u8]);
+        let reply = transport.call(node, Lane::Request, REVOCATION_SERVICE, &request, deadline).await;
+        postcard::from_bytes(&reply.ok()?).ok()
     }
 }

@@ -6,6 +6,7 @@ mod continuation;
 mod execution;
 mod generations;
 mod inventory;
+mod last_copy;
 mod plan;
 mod record;
 mod superseded;
@@ -19,7 +20,7 @@ use futures::future::join_all;
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::compute_index_offset;
 use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, RecoveryRequest, Result};
-use raftsearch_multiraft::{EpochStart, GroupId, ReplicaHandle};
+use raftsearch_multiraft::{DiskId, EpochStart, GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{
     Call, Inventory, Participant, Progress, RecoveryRecord, ReplicaInventory, Reply, StoredPlan,
 };
@@ -32,6 +33,7 @@ use raftsearch_transport::Lane;
 pub use self::execution::recover_groups;
 pub use self::inventory::REPLAY_POLL_INTERVAL;
 use self::inventory::{complete_inventory, create_inventory, create_progress};
+pub use self::last_copy::may_have_last_copy;
 use self::plan::{Plan, plan_recovery};
 use self::record::RecordStore;
 pub use self::superseded::{check_epochs_at_start, follow_epochs};
@@ -58,6 +60,11 @@ impl RecoveryService {
     pub fn is_node_needed(&self) -> bool {
         let plan = self.record_store.get_plan();
         !plan.is_finished && plan.leaving_nodes.contains(&self.member.config.id)
+    }
+
+    /// Returns the members, with their disks, that the operator has declared lost in the latest recovery.
+    pub fn list_lost_disks(&self) -> BTreeSet<(NodeId, DiskId)> {
+        self.record_store.get_plan().lost_disks
     }
 }
 

@@ -143,7 +143,7 @@ impl Lifecycle {
             multiraft.shutdown().await;
         }
         if removal_marker::has_marker(&self.runtime, &config)
-            && let Err(error) = removal_marker::delete_data(&self.runtime, &config, self.multiraft.initialized()).await
+            && let Err(error) = removal_marker::delete_data(&self.runtime, &config).await
         {
             tracing::error!("the node has left the cluster, but cannot delete its data: {error}");
         }

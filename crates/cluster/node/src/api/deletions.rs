@@ -70,6 +70,11 @@ impl Node {
                 };
                 deletion.deleted_count = context.finish_request(deletion.deleted_count, None, plan).await?;
             }
+            if removes_synonyms {
+                context
+                    .wait_until_text_settings_hold(context.member.catalog.get_state().get_synonyms_index(tenant))
+                    .await?;
+            }
             Ok(deletion)
         };
         run_steps.await.map_err(|error| progress.describe_failure(error))

@@ -101,7 +101,9 @@ impl Node {
         };
         let description = context.change_collection(name, plan).await?;
         if update.field_weights.is_some() {
-            context.persist_catalog(context.member.catalog.get_state().index).await?;
+            let index = context.member.catalog.get_state().index;
+            context.persist_catalog(index).await?;
+            context.wait_until_text_settings_hold(index).await?;
         }
         Ok(description)
     }

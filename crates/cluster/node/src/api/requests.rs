@@ -146,8 +146,9 @@ impl Context<'_> {
     }
 
     fn check_api_key(&self, state: &ClusterState) -> Result<()> {
-        let is_valid = self.scope.api_key_id.as_ref().is_none_or(|id| state.api_keys.contains_key(id));
-        is_valid.then_some(()).ok_or_else(super::keys::create_revocation_error)
+        let Some(id) = &self.scope.api_key_id else { return Ok(()) };
+        state.api_keys.get(id).ok_or_else(super::keys::create_revocation_error)?;
+        state.check_key_confirmed(id)
     }
 }
 

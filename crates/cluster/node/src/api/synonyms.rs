@@ -53,7 +53,9 @@ impl Node {
         };
         let id = check_request.await;
         context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await?;
-        context.persist_catalog(member.catalog.get_state().get_synonyms_index(tenant)).await
+        let index = member.catalog.get_state().get_synonyms_index(tenant);
+        context.persist_catalog(index).await?;
+        context.wait_until_text_settings_hold(index).await
     }
 }
 

@@ -1,7 +1,7 @@
 //! Keeps a request with a text from using outdated synonyms or field weights.
 
 use raftsearch_auth::Subject;
-use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, Result, SearchRequest};
+use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest};
 
 use super::Context;
 
@@ -53,6 +53,17 @@ impl Context<'_> {
                 "the node cannot confirm that it has the current synonyms and field weights for `text`",
             )),
         }
+    }
+
+    /// Returns once [`Context::confirm_text_settings`] fails on every node that lacks a change of the catalog up to `index`.
+    pub(super) async fn wait_until_text_settings_hold(&self, index: LogIndex) -> Result<()> {
+        let Self { member, deadline, .. } = *self;
+        let change_index = index.min(Subject::TextSettings.get_change_index(&member.catalog.get_state()));
+        if change_index == 0 || member.catalog.get_cluster_version() < FormatVersion::V4 {
+            return Ok(());
+        }
+        let lost_disks = member.recovery.list_lost_disks();
+        Box::pin(member.key_lease.wait_until_text_settings_hold(change_index, &lost_disks, deadline)).await
     }
 
     /// If `request` has a text, waits until the catalog has the synonyms and field weights from before this node's start.

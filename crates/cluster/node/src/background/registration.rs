@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_context::PROPOSAL_TIMEOUT;
+use raftsearch_forced_recovery::may_have_last_copy;
 use raftsearch_metadata::{ClusterState, Command, Outcome, decode_outcome};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::LeaderAction;
@@ -23,12 +24,17 @@ pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
 /// Completes when the node has left the cluster. A removed node no longer receives the log, so it learns of its removal
 /// from the answer to a registration. It registers at each start, and whenever it may have been removed.
 pub(super) async fn maintain_registration(member: &Member) {
-    let mut must_register = true;
+    let (mut must_register, mut has_warned) = (true, false);
     loop {
         if must_register {
             // A recovery can readmit the node after the answer, and finish before that arrives.
             let was_needed = is_needed_by_recovery(member);
             match register_node(member).await {
+                Some(Outcome::NodeRemoved) if may_have_last_copy(&member.recovery).await => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!("the node has been removed, but runs until members have all of its shards");
+                    }
+                }
                 Some(Outcome::NodeRemoved) if !was_needed && !is_needed_by_recovery(member) => break,
                 Some(_) => {}
                 None => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use raftsearch_model::{Consistency, ErrorCode, RecoveryCause, RecoveryRequest, get_epoch};
 use raftsearch_multiraft::GroupId;
-use raftsearch_node::{Node, Tuning};
+use raftsearch_node::{Node, RequestScope, Tuning};
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::access::create_api_key;
@@ -91,6 +91,10 @@ fn key_is_refused_from_the_first_state_of_the_recovered_metadata_until_it_is_con
             assert_eq!(check_key(), Err(ErrorCode::Forbidden));
             recover_groups(&source, &[2, 3], true).await.unwrap();
             assert_eq!(check_key(), Err(ErrorCode::Forbidden));
+            // This is a request that was authenticated before the recovery.
+            let scope = RequestScope { request_id: None, api_key_id: Some("a".to_owned()) };
+            let result = source.call(TIMEOUT, async |node| node.with_scope(scope).confirm_key("a").await).await;
+            assert_eq!(result.unwrap().map_err(|error| error.code), Err(ErrorCode::Forbidden));
             source.call(TIMEOUT, |node| async move { node.confirm_key("a").await }).await.unwrap().unwrap();
             assert_eq!(check_key(), Ok(()));
         };
