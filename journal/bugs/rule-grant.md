@@ -30,3 +30,14 @@ asks the metadata group first, as one with an unknown key does, so that a confir
 
 `test_key_whose_revocation_a_recovery_lost_reads_nothing` fails on 0.3.0, as does `test_api_key_gains_no_document_through_upgrades` for both paths through 0.1.0 and 0.2.0.
 The first also showed that the new Python method `revoke_key` lacked the header that a deletion needs. A simulator scenario interrupts the recovery right after the metadata's step.
+
+## Independent check
+
+A model that wrote none of the code created 98 keys with different filters, on each of five upgrade paths from 0.1.0 and 0.2.0. No working key gained or lost a document.
+On the two paths through both releases, 34 were refused.
+
+- **Fixed, found by reading.** An open request checked only that its key still existed, so after a recovery it could continue, or confirm its own key. On processes, such
+  requests failed for lack of a majority before the recovery had ended. The simulator scenario now has one.
+- **Open.** A revoked key works again if the kept metadata is at version 3, also after the version has risen. That happens during an upgrade too, not only in a held cluster.
+  A recovery could raise the version itself, but that would end the rollback and refuse the lost nodes' old binaries. The expected failure is
+  `test_revoked_key_is_refused_after_a_recovery_during_an_upgrade`.

@@ -47,3 +47,16 @@ that blocked its learners was rejected: it would also have needed the metadata, 
 Two simulator scenarios cut the survivor's power 0 to 256 ms after the metadata's step and after the shard's, 18 times with the loss of its disk and 6 times without. They were
 not run on the old code. Random runs interrupt 70% of their recoveries, discard that response, and require the last report to name every new epoch. 1,300 new seeds
 passed, with 90 recoveries, 58 power losses and 6 lost survivors.
+
+## Independent check
+
+A model that wrote none of the code recorded the writes and the keyed reads of 12 clusters of five nodes, four of them upgraded from 0.3.0 under that load. Each lost three disks. Its
+recovery then met the loss or a restart of survivors, or a drain. Eleven histories kept every promise: no write at or below the reported version was lost, no version was reused, and no
+revoked or unconfirmed key worked.
+
+In the twelfth, a node that had been drained while it was down held the last copy of two shards. `recover` suggests `source_node` for those, but the node learned of its removal as soon as the
+metadata had a leader, and deleted them. A removed node now asks the members for their replicas, and leaves only if each of its shards has one that is as new. All 12 histories pass with that, once
+the check also follows the suggestion.
+
+A drained node that was killed between writing its marker and deleting its data kept the data for good. It now records the due deletion before the marker. Quarantined directories stay,
+because one may be a last copy or belong to another cluster.
