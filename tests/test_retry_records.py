@@ -140,3 +140,30 @@ def test_keyed_bulk_request_reports_a_line_that_fails_after_a_drop():
                 documents = cluster.scroll_documents(new_collection)
                 assert {id: document["text"] for id, document in documents.items()} == {"2": "ticket 89999"}
                 return
+
+
+def test_drop_of_a_collection_with_an_alias_frees_the_memory_of_its_vectors():
+    with Cluster(1, arguments=["--cores", "2", "--memory-limit", "512MiB"]) as cluster:
+        # Each collection takes two thirds of the memory for replicas.
+        for _ in range(3):
+            collection = cluster.create_collection(shards=32, dimensions=4096)
+            move_alias(cluster, "tickets")
+            cluster.send_checked(1, "DELETE", collection)
+        response = cluster.send(1, "PUT", collection, {"dimensions": 4096, "shards": 48})
+        assert (response.code, "dropped collections" in response.error["message"]) == ("too_large", True)
+
+
+def test_dropped_collection_of_an_alias_keeps_its_keys_but_delays_no_drain():
+    request = (1, "PUT", f"{ALIAS}/documents/1", {})
+    with Cluster() as cluster:
+        old = cluster.create_collection("old", shards=3)
+        move_alias(cluster, "old")
+        expected = cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS)
+        cluster.send_checked(1, "DELETE", old)
+        for node in (3, 2):
+            cluster.send_checked(1, "DELETE", f"/v1/cluster/nodes/{node}")
+            assert cluster.processes[node].wait(60) == 0
+        cluster.create_collection("new")
+        move_alias(cluster, "new")
+        assert cluster.send_checked(*request, headers=IDEMPOTENCY_HEADERS) == expected
+        cluster.wait_until_green()

@@ -35,7 +35,7 @@ An alias that the drop itself removes counts as having left, because "drop, then
 
 The simulator's new check first ran at version 3 as well, and there found the old bug in 15 of 80 seeds.
 
-**Cost.** The empty shards stay for about 15 minutes. They count in health and in the replicas that a drain must leave room for, and each is one more call for a keyed write through the alias.
+**Cost.** The empty shards stay for about 15 minutes. They count in health and with 64 KiB a replica in memory, and each is one more call for a keyed write through the alias.
 
 ## Bulk requests
 
@@ -67,3 +67,21 @@ Peers close their connections to a silent node, so it must shake hands before an
 Comparing wall clocks was rejected: one node's clock step would close the connections of all others.
 
 **Limit.** Nothing tells a node without peers, or one whose peers have all just started. A shard with one replica commits before any handshake.
+
+## Independent check
+
+A model that wrote none of this code tested `9aa8c270`, and repeated the load runs after the fixes below.
+
+| Check | Result |
+|---|---|
+| Four runs of keyed bulk requests, their retries, token conditions and a feed reader. They had 80 kills, pauses and restarts, with alias moves and reindexes, and either drops or an upgrade from 0.3.0 | In 104,651 requests, all 139,455 repeated line results equalled the first, and 53,590 appends applied once each |
+| Retries after a purge, with an alias move, a reindex, a restart or an upgrade. A purge after the drop of an alias's collection | No erased text in any file |
+| A tenant deletion through an alias, followed by as many others as the share allows | 429 after 65,538. The record answered after 885 s, and after 1,090 s it had expired and the share was free |
+
+Three bugs had one cause: code that tests `is_dropping` took a retained generation for an existing collection.
+
+| Bug | Fix |
+|---|---|
+| A change of an alias or of synonyms that was planned before the drop applied after it, to the freed name. Only a unit test shows it | Both use `find_undropped_generation` |
+| A collection that took over half of the memory for replicas could not be created again after its drop | A retained replica counts without its vectors. The 64 KiB of its Raft group stay, and a refusal names them |
+| A drain was refused for the replica count of the dropped collection | The drain lowers that count |

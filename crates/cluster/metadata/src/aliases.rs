@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_model::{CollectionId, FormatVersion, LogIndex};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, SettingsUpdate};
 
 use crate::job::format_hidden_key;
 use crate::{ClusterState, Collection, Outcome};
@@ -27,6 +27,17 @@ impl ClusterState {
         self.alias_moves.values().flatten().any(|(_, key)| *key == hidden_key)
     }
 
+    /// Returns the generation `id`, unless its drop has begun. A retained one is not `is_dropping` once that has finished.
+    pub(crate) fn find_undropped_generation(&self, id: CollectionId) -> Option<&Arc<Collection>> {
+        self.collections.values().find(|it| it.id == id && !it.is_dropping && !self.is_retained(it))
+    }
+
+    /// Lowers the replica count of each retained generation to `node_count`, so that none delays a drain.
+    pub(crate) fn limit_retained_replicas(&mut self, node_count: u32) {
+        let update = SettingsUpdate { replicas: Some(node_count), ..SettingsUpdate::default() };
+        self.update_generations(&update, |state, it| it.settings.replicas > node_count && state.is_retained(it));
+    }
+
     pub(crate) fn set_alias(
         &mut self,
         alias: String,
@@ -34,7 +45,7 @@ impl ClusterState {
         base_index: LogIndex,
         index: LogIndex,
     ) -> Outcome {
-        let target = self.collections.values().find(|collection| Some(collection.id) == id && !collection.is_dropping);
+        let target = id.and_then(|id| self.find_undropped_generation(id)).cloned();
         if base_index < self.alias_indexes.get_index(&alias, self.last_alias_index)
             || self.collections.contains_key(&alias)
             || self.find_hidden_collection(&alias).is_some()
@@ -46,7 +57,7 @@ impl ClusterState {
             self.alias_indexes.record_change(&alias, index, self.last_alias_index);
             let mut moves = self.alias_moves.remove(&alias).unwrap_or_default();
             moves.extend(self.aliases.get(&alias).map(|earlier_target| (index, earlier_target.clone())));
-            moves.retain(|(_, name)| target.is_none_or(|target| target.name != *name));
+            moves.retain(|(_, name)| target.as_ref().is_none_or(|target| target.name != *name));
             self.alias_moves.extend((!moves.is_empty()).then(|| (alias.clone(), moves)));
         }
         match target {
@@ -102,5 +113,29 @@ impl ClusterState {
         }
         self.read_feeds.remove(&id);
         self.last_drop_index = index;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_model::CollectionRequest;
+
+    use super::*;
+    use crate::{Command, SynonymChange, plan_collection};
+
+    #[test]
+    fn change_that_was_planned_before_a_drop_does_not_apply_to_its_retained_generation() {
+        let mut state =
+            ClusterState { version: FormatVersion::V4, ..ClusterState::create_initial([(1, String::new(), 1)]) };
+        let collection = plan_collection(&state, 1, "tickets", CollectionRequest::new(1), 1, |_| true).unwrap();
+        let set_alias = |alias: &str| Command::SetAlias { alias: alias.into(), collection: Some(1), base_index: 1 };
+        let change = SynonymChange { collection: 1, tenant: String::new(), set: Arc::default(), base_index: 1 };
+        state.apply_command(1, Command::CreateCollection { collection, base_index: 0 }).unwrap();
+        for (index, command) in (2..).zip([set_alias("current"), Command::BeginDrop(1), Command::FinishDrop(1)]) {
+            assert_eq!(state.apply_command(index, command), Ok(Outcome::Done));
+        }
+        assert!(state.is_retained(state.find_generation(1).unwrap()));
+        let outcomes = [state.apply_command(5, set_alias("late")), state.set_synonyms(change, 6)];
+        assert_eq!(outcomes, [Ok(Outcome::Outdated), Ok(Outcome::Outdated)]);
     }
 }

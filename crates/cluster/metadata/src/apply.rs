@@ -123,7 +123,7 @@ impl ClusterState {
 
     fn drain_node(&mut self, node: NodeId) -> Result<()> {
         let remaining_count = self.count_active_nodes().saturating_sub(1);
-        let record = self.nodes.get_mut(&node);
+        let record = self.nodes.get(&node);
         let record =
             record.ok_or_else(|| Error::new(ErrorCode::NotFound, format!("node `id` {node} does not exist")))?;
         if record.is_draining {
@@ -132,7 +132,7 @@ impl ClusterState {
         if remaining_count == 0 {
             return Err(Error::invalid_request(format!("node `id` {node} is the last node, so it cannot be drained")));
         }
-        let mut collections = self.collections.values().filter(|collection| !collection.is_dropping);
+        let mut collections = self.collections.values().filter(|it| !it.is_dropping && !self.is_retained(it));
         if let Some(collection) = collections.find(|collection| collection.settings.replicas as usize > remaining_count)
         {
             return Err(Error::invalid_request(format!(
@@ -141,7 +141,8 @@ impl ClusterState {
                 collection.name, collection.settings.replicas
             )));
         }
-        record.is_draining = true;
+        self.nodes.entry(node).and_modify(|record| record.is_draining = true);
+        self.limit_retained_replicas(remaining_count as u32);
         Ok(())
     }
 

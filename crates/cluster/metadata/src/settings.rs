@@ -35,12 +35,21 @@ impl ClusterState {
             _ => return Ok(Outcome::Outdated),
         };
         update.replicas.map_or(Ok(()), |replicas| self.check_replica_count(replicas))?;
-        for generation in self.collections.values_mut().filter(|generation| generation.name == name) {
+        self.update_generations(update, |_, generation| generation.name == name);
+        self.last_settings_index = index;
+        Ok(Outcome::Done)
+    }
+
+    pub(crate) fn update_generations(
+        &mut self,
+        update: &SettingsUpdate,
+        is_match: impl Fn(&Self, &Collection) -> bool,
+    ) {
+        let ids = Vec::from_iter(self.collections.values().filter(|it| is_match(self, it)).map(|it| it.id));
+        for generation in self.collections.values_mut().filter(|generation| ids.contains(&generation.id)) {
             let Collection { id, settings, .. } = Arc::make_mut(generation);
             self.founding_settings.entry(*id).or_insert_with(|| Arc::new(settings.clone()));
             *settings = update.apply_to(settings);
         }
-        self.last_settings_index = index;
-        Ok(Outcome::Done)
     }
 }

@@ -57,8 +57,8 @@ impl ClusterState {
 
     pub(crate) fn set_synonyms(&mut self, change: SynonymChange, index: LogIndex) -> Result<Outcome> {
         let SynonymChange { collection: id, tenant, set, base_index } = change;
+        let collection = self.find_undropped_generation(id).cloned();
         let store = &mut self.synonyms;
-        let collection = self.collections.values().find(|collection| collection.id == id && !collection.is_dropping);
         let last_index = self.synonym_indexes.get_index(&tenant, store.last_index);
         let Some(collection) = collection.filter(|_| base_index >= last_index) else {
             return Ok(Outcome::Outdated);

@@ -40,9 +40,10 @@ pub const MIN_RECLAIMED_BYTES: u64 = 128 << 10;
 
 const KEY_MEMORY_STEP_BYTES: u64 = 4 << 10;
 
-/// Returns the memory of a nearly empty replica: its Raft group, its index, and the first 64 vectors of a memtable.
-pub fn estimate_replica_bytes(settings: &CollectionSettings) -> u64 {
-    (64 << 10) + 64 * 5 * u64::from(settings.dimensions)
+/// Returns the memory of a nearly empty replica: its Raft group, its index and, unless it `is_dropped`, the first 64
+/// vectors of a memtable.
+pub fn estimate_replica_bytes(settings: &CollectionSettings, is_dropped: bool) -> u64 {
+    (64 << 10) + if is_dropped { 0 } else { 64 * 5 * u64::from(settings.dimensions) }
 }
 
 /// The read side of a replica, which any thread may use without blocking the writer.
@@ -285,7 +286,7 @@ pub struct ShardStateMachine {
     reader: Arc<ShardReader>,
     unpublished_work_bytes: usize,
     is_only_replica: bool,
-    _memory: Reservation,
+    replica_memory: Reservation,
     deletion_memory: Reservation,
     /// The hash of what the current entry has stored.
     content_hash: u64,
@@ -318,7 +319,9 @@ impl ShardStateMachine {
         let ManifestExtension { running_hash, deletions, deleted_versions, reindex, front_offset } = extension;
         let options = IndexOptions { initial_version: format_version, ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
-        let _memory = runtime.memory.charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings));
+        let replica_memory = runtime
+            .memory
+            .charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings, manifest.is_dropped));
         let deletions = DeletionLog::load(runtime, directory, descriptor.settings.shards, deletions)?;
         let retention = compute_retention(format_version, descriptor.settings.shards);
         let deleted_versions =
@@ -354,7 +357,7 @@ impl ShardStateMachine {
             reader: Arc::new(reader),
             unpublished_work_bytes: 0,
             is_only_replica: false,
-            _memory,
+            replica_memory,
             deletion_memory: runtime.memory.charge(MemoryUse::Replicas, 0),
             content_hash: 0,
             applied_operations: counter!("raftsearch_shard_applied_operations_total"),
@@ -630,6 +633,7 @@ impl StateMachine for ShardStateMachine {
                 self.is_dropped = true;
                 if version >= FormatVersion::V4 {
                     self.clear_retired_shard()?;
+                    self.replica_memory.resize(estimate_replica_bytes(&self.reader.descriptor.settings, true));
                 }
                 Output::Done.encode()
             }

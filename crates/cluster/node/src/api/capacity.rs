@@ -24,18 +24,19 @@ pub(super) fn check_replica_memory(
     let new_nodes = new_collection.shards.iter().flat_map(|placement| &placement.target.voters);
     let mut totals: BTreeMap<NodeId, u64> = new_nodes.map(|&node| (node, 0)).collect();
     let others = state.collections.values().map(AsRef::as_ref).filter(|other| other.id != new_collection.id);
+    let mut remedy = "use fewer `shards`, drop collections, add nodes";
     for collection in others.chain([new_collection]) {
+        let is_retained = state.is_retained(collection);
+        if is_retained {
+            remedy = "wait about 15 minutes until the dropped collections of aliases have expired, use fewer `shards`, \
+                      add nodes";
+        }
         for &node in collection.shards.iter().flat_map(|placement| &placement.target.voters) {
-            totals.entry(node).and_modify(|total| *total += estimate_replica_bytes(&collection.settings));
+            totals.entry(node).and_modify(|total| *total += estimate_replica_bytes(&collection.settings, is_retained));
         }
     }
     totals.into_iter().try_for_each(|(node, byte_count)| {
-        check_share(
-            memory,
-            &format!("the replicas of node {node}"),
-            byte_count,
-            "use fewer `shards`, drop collections, add nodes",
-        )
+        check_share(memory, &format!("the replicas of node {node}"), byte_count, remedy)
     })
 }
 
