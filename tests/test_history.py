@@ -9,7 +9,7 @@ from support.cluster import Cluster
 from support.disks import copy_stopped_directory
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.system import get_release_binary, run_command
+from support.system import BINARY, get_release_binary, run_command
 
 
 @pytest.mark.parametrize("new_write_count", [10, 30], ids=["equal log length", "longer log"])
@@ -42,7 +42,7 @@ def return_to_copy(cluster, directory, later_write_count):
         cluster.write_bulk("/v1/collections/tickets", [{"id": "later"}])
 
 
-def interrupt_import(cluster, directory, *options):
+def interrupt_import(cluster, directory, *options, binary=BINARY):
     """Import the ids 0 to 89 of 100, and return the command that resumes."""
 
     def refuse_last_batch(request, forward):
@@ -52,7 +52,7 @@ def interrupt_import(cluster, directory, *options):
     path.write_bytes(encode_lines([{"id": str(index)} for index in range(100)]))
     command = ["import", "tickets", path, "--checkpoint", directory / "checkpoint", "--batch-size=10", *options]
     with Proxy(cluster.get_port(1), refuse_last_batch) as proxy:
-        run_command(*command, "--concurrency=1", "--url", proxy.url)
+        run_command(*command, "--concurrency=1", "--url", proxy.url, binary=binary)
     return [*command, "--url", cluster.get_url(1)]
 
 
@@ -288,3 +288,39 @@ def test_import_and_export_of_the_previous_release_accept_the_positions(tmp_path
             result = run_command(*command, "--url", cluster.get_url(1), binary=binary)
             assert result.returncode == 0, result.stderr
         assert len(result.stdout.splitlines()) == 10
+
+
+def test_import_of_the_previous_release_resumes_after_an_upgrade(tmp_path):
+    binary = get_release_binary(3)
+    with Cluster(1, binary=binary) as cluster:
+        collection = cluster.create_collection(shards=2)
+        command = interrupt_import(cluster, tmp_path, binary=binary)
+        cluster.replace_binary(1)
+        cluster.wait_until_upgraded()
+        result = run_command(*command, binary=binary)
+        assert result.returncode == 0, result.stderr
+        assert len(cluster.scroll_documents(collection)) == 100
+
+
+@pytest.mark.parametrize(
+    "release",
+    [
+        3,
+        pytest.param(
+            4,
+            marks=pytest.mark.xfail(
+                reason="tokens of version 3 have no leadership", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_import_does_not_resume_past_lost_rows_at_cluster_version_3(tmp_path, release):
+    binary = get_release_binary(3) if release == 3 else BINARY
+    with Cluster(1, binary=get_release_binary(3)) as cluster:
+        cluster.create_collection()
+        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = "3"
+        cluster.replace_binary(1)
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        command = interrupt_import(cluster, tmp_path, binary=binary)
+        return_to_copy(cluster, tmp_path / "copy", 30)
+        assert "rollback; delete it to start over" in run_command(*command, binary=binary).stderr

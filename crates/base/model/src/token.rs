@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Error, ErrorCode, LeadershipId, LogIndex, Position, ShardId, get_epoch};
+use crate::{CollectionId, Error, ErrorCode, HistoryHash, LeadershipId, LogIndex, Position, ShardId, get_epoch};
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_ENCODED_BYTES: usize = 32;
@@ -82,6 +82,37 @@ fn decode_token(text: &str) -> Option<Token> {
     let (body, checksum) = bytes[..length].split_last_chunk::<CHECKSUM_BYTES>()?;
     let ((version, token), rest) = postcard::take_from_bytes::<(u8, Token)>(body).ok()?;
     (crc32fast::hash(body).to_le_bytes() == *checksum && version == FORMAT_VERSION && rest.is_empty()).then_some(token)
+}
+
+/// A token with the hash of its shard's log, by which clients of release 0.3.0 detect the loss of a position without a leadership.
+#[derive(Clone, Copy, Debug)]
+pub struct HashedToken {
+    /// The token.
+    pub token: Token,
+    /// The hash of the log through the token's index.
+    pub hash: HistoryHash,
+}
+
+impl fmt::Display for HashedToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let hash = postcard::to_stdvec(&self.hash).map_err(|_| fmt::Error)?;
+        write!(formatter, "{}.{}", self.token, URL_SAFE_NO_PAD.encode(hash))
+    }
+}
+
+impl FromStr for HashedToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let decode = |(token, hash)| {
+            let hash = postcard::from_bytes(&URL_SAFE_NO_PAD.decode(hash).ok()?).ok()?;
+            Some(Self { token: decode_token(token)?, hash })
+        };
+        text.split_once('.').and_then(decode).ok_or_else(|| {
+            let message = format!("`hashed_tokens` contains \"{text:.64}\", which `resolve_tokens` did not return");
+            Error::new(ErrorCode::InvalidToken, message)
+        })
+    }
 }
 
 /// The newest token of each leadership. It stands for the earlier ones of that leadership, but not for those of another,

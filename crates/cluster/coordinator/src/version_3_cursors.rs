@@ -1,7 +1,9 @@
-//! The feed cursors of cluster version 3, which identify each shard's log by a hash.
+//! The feed cursors and hashed tokens of cluster version 3, which identify each shard's log by a hash.
 
 use futures::future::try_join_all;
-use raftsearch_model::{FeedCursor, FeedHistory, FeedPosition, Result, ShardId};
+use raftsearch_model::{
+    FeedCursor, FeedHistory, FeedPosition, HashedToken, HistoryHash, LogIndex, Result, ShardChanges, ShardId,
+};
 use raftsearch_runtime::Instant;
 
 use crate::changes::{MAX_CONCURRENT_CALLS, create_empty_query, create_expiry_error};
@@ -23,12 +25,7 @@ impl Coordinator {
             let previous = cursor.version_3_hashes.get(shard as usize).copied().unwrap_or_default();
             let index = previous_positions[shard as usize].get_minimum_index().saturating_add(previous.index_offset);
             let minimum_index = read_indexes[shard as usize];
-            let query = create_empty_query(FeedPosition::after_version(minimum_index));
-            let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
-            let select = |response| if let Response::ChangesWithHistory(reply) = response { reply } else { None };
-            let reply =
-                self.call_any_replica(routes, shard, Request::ChangesWithHistory(call, index), select, deadline);
-            let (changes, hash, mut next) = reply.await?.map_err(create_expiry_error)?;
+            let (changes, hash, mut next) = self.fetch_hash(routes, shard, index, minimum_index, deadline).await?;
             if index > minimum_index || previous.hash.contradicts(hash) {
                 return Err(create_expiry_error(LOST_CURSOR_CAUSE));
             }
@@ -41,5 +38,47 @@ impl Coordinator {
             hashes.extend(try_join_all(shards.iter().copied().map(advance_hash)).await?);
         }
         Ok(hashes)
+    }
+
+    /// Checks the hashes of `tokens`, which [`Self::resolve_tokens`] has accepted, and completes the unknown ones.
+    /// Only a token of the current shards without a leadership has a hash.
+    pub async fn hash_tokens(
+        &self,
+        routes: &CollectionRoutes,
+        tokens: &[HashedToken],
+        deadline: Instant,
+    ) -> Result<Vec<HashedToken>> {
+        let hash_token = |expected @ HashedToken { token, .. }| async move {
+            if token.issuer != routes.id || token.shard >= routes.settings.shards {
+                return Ok(expected);
+            }
+            let (_, hash, _) = self.fetch_hash(routes, token.shard, token.index, token.index, deadline).await?;
+            if expected.hash.contradicts(hash) {
+                Err(token.create_loss_error())
+            } else {
+                Ok(HashedToken { token, hash })
+            }
+        };
+        let mut hashed_tokens = Vec::new();
+        for chunk in tokens.chunks(MAX_CONCURRENT_CALLS) {
+            hashed_tokens.extend(try_join_all(chunk.iter().copied().map(hash_token)).await?);
+        }
+        Ok(hashed_tokens)
+    }
+
+    /// Returns an empty page after `minimum_index`, the hash of the log through `index`, and that of the page's log.
+    async fn fetch_hash(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        index: LogIndex,
+        minimum_index: LogIndex,
+        deadline: Instant,
+    ) -> Result<(ShardChanges, HistoryHash, FeedHistory)> {
+        let query = create_empty_query(FeedPosition::after_version(minimum_index));
+        let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
+        let select = |response| if let Response::ChangesWithHistory(reply) = response { reply } else { None };
+        let reply = self.call_any_replica(routes, shard, Request::ChangesWithHistory(call, index), select, deadline);
+        reply.await?.map_err(create_expiry_error)
     }
 }

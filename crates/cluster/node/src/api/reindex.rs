@@ -9,7 +9,7 @@ use raftsearch_metadata::{
     ClusterState, Collection, Command, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
 use raftsearch_model::{
-    CollectionSettings, Error, ErrorCode, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
+    CollectionSettings, Error, ErrorCode, HashedToken, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
 };
 
 use super::capacity::{check_copy_space, check_replica_memory};
@@ -120,6 +120,23 @@ impl Node {
             context.member.coordinator.resolve_tokens(routes, &tokens, context.deadline).await
         };
         context.run_on_collection(name, |_| false, resolve).await
+    }
+
+    /// Returns `tokens` with their hashes, unless a shard's log contradicts one of `expected`. Both must have been resolved.
+    pub async fn hash_tokens(
+        &self,
+        name: &str,
+        tokens: &[Token],
+        expected: &[HashedToken],
+    ) -> Result<Vec<HashedToken>> {
+        let context @ Context { member, deadline, .. } =
+            self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let unknown = tokens.iter().map(|&token| HashedToken { token, hash: Default::default() });
+        let requested = &Vec::from_iter(expected.iter().copied().chain(unknown));
+        let hash = |entry: Arc<CollectionEntry>| async move {
+            member.coordinator.hash_tokens(&entry.routes, requested, deadline).await
+        };
+        Ok(context.run_on_collection(name, |_| false, hash).await?.split_off(expected.len()))
     }
 
     /// Fails with `invalid_token` unless the collection with the name or alias `name` has the position of `token`.

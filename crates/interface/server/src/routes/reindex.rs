@@ -101,10 +101,14 @@ pub(super) async fn resolve_tokens(
     let pin_actions = if query.pin_collection { INSPECTION } else { &[] };
     caller
         .authorize_collection(&[&[Action::Search, Action::Write, Action::Backup], pin_actions].concat(), &collection)?;
-    let (tokens, has_hashed_tokens) = body.parse(&state.bodies, json::decode_token_lists).await?;
+    let (tokens, hashed_tokens) = body.parse(&state.bodies, json::decode_token_lists).await?;
     let mut tokens = state.node.resolve_tokens(&collection, tokens).await?;
     if tokens.is_empty() && query.pin_collection {
         tokens.push(state.node.create_initial_token(&collection).await?);
     }
-    Ok(JsonBody::encode(TokenListJson::new(&tokens).with_hashed_tokens(has_hashed_tokens)))
+    let mut response = TokenListJson::new(&tokens);
+    if let Some(expected) = hashed_tokens {
+        response = response.with_hashed_tokens(&state.node.hash_tokens(&collection, &tokens, &expected).await?);
+    }
+    Ok(JsonBody::encode(response))
 }
