@@ -22,6 +22,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Clients and import](design/clients-and-import.md)
 - [No cold start](design/cold-start.md)
 - [One index over many small shards](design/combined-index.md)
+- [Congestion and floods](design/congestion.md)
 - [The console's stale state](design/console.md)
 - [Deletions and patches beside immutable rows](design/deletions-and-patches.md)
 - [The disk budget](design/disk-budget.md)
@@ -33,6 +34,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Fair queuing against request counts and budgets](design/fair-queuing.md)
 - [The fault test and the history checker](design/fault-test.md)
 - [Damage with one or two replicas](design/few-replicas.md)
+- [Version 4 tags its metadata](design/format-version-4.md)
 - [Grouping by a metadata key](design/grouping.md)
 - [Health, readiness and the node's surroundings](design/health-and-readiness.md)
 - [Replica choice and hedging](design/hedging.md)
@@ -150,7 +152,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The console lost clicks, and hid the causes of some failures](bugs/console-loses-clicks-and-causes.md)
 - [The console's next page came from another collection](bugs/console-mixes-collections.md)
 - [The console showed outdated hits, and ended fused pages early](bugs/console-shows-outdated-hits.md)
-- [A continued restore succeeded without a collection that its first attempt could not create (partly open)](bugs/continued-restore-omits-refused-collection.md)
+- [A continued restore succeeded without a collection that its first attempt could not create](bugs/continued-restore-omits-refused-collection.md)
 - [Statements that contradicted each other](bugs/contradictions.md)
 - [`reembed_documents` exceeded a proxy's URL limit (partly open)](bugs/copy-exceeds-url-limit.md)
 - [A copy from before the cluster grew served alone](bugs/copy-from-before-growth-serves-alone.md)
@@ -247,7 +249,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [After a transient read error, `recover` advised giving up an intact replica](bugs/halted-replica-never-reopens.md)
 - [Joining nodes' handshakes timed out again and again](bugs/handshakes-collapse-under-load.md)
 - [A hidden external version was exported after its document's deletion](bugs/hidden-external-version-exported.md)
-- [The scores of a key with `hidden_fields` differ in their last bit (open)](bugs/hidden-fields-round-scores.md)
+- [The scores of a key with `hidden_fields` differ in their last bit (fixed by rule-ranking.md)](bugs/hidden-fields-round-scores.md)
 - [Highlighting continued after the deadline](bugs/highlighting-ignores-deadline.md)
 - [A date histogram reversed `UTC+3`, and misplaced 9999-12-31](bugs/histogram-time-zone-and-last-day.md)
 - [SIGHUP ended a node, and a pod budgeted its host's memory](bugs/host-settings-end-node.md)
@@ -306,13 +308,12 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A switch, drop, purge or upgrade waits for a lost majority or a dead member](bugs/limit-operations-wait-for-lost-nodes.md)
 - [Racing appends leave the later vector](bugs/limit-racing-appends.md)
 - [Re-embedding needs the writers to stop](bugs/limit-reembedding-needs-stopped-writers.md)
-- [Strings sort by their first 1,023 bytes](bugs/limit-strings-sort-by-prefix.md)
 - [A text with the identifiers of two documents ranks only one of them first](bugs/limit-text-with-two-identifiers.md)
 - [Versions and vectors reveal changes of hidden fields](bugs/limit-versions-reveal-hidden-changes.md)
 - [A returning lost node wrote to a dropped collection](bugs/lost-node-serves-dropped-collection.md)
 - [A node that was declared lost served its old epoch (partly open)](bugs/lost-node-serves-old-epoch.md)
 - [At cluster version 2, a recovery that loses a reindex reuses its versions](bugs/lost-reindex-reuses-versions.md)
-- [The loss of a survivor during `recover` can leave no metadata (open)](bugs/lost-survivor-leaves-no-metadata.md)
+- [The loss of a survivor during `recover` can leave no metadata](bugs/lost-survivor-leaves-no-metadata.md)
 - [The token of a lost write resolved while its shard had no known leader](bugs/lost-token-resolves-without-leader.md)
 - [The token of a write that a forced recovery lost was accepted again](bugs/lost-write-token-accepted-again.md)
 - [A lower replica count stops shards beside an idle link that drops large packets (open)](bugs/lower-replica-count-keeps-faulty-link.md)
@@ -369,7 +370,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [From a read-only location, `restore --merge` skipped its unfinished collection](bugs/read-only-restore-skips-omitted-collection.md)
 - [An emptied node was ready without its replicas](bugs/ready-before-replicas-after-recovery.md)
 - [A shard that was recovered on a draining node kept one voter](bugs/recovered-shard-keeps-one-voter.md)
-- [A shard that `recover` keeps on a removed node stays there (open)](bugs/recovered-shard-stays-on-removed-node.md)
+- [A shard that `recover` keeps on a removed node stays there](bugs/recovered-shard-stays-on-removed-node.md)
 - [`recover --source-node` kept an unfinished copy, and deleted the live shards](bugs/recovery-adopts-partial-copy.md)
 - [`recover --source-node` replaced a collection with an unrelated one of its name](bugs/recovery-adopts-unrelated-collection.md)
 - [A forced recovery failed at its last step, and hid what it had forced](bugs/recovery-error-hides-report.md)
@@ -418,12 +419,12 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Large responses waited for each other's memory](bugs/responses-wait-for-each-other.md)
 - [A rolled-back disk lost writes beside a running but slow peer](bugs/restart-skips-slow-peer.md)
 - [An old copy outvoted the running node that had the write](bugs/restarted-copy-outvotes-newer-log.md)
-- [A restore to another cluster that starts over leaves a record, which retains its backup (open)](bugs/restarted-restore-retains-backup.md)
+- [A restore to another cluster that starts over leaves a record, which retains its backup](bugs/restarted-restore-retains-backup.md)
 - [A restore to another cluster stopped the backups of an alias](bugs/restore-drill-stops-backup-of-alias.md)
 - [A restore from a full S3 server hung without output](bugs/restore-from-full-s3-hangs.md)
 - [A restore failed from a directory with one free block](bugs/restore-from-nearly-full-directory.md)
 - [`restore` reported success after a forced recovery had lost its writes](bugs/restore-misses-forced-recovery.md)
-- [`restore` misses the loss of deleted versions on a shard without documents (open)](bugs/restore-misses-lost-deleted-versions.md)
+- [`restore` misses the loss of deleted versions on a shard without documents](bugs/restore-misses-lost-deleted-versions.md)
 - [`restore` reported success after a forced recovery had lost documents of an earlier collection](bugs/restore-misses-recovery-of-earlier-collection.md)
 - [The restore of a backup without collections succeeded silently](bugs/restore-of-empty-backup-is-silent.md)
 - [The record of a restore made later backups fail](bugs/restore-record-fails-backups.md)
@@ -438,8 +439,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A resumed import skipped rows, or reverted documents](bugs/resumed-import-skips-or-reverts-rows.md)
 - [`--keep` deleted the backup of an unfinished restore](bugs/retention-deletes-backup-of-unfinished-restore.md)
 - [`--keep` deleted a dropped collection's backups after a reindex of its successor](bugs/retention-deletes-backups-after-reindex.md)
-- [`--keep` deletes the backup of an unfinished `restore --as` from a read-only location (open)](bugs/retention-ignores-read-only-restore.md)
-- [`--keep` deleted the backup of an unfinished restore to another cluster (partly open)](bugs/retention-ignores-restore-to-other-cluster.md)
+- [`--keep` deletes the backup of an unfinished `restore --as` from a read-only location](bugs/retention-ignores-read-only-restore.md)
+- [`--keep` deleted the backup of an unfinished restore to another cluster](bugs/retention-ignores-restore-to-other-cluster.md)
 - [`backup --collection --keep` deleted the backup of an unfinished restore](bugs/retention-of-one-collection-ignores-restore.md)
 - [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
 - [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
@@ -451,9 +452,17 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [The importer stores every cell, or stops and names it](bugs/rule-cells.md)
+- [A key whose grant the cluster cannot prove is refused](bugs/rule-grant.md)
 - [HISTORY: every position names the leadership that wrote it](bugs/rule-history.md)
 - [An operator's command decides what a node cannot prove](bugs/rule-identity.md)
+- [Only relevance decides the order](bugs/rule-ranking.md)
+- [A forced recovery destroys nothing before it has finished](bugs/rule-recovery.md)
+- [RESTORE: a restore is one job, and retention knows nothing of clusters](bugs/rule-restore.md)
+- [A record lives for its promised time, and is consulted before anything is logged](bugs/rule-retry.md)
+- [Small unrelated wrong answers](bugs/rule-single.md)
 - [One rule for the text of a deletion](bugs/rule-text.md)
+- [No client is served below cluster version 3](bugs/rule-versions.md)
 - [No timer overrides a running voter's log](bugs/rule-vote.md)
 - [A single Thai character, or a word with a format character, was missed (partly open)](bugs/run-without-spaces-lacks-terms.md)
 - [The Rust client encoded other requests than it was given](bugs/rust-client-encodes-another-request.md)
@@ -506,12 +515,12 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Many small shards made a disk count as full early](bugs/unsealed-memtables-fill-disk-early.md)
 - [An entry that no majority could store blocked its shard (partly open)](bugs/unstorable-entry-blocks-shard.md)
 - [An upgrade never completed](bugs/upgrade-never-completes.md)
-- [An upgrade widened the filters of stored API keys (partly open)](bugs/upgrade-widens-key-filters.md)
+- [An upgrade widened the filters of stored API keys](bugs/upgrade-widens-key-filters.md)
 - [An upgrade widened a key's month and year bounds](bugs/upgrade-widens-key-month-bounds.md)
 - [Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0 (partly open)](bugs/values-change-meaning-in-upgrade.md)
 - [Digests and the scrub missed damage that a restart would meet](bugs/verification-skips-checkpoint-files.md)
 - [A memtable's vocabulary never finished](bugs/vocabulary-build-restarts.md)
-- [A restore that stopped between collections can continue with a newer backup (open)](bugs/whole-restore-record-is-lost.md)
+- [A restore that stopped between collections can continue with a newer backup](bugs/whole-restore-record-is-lost.md)
 - [One tenant's overload got other tenants' writes refused](bugs/write-limiter-ignores-tenants.md)
 - [With a write-only key, `reembed_documents` copied nothing into an emptied target](bugs/write-only-copy-skips-emptied-target.md)
 - [Years and months as bounds matched wrongly](bugs/year-and-month-bounds.md)

@@ -1,4 +1,4 @@
-# The scores of a key with `hidden_fields` differ in their last bit (fixed by rule-RANKING.md)
+# The scores of a key with `hidden_fields` differ in their last bit (fixed by rule-ranking.md)
 
 **Found by** a model that repeated the history check, and wrote none of the code.
 
