@@ -10,10 +10,11 @@ A search took its synonyms and field weights from the local metadata, also if it
 |---|---|
 | A lease, as for API keys | Free for searches, but each `PUT` would poll all nodes, and wait 5.5 s while any one is down |
 | Ask the metadata leader first | One more round trip in series, and no keyword search with facets while that group has no majority |
-| Ask it beside the search, and else a majority of all nodes | Chosen |
+| Ask it beside the search, and else require a majority of all nodes | My first version. A tester split 7 nodes into 3 voters and 4 others, which confirmed the old rules. It also refused searches of collections without synonyms while their shards worked, which failed nine simulator tests |
+| Ask it beside the search, and else the live peers. A change waits for half the replicas of one shard | Chosen. A complete linearizable search reaches a majority of every shard, so one of its peers knows |
 
-A node has one such request in flight, which all searches that began before it share. The search is repeated if the settings changed meanwhile. Default searches ask nothing.
-The majority of all nodes reports applied entries. So it misses a change that only unreachable nodes have applied, until the group has a new leader.
+A node has one such round in flight, which all searches that began before it share. The search is repeated if the settings changed meanwhile. Default searches ask nothing.
+The argument fails if the informed replica restarts before it has stored its commit index, or if the shard moves before any other node learns of the change. Both need the metadata group to stay unreachable.
 
 ## Strings that differ after 1,023 bytes
 
@@ -23,7 +24,8 @@ now the shard returns an empty key, as it does a marker for too many facet value
 
 ## Purged text on a drained node
 
-The node renames `data` once it has closed its log, and deletes it. A later start holds no lock, so it deletes only the renamed directory: `data` may by then belong to another node id.
+The node deletes `data` once it has closed its log. A directory that it creates before its marker lets a later start finish that. My first version deleted at once; a tester showed that a node which
+was drained while down can have a shard's last copy. So it now runs until members report replicas that are as new.
 Quarantined directories stay, because they may be of another cluster.
 
 **Tests.** `outdated_metadata.rs`, `test_long_sort_values.py`, `test_drained_node.py`, `test_console.py`, `test_langchain.py`, `test_pools.py`. The log's repair without read-ahead is tested only with a mock file.

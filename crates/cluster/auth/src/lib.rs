@@ -7,8 +7,6 @@
 //! The two majorities must share a node that remembers the revocation. So a node votes only once it has been up to date
 //! since its start, and a revocation needs half of every list of members that may still be in use.
 
-mod text_settings;
-
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -43,8 +41,6 @@ pub struct KeyLease {
     end: AtomicU64,
     /// Whether the catalog has every revocation that an earlier process of this node has confirmed.
     is_voter: AtomicBool,
-    /// The same for [`Subject::TextSettings`].
-    is_text_voter: AtomicBool,
     /// The log index of a revocation that is known to hold on every node.
     held_index: AtomicU64,
     /// The state in which departures were last looked for, and when one was last found.
@@ -54,8 +50,8 @@ pub struct KeyLease {
 impl KeyLease {
     /// Returns an expired lease, and starts answering peers.
     pub fn start(member: Arc<MemberContext>) -> Arc<Self> {
-        let (end, is_voter, is_text_voter, held_index, departures) = Default::default();
-        let lease = Arc::new(Self { member, end, is_voter, is_text_voter, held_index, departures });
+        let (end, is_voter, held_index, departures) = Default::default();
+        let lease = Arc::new(Self { member, end, is_voter, held_index, departures });
         register_service(&lease);
         lease
     }
@@ -66,30 +62,11 @@ impl KeyLease {
     }
 }
 
-/// The changes of the metadata that a vote is about. Its value is the request.
-#[derive(Clone, Copy)]
-pub enum Subject {
-    /// Keys that have stopped working.
-    Revocations = 1,
-    /// Synonyms and field weights. It needs version 4.
-    TextSettings = 2,
-}
-
-impl Subject {
-    /// Returns the log index of the last change in `state`.
-    pub fn get_change_index(self, state: &ClusterState) -> LogIndex {
-        match self {
-            Self::Revocations => state.get_revocation_index(),
-            Self::TextSettings => state.synonyms.last_index.max(state.last_settings_index),
-        }
-    }
-}
-
-/// What a node knows of a [`Subject`] and of the members.
+/// What a node knows of revocations and members.
 #[derive(Default, Serialize, Deserialize)]
 struct LeaseVote {
     #[serde(with = "postcard::fixint::le")]
-    change_index: LogIndex,
+    revocation_index: LogIndex,
     /// The version of the metadata group's target, which every join and removal raises.
     membership_version: u64,
     is_voter: bool,
@@ -98,9 +75,7 @@ struct LeaseVote {
 fn register_service(lease: &Arc<KeyLease>) {
     let weak_lease = Arc::downgrade(lease);
     lease.member.multiraft.get_transport().register_service(REVOCATION_SERVICE, move |request| {
-        let is_about_text = *request.payload == [Subject::TextSettings as u8];
-        let subject = if is_about_text { Subject::TextSettings } else { Subject::Revocations };
-        let Some(vote) = weak_lease.upgrade().map(|lease| lease.create_vote(subject)) else { return };
+        let Some(vote) = weak_lease.upgrade().map(|lease| lease.create_vote()) else { return };
         request.responder.respond(&postcard::to_stdvec(&vote).expect("a vote has a known length"));
     });
 }
@@ -117,9 +92,6 @@ pub async fn keep_key_lease(lease: &KeyLease) -> Infallible {
         if is_needed && lease.renew_key_lease().await && start >= first_recovery {
             is_voter.store(true, Ordering::Release);
         }
-        if start >= first_recovery {
-            lease.become_text_voter().await;
-        }
         next_renewal.await;
     }
 }
@@ -131,8 +103,7 @@ pub async fn clear_member_lists(lease: &KeyLease) -> Infallible {
         let state = lease.member.catalog.get_state();
         let is_leader = lease.member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader());
         if is_leader && !state.earlier_member_lists.is_empty() {
-            let (mut votes, base_version) =
-                (lease.collect_votes(&state, Subject::Revocations).await, state.metadata_target.version);
+            let (mut votes, base_version) = (lease.collect_votes(&state).await, state.metadata_target.version);
             votes.retain(|_, vote| vote.membership_version >= base_version);
             if votes.len() == state.nodes.len() || has_every_majority(&state, &votes) {
                 let deadline = lease.member.runtime.now() + LEASE;
@@ -155,22 +126,19 @@ impl KeyLease {
         let start = self.member.runtime.now();
         let is_synced = self.member.sync_catalog(start + CALL_TIMEOUT).await;
         self.is_voter.fetch_or(is_synced, Ordering::Release);
-        self.is_text_voter.fetch_or(is_synced, Ordering::Release);
-        let is_current = is_synced || self.is_confirmed_by_majority(Subject::Revocations).await;
+        let is_current = is_synced || {
+            let state = self.member.catalog.get_state();
+            let votes = self.collect_votes(&state).await;
+            let own_index = self.member.catalog.get_state().get_revocation_index();
+            let is_valid =
+                |vote: &&LeaseVote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
+            votes.values().all(|vote| vote.revocation_index <= own_index)
+                && votes.values().filter(is_valid).count() > state.nodes.len() / 2
+        };
         if is_current {
             self.end.fetch_max((start + LEASE).as_nanos(), Ordering::Release);
         }
         is_current
-    }
-
-    /// Returns whether a majority of all nodes answers, and none knows a later change of `subject` than this node.
-    pub async fn is_confirmed_by_majority(&self, subject: Subject) -> bool {
-        let state = self.member.catalog.get_state();
-        let votes = self.collect_votes(&state, subject).await;
-        let own_index = subject.get_change_index(&self.member.catalog.get_state());
-        let is_valid = |vote: &&LeaseVote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
-        votes.values().all(|vote| vote.change_index <= own_index)
-            && votes.values().filter(is_valid).count() > state.nodes.len() / 2
     }
 
     /// Returns once no node accepts a key whose revocation this node has applied.
@@ -179,8 +147,8 @@ impl KeyLease {
         let (has_recent_departure, mut lease_end) = (self.observe_departures(), None);
         while self.held_index.load(Ordering::Acquire) < own_index {
             let state = self.member.catalog.get_state();
-            let mut votes = self.collect_votes(&state, Subject::Revocations).await;
-            votes.retain(|_, vote| vote.change_index >= own_index);
+            let mut votes = self.collect_votes(&state).await;
+            votes.retain(|_, vote| vote.revocation_index >= own_index);
             let now = self.member.runtime.now();
             if has_every_majority(&state, &votes) {
                 lease_end.get_or_insert(now + LEASE + LEASE_MARGIN);
@@ -218,36 +186,28 @@ impl KeyLease {
         last_departure.is_some_and(|time| now < time + LEASE + LEASE_MARGIN)
     }
 
-    fn create_vote(&self, subject: Subject) -> LeaseVote {
+    fn create_vote(&self) -> LeaseVote {
         // This is read first, so that the state is at least as new.
-        let is_voter = match subject {
-            Subject::Revocations => self.is_voter.load(Ordering::Acquire),
-            Subject::TextSettings => self.is_text_voter.load(Ordering::Acquire),
-        };
+        let is_voter = self.is_voter.load(Ordering::Acquire);
         let state = self.member.catalog.get_state();
         LeaseVote {
-            change_index: subject.get_change_index(&state),
+            revocation_index: state.get_revocation_index(),
             membership_version: state.metadata_target.version,
             is_voter,
         }
     }
 
     /// Returns the vote of each member in `state` that answers.
-    async fn collect_votes(&self, state: &ClusterState, subject: Subject) -> BTreeMap<NodeId, LeaseVote> {
+    async fn collect_votes(&self, state: &ClusterState) -> BTreeMap<NodeId, LeaseVote> {
         let deadline = self.member.runtime.now() + CALL_TIMEOUT;
-        let calls = state
-            .nodes
-            .keys()
-            .map(|&node| async move { Some((node, self.fetch_vote(node, subject, deadline).await?)) });
+        let calls = state.nodes.keys().map(|&node| async move {
+            if node == self.member.config.id {
+                return Some((node, self.create_vote()));
+            }
+            let call =
+                self.member.multiraft.get_transport().call(node, Lane::Request, REVOCATION_SERVICE, &[1], deadline);
+            Some((node, postcard::from_bytes(&call.await.ok()?).ok()?))
+        });
         join_all(calls).await.into_iter().flatten().collect()
-    }
-
-    async fn fetch_vote(&self, node: NodeId, subject: Subject, deadline: Instant) -> Option<LeaseVote> {
-        if node == self.member.config.id {
-            return Some(self.create_vote(subject));
-        }
-        let (transport, request) = (self.member.multiraft.get_transport(), [subject as u8]);
-        let reply = transport.call(node, Lane::Request, REVOCATION_SERVICE, &request, deadline).await;
-        postcard::from_bytes(&reply.ok()?).ok()
     }
 }

@@ -52,10 +52,6 @@ pub(crate) fn continue_stored_plan(
         stored.steps.insert((step.group, find_current_epoch(step.group, state, inventories)), step.description.clone());
         stored.leaving_nodes.extend(is_leaving(state, node).then_some(node));
     }
-    if plan.iter_steps().next().is_some() {
-        let lost_nodes = state.nodes.iter().filter(|(node, _)| !inventories.contains_key(node));
-        stored.lost_disks.extend(lost_nodes.map(|(&node, record)| (node, record.disk)));
-    }
     // Until the metadata is recovered, a repetition may keep another node's.
     if !stored.is_finished && plan.metadata_step.is_none() {
         stored.deleted_collections.extend(plan.report.deleted_collections.drain(..));

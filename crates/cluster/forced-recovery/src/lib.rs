@@ -20,7 +20,7 @@ use futures::future::join_all;
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::compute_index_offset;
 use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, RecoveryRequest, Result};
-use raftsearch_multiraft::{DiskId, EpochStart, GroupId, ReplicaHandle};
+use raftsearch_multiraft::{EpochStart, GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{
     Call, Inventory, Participant, Progress, RecoveryRecord, ReplicaInventory, Reply, StoredPlan,
 };
@@ -60,11 +60,6 @@ impl RecoveryService {
     pub fn is_node_needed(&self) -> bool {
         let plan = self.record_store.get_plan();
         !plan.is_finished && plan.leaving_nodes.contains(&self.member.config.id)
-    }
-
-    /// Returns the members, with their disks, that the operator has declared lost in the latest recovery.
-    pub fn list_lost_disks(&self) -> BTreeSet<(NodeId, DiskId)> {
-        self.record_store.get_plan().lost_disks
     }
 }
 

@@ -13,6 +13,7 @@ mod health;
 mod member;
 mod peers;
 mod removal_marker;
+mod text_settings;
 mod upgrade;
 
 use std::sync::Arc;

@@ -21,8 +21,8 @@ pub(crate) struct Member {
     pub service: Arc<Service>,
     pub key_lease: Arc<KeyLease>,
     pub recovery: Arc<RecoveryService>,
-    /// When the last confirmation of the synonyms and field weights began, and whether it succeeded.
-    pub text_settings_confirmation: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    /// When the last round of [`crate::text_settings::fetch_required_index`] began, and its result.
+    pub text_settings_round: tokio::sync::Mutex<Option<(Instant, raftsearch_model::LogIndex)>>,
 }
 
 impl std::ops::Deref for Member {
@@ -79,10 +79,11 @@ impl Member {
             context,
             service,
             recovery,
-            text_settings_confirmation: None.into(),
+            text_settings_round: None.into(),
         });
         peers::register_services(&member);
         crate::health::register_service(&member);
+        crate::text_settings::register_service(&member);
         crate::upgrade::register_service(&member);
         member
     }

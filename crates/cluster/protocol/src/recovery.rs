@@ -93,8 +93,6 @@ pub struct StoredPlan {
     pub deleted_collections: BTreeSet<String>,
     /// The draining or removed nodes that have a step, and so must not exit before the plan is finished.
     pub leaving_nodes: BTreeSet<NodeId>,
-    /// The members that the operator has declared lost, with their disks.
-    pub lost_disks: BTreeSet<(NodeId, DiskId)>,
 }
 
 impl StoredPlan {
@@ -106,7 +104,6 @@ impl StoredPlan {
             self.is_finished |= other.is_finished;
             self.deleted_collections.extend(other.deleted_collections.iter().cloned());
             self.leaving_nodes.extend(&other.leaving_nodes);
-            self.lost_disks.extend(&other.lost_disks);
             for (key, step) in &other.steps {
                 if self.steps.get(key).is_none_or(|own| own.epoch <= step.epoch) {
                     self.steps.insert(*key, step.clone());

@@ -12,6 +12,8 @@ pub const RECOVERY_SERVICE: ServiceId = 24;
 pub const HEALTH_SERVICE: ServiceId = 25;
 /// Returns a node's vote for the leases of API keys. Release 0.3.0 returns all of it only if the request is not empty.
 pub const REVOCATION_SERVICE: ServiceId = 26;
+/// Returns the index of the last change of synonyms or field weights that a node has applied. It needs version 4.
+pub const TEXT_SETTINGS_SERVICE: ServiceId = 27;
 /// Reports a node's versions and prepares its disk for a higher one.
 pub const UPGRADE_SERVICE: ServiceId = 19;
 /// Receives the hashes by which replicas detect divergence.

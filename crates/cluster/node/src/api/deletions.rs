@@ -71,9 +71,8 @@ impl Node {
                 deletion.deleted_count = context.finish_request(deletion.deleted_count, None, plan).await?;
             }
             if removes_synonyms {
-                context
-                    .wait_until_text_settings_hold(context.member.catalog.get_state().get_synonyms_index(tenant))
-                    .await?;
+                let index = context.member.catalog.get_state().get_synonyms_index(tenant);
+                context.wait_until_text_settings_hold(collection, index).await?;
             }
             Ok(deletion)
         };

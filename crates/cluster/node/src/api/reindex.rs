@@ -103,7 +103,7 @@ impl Node {
         if update.field_weights.is_some() {
             let index = context.member.catalog.get_state().index;
             context.persist_catalog(index).await?;
-            context.wait_until_text_settings_hold(index).await?;
+            context.wait_until_text_settings_hold(name, index).await?;
         }
         Ok(description)
     }

@@ -55,7 +55,7 @@ impl Node {
         context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await?;
         let index = member.catalog.get_state().get_synonyms_index(tenant);
         context.persist_catalog(index).await?;
-        context.wait_until_text_settings_hold(index).await
+        context.wait_until_text_settings_hold(collection, index).await
     }
 }
 

@@ -1,80 +1,73 @@
 //! Keeps a request with a text from using outdated synonyms or field weights.
 
-use raftsearch_auth::Subject;
-use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest};
+use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest, SearchResponse};
 
 use super::Context;
+use crate::text_settings::{fetch_required_index, get_change_index, wait_until_change_holds};
 
 impl Context<'_> {
-    /// Runs `search`. If `request` is linearizable and has a text, the result follows every synonym and field weight from
-    /// before the call. They rarely change, so they are confirmed beside the search.
-    pub(super) async fn search_with_current_settings<T, F: Future<Output = Result<T>>>(
+    /// Runs `search`. If `request` is linearizable and has a text, a complete result follows every synonym and field weight
+    /// from before the call. They rarely change, so they are confirmed beside the search.
+    pub(super) async fn search_with_current_settings<F: Future<Output = Result<SearchResponse>>>(
         &self,
         request: &SearchRequest,
         search: impl Fn() -> F,
-    ) -> Result<T> {
+    ) -> Result<SearchResponse> {
         if request.text.is_none() || request.consistency != Consistency::Linearizable {
             return search().await;
         }
         Box::pin(async {
-            let get_index = || Subject::TextSettings.get_change_index(&self.member.catalog.snapshot.load().state);
+            let get_index = || get_change_index(&self.member.catalog.snapshot.load().state);
             let used_index = get_index();
-            let (result, confirmation) = futures::join!(search(), self.confirm_text_settings());
+            let (mut first_search, mut confirmation) = (Box::pin(search()), Box::pin(self.confirm_text_settings()));
+            let is_partial = |response: &SearchResponse| !response.unreachable_shards.is_empty();
+            let (response, confirmation) = tokio::select! {
+                biased;
+                response = &mut first_search => match response? {
+                    response if is_partial(&response) => return Ok(response),
+                    response => (response, confirmation.await),
+                },
+                confirmation = &mut confirmation => (first_search.await?, confirmation),
+            };
             match confirmation {
+                _ if is_partial(&response) => Ok(response),
                 Ok(()) if get_index() != used_index => search().await,
-                _ => result.and_then(|response| confirmation.map(|()| response)),
+                confirmation => confirmation.map(|()| response),
             }
         })
         .await
     }
 
-    /// Fails unless the metadata group, or else a majority of all nodes, confirms the catalog's synonyms and field weights.
-    /// Concurrent calls share one confirmation.
+    /// Waits until the catalog has every change of synonyms or field weights that has returned.
     pub(super) async fn confirm_text_settings(&self) -> Result<()> {
-        let (member, call_time) = (self.member, self.member.runtime.now());
-        if member.catalog.get_cluster_version() < FormatVersion::V4 {
+        if self.member.catalog.get_cluster_version() < FormatVersion::V4 {
             return Ok(());
         }
-        let confirm = async {
-            let mut last_attempt = member.text_settings_confirmation.lock().await;
-            if let Some((_, is_confirmed)) = last_attempt.filter(|&(start_time, _)| start_time > call_time) {
-                return is_confirmed;
-            }
-            let start_time = member.runtime.now();
-            let is_confirmed = member.sync_catalog(start_time + super::OPTIONAL_SYNC_TIMEOUT).await
-                || member.key_lease.is_confirmed_by_majority(Subject::TextSettings).await;
-            *last_attempt = Some((start_time, is_confirmed));
-            is_confirmed
-        };
-        match member.runtime.timeout_at(self.deadline, confirm).await {
-            Ok(true) => Ok(()),
-            _ => Err(super::create_unavailable_error(
-                self.access,
-                "the node cannot confirm that it has the current synonyms and field weights for `text`",
-            )),
-        }
+        self.wait_for_catalog(fetch_required_index(self.member)).await
     }
 
-    /// Returns once [`Context::confirm_text_settings`] fails on every node that lacks a change of the catalog up to `index`.
-    pub(super) async fn wait_until_text_settings_hold(&self, index: LogIndex) -> Result<()> {
-        let Self { member, deadline, .. } = *self;
-        let change_index = index.min(Subject::TextSettings.get_change_index(&member.catalog.get_state()));
-        if change_index == 0 || member.catalog.get_cluster_version() < FormatVersion::V4 {
-            return Ok(());
+    /// Returns once [`Context::confirm_text_settings`] finds the changes up to `index` for the collection `name` on any node.
+    pub(super) async fn wait_until_text_settings_hold(&self, name: &str, index: LogIndex) -> Result<()> {
+        let (catalog, state) = (&self.member.catalog, self.member.catalog.get_state());
+        match catalog.find_by_name_or_alias(name).and_then(|entry| state.find_generation(entry.routes.id)) {
+            Some(collection) => Box::pin(wait_until_change_holds(self.member, collection, index, self.deadline)).await,
+            None => Ok(()),
         }
-        let lost_disks = member.recovery.list_lost_disks();
-        Box::pin(member.key_lease.wait_until_text_settings_hold(change_index, &lost_disks, deadline)).await
     }
 
     /// If `request` has a text, waits until the catalog has the synonyms and field weights from before this node's start.
     /// That needs only the local log.
     pub(super) async fn wait_for_text_settings(&self, request: &SearchRequest) -> Result<()> {
-        let Self { member, deadline, .. } = *self;
-        if request.text.is_none() || member.catalog.snapshot.load().state.index >= member.replay_index {
+        if request.text.is_none() || self.member.catalog.snapshot.load().state.index >= self.member.replay_index {
             return Ok(());
         }
-        let result = member.runtime.timeout_at(deadline, member.catalog.wait_until_applied(member.replay_index)).await;
-        let cause = "the node is still replaying its metadata, which has the synonyms and field weights for `text`";
-        result.map_err(|_| Error::new(ErrorCode::Overloaded, cause))
+        self.wait_for_catalog(async { self.member.replay_index }).await
+    }
+
+    async fn wait_for_catalog(&self, required_index: impl Future<Output = LogIndex>) -> Result<()> {
+        let wait = async { self.member.catalog.wait_until_applied(required_index.await).await };
+        let cause =
+            "the node is still catching up on the metadata, which has the synonyms and field weights for `text`";
+        self.member.runtime.timeout_at(self.deadline, wait).await.map_err(|_| Error::new(ErrorCode::Overloaded, cause))
     }
 }

@@ -33,13 +33,13 @@ fn start_proxy(listener: TcpListener, target: SocketAddr) -> mpsc::Receiver<()> 
 
 #[test]
 fn peers_dial_the_advertised_address() {
-    let cluster = TestCluster::start(1);
+    let cluster = TestCluster::start(2);
     let directory = tempfile::tempdir().unwrap();
     let port = find_free_ports(5000, 2);
     let [http_address, peer_address] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut command = Command::new(BINARY);
-    command.args(["node", "--id=2", &format!("--http-addr={http_address}"), &format!("--peer-addr={peer_address}")]);
+    command.args(["node", "--id=3", &format!("--http-addr={http_address}"), &format!("--peer-addr={peer_address}")]);
     command.arg(format!("--advertise-addr=localhost:{}", listener.local_addr().unwrap().port()));
     command.arg(format!("--join={}", cluster.get_peer_address(1))).arg("--data-dir").arg(directory.path());
     let proxied_connections = start_proxy(listener, peer_address);
@@ -49,8 +49,8 @@ fn peers_dial_the_advertised_address() {
     wait_for_success(|| Resource { url: format!("http://{http_address}") }.get("/ready"));
     let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 2}))[0];
     collection.load(generate_tickets(10));
-    collection.wait_until_converged(2);
-    proxied_connections.try_recv().expect("node 1 has dialed the proxy");
+    collection.wait_until_converged(3);
+    proxied_connections.try_recv().expect("a founder has dialed the proxy");
     child.terminate();
 }
 
