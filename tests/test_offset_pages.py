@@ -26,5 +26,9 @@ def test_offset_pages_of_a_vector_search_repeat_no_hit():
             assert len({hit["id"] for hits in pages for hit in hits}) == 90
             for hits in pages:
                 assert [hit["score"] for hit in hits] == sorted((hit["vector_score"] for hit in hits), reverse=True)
-        request = {"vector": vectors[0], "offset": 80, "track_total_hits": True, "timeout_ms": 20_000}
-        assert cluster.send_checked(1, "POST", f"{collection}/search", request)["total_hits"] == 90
+        request = {"vector": vectors[0], "rank_window": 60, "track_total_hits": True, "timeout_ms": 20_000}
+        for offset in (0, 80):
+            assert (
+                cluster.send_checked(1, "POST", f"{collection}/search", {**request, "offset": offset})["total_hits"]
+                == 60
+            )

@@ -109,6 +109,11 @@ impl Node {
         self.0.member.get().map(|member| member.multiraft.clone())
     }
 
+    /// Returns the cluster version by whose rules this node coordinates requests, once it has joined its cluster.
+    pub fn get_cluster_version(&self) -> Option<raftsearch_model::FormatVersion> {
+        self.0.member.get().map(|member| member.catalog.get_cluster_version())
+    }
+
     /// Returns what the peers report about suspensions of this node, once it has joined its cluster.
     pub fn get_peer_silences(&self) -> Option<&raftsearch_transport::PeerSilences> {
         self.0.multiraft.get().map(|multiraft| multiraft.get_transport().get_silences())

@@ -199,6 +199,14 @@ impl<'a> Client<'a> {
     pub async fn search(&self, member: &SimulatedNode, request: SearchRequest) -> Option<Result<SearchResponse>> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
         let (timeout, sent) = (request.timeout, request.clone());
+        // A node scores by the earlier version until it learns of the raise, which a fault can delay.
+        if member.get_node().and_then(|node| node.get_cluster_version())
+            != Some(raftsearch_model::FormatVersion::LATEST)
+            && self.cluster.held_version.is_some()
+        {
+            let start_time = self.cluster.simulation.get_elapsed();
+            self.cluster.upgrade_end.update(|end| end.max(start_time + Duration::from_micros(1)));
+        }
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
         self.send(member, timeout, call, |result| vec![Call::Search { request, result }]).await
     }

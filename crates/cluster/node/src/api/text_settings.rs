@@ -66,8 +66,7 @@ impl Context<'_> {
 
     async fn wait_for_catalog(&self, required_index: impl Future<Output = LogIndex>) -> Result<()> {
         let wait = async { self.member.catalog.wait_until_applied(required_index.await).await };
-        let cause =
-            "the node is still catching up on the metadata, which has the synonyms and field weights for `text`";
+        let cause = "the node is still replaying its metadata, which has the synonyms and field weights for `text`";
         self.member.runtime.timeout_at(self.deadline, wait).await.map_err(|_| Error::new(ErrorCode::Overloaded, cause))
     }
 }
