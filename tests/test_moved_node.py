@@ -2,12 +2,13 @@
 
 import signal
 import subprocess
+import time
 
 import pytest
 
 from support.cluster import Cluster
 from support.disks import Ext4Volume, copy_directory
-from support.system import poll_until, wait_until
+from support.system import BINARY, poll_until, wait_until
 
 SEED_NODE, MOVED_NODE = 4, 5
 WITHOUT_SYSFS = {"prefix": ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs /sys && exec "$@"', "sh"]}
@@ -60,6 +61,46 @@ def test_adopted_founders_that_move_together_reach_a_member_that_has_not_moved()
             cluster.wait_until_ready(founders)
             assert poll_until(lambda: cluster.get_health(4).get("status") == "green", 30)
             cluster.create_collection(f"tickets{index}", node=4)
+
+
+def test_adopted_founders_return_to_their_first_addresses():
+    with Cluster() as cluster:
+        cluster.stop_all_nodes()
+        cluster.move_founders(cluster.nodes, adopt=True)
+        cluster.wait_until_green()
+        cluster.stop_all_nodes()
+        del cluster.get_peer_port
+        cluster.membership_arguments.clear()
+        for node in cluster.nodes:
+            cluster.adopt_directory(node)
+            cluster.start_node(node)
+        assert poll_until(lambda: cluster.get_health().get("status") == "green", 30)
+
+
+def test_emptied_peer_does_not_confirm_a_clone(tmp_path):
+    with Cluster(2) as cluster:
+        collection = cluster.create_collection(replicas=2)
+        cluster.stop_node(2, signal.SIGTERM)
+        copy_directory(cluster.get_data_directory(2), tmp_path / "clone")
+        cluster.start_node(2)
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.wait_until_green()
+        address = cluster.get_peer_address(3)
+        command = [BINARY, "node", "--id", "2", "--cores", "2", "--data-dir", tmp_path / "clone"]
+        command += ["--http-addr", f"127.0.0.1:{cluster.get_port(3)}", "--peer-addr", address]
+        with subprocess.Popen([*command, "--initial-cluster", f"1={cluster.get_peer_address(1)},2={address}"]) as clone:
+            try:
+                cluster.stop_node(1)
+                cluster.erase_directory(1)
+                cluster.signal_node(2, signal.SIGSTOP)
+                cluster.start_node(1)
+                time.sleep(4)
+                cluster.signal_node(2, signal.SIGCONT)
+                poll_until(lambda: cluster.get_health().get("status") == "green", 20)
+                assert not list(cluster.get_data_directory(2).glob("quarantine-*"))
+                assert list(cluster.scroll_documents(collection)) == ["1"]
+            finally:
+                clone.kill()
 
 
 def test_clones_under_the_device_number_of_their_originals_do_not_replace_them(tmp_path):

@@ -17,8 +17,18 @@ def roll_back_in_place(copy, directory):
     shutil.copytree(copy, directory, dirs_exist_ok=True)
 
 
-@pytest.mark.parametrize("use_tls", [False, True])
-def test_election_waits_for_the_voter_whose_large_packets_are_lost(tmp_path, use_tls):
+@pytest.mark.parametrize(
+    ("use_tls", "link_faults"),
+    [
+        pytest.param(False, list_cut_links([1], [2, 3], "mtu"), id="large_packets"),
+        pytest.param(True, list_cut_links([1], [2, 3], "mtu"), id="large_packets_with_tls"),
+        pytest.param(True, list_cut_links([1], [2, 3], "small_mtu"), id="tls_handshakes"),
+        pytest.param(False, [(2, 1, "dial"), (3, 1, "dial")], id="incoming_connections"),
+        pytest.param(False, list_cut_links([1], [2]) + list_cut_links([1], [3], "mtu"), id="cut_from_node_2"),
+        pytest.param(False, list_cut_links([1], [3]) + list_cut_links([1], [2], "mtu"), id="cut_from_node_3"),
+    ],
+)
+def test_election_waits_for_the_running_voter_behind_faulty_links(tmp_path, use_tls, link_faults):
     with PartitionableCluster(use_tls=use_tls) as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "first"}])
@@ -29,7 +39,7 @@ def test_election_waits_for_the_voter_whose_large_packets_are_lost(tmp_path, use
         cluster.write_bulk(collection, [{"id": str(index)} for index in range(20)])
         cluster.stop_all_nodes()
         roll_back_in_place(tmp_path / "copy", cluster.get_data_directory(2))
-        cluster.set_link_faults(list_cut_links([1], [2, 3], "mtu"))
+        cluster.set_link_faults(link_faults)
         for node in cluster.nodes:
             cluster.start_node(node)
         time.sleep(LARGE_PACKET_LOSS_SECONDS)

@@ -42,3 +42,18 @@ of a running process.
 - Growing a single node takes one restart, and moving some of the nodes takes one command for each.
 - A restart takes one more handshake. A pod with a new IP address rejoins only when its peers' name lookups have it, and a node that no peer can dial stays out.
 - A restore drill needs every member, as a clone or as an empty directory.
+
+## Independent check
+
+A model that wrote none of the code ran 28 cases of adoptions, address swaps, restore drills, clones, pods with new IP addresses, growth, drains and upgrades from 0.3.0.
+In 26 of them, three clients wrote and read meanwhile, and the record was checked for lost, stale and wrongly refused writes.
+
+| Finding | State |
+|---|---|
+| Of two nodes, one restarted on an empty disk while the other was paused. It confirmed a waiting clone of that node, whose original then quarantined the only current data | Fixed: a moved directory itself refuses a peer that has not moved |
+| Founders that were adopted at new addresses, and then at their first ones, never found each other, because they ignored former addresses in their settings | Fixed: a failed handshake is repeated at the configured address. Sending the members' addresses to each moved node was a wrong guess, and was removed |
+| An empty directory takes the id of a stopped node at any address. The original of an adopted directory becomes such a directory if it starts again. Nothing was lost | Open, in `tests/known_issues/test_displaced_node.py`. A refusal needs a way to adopt an empty directory |
+
+Of 17 earlier reproduction scripts, 14 pass. Three grow a single node without restarting it, which the rule refuses. Their cases are in
+`test_copy_from_before_growth_does_not_serve_while_peers_are_down`, `test_emptied_sole_founder_founds_no_cluster_while_members_are_paused` and
+`sole_initial_member_with_damaged_identity_files_is_rebuilt_from_a_joined_node`.

@@ -41,3 +41,19 @@ reported, and ends within 3 s of that node's kill, pause or power loss.
   entries whose restarted followers have no space for them, if it stopped before it had logged their refusal.
 - Such an election waits 1.5 s for a node that has just been paused or cut off.
 - The ping, `ReplicaAbsent`, the logged refusal and the awaited nodes of other nodes' health replies need cluster version 4. Until then the last handshake decides.
+
+## Independent check
+
+A model that wrote none of the code rolled node 2 back in place and restarted all nodes, in 19 combinations of link faults, TLS, a held version 3 and a copy from before
+the collection existed. In four, all 20 acknowledged documents were lost, although node 1 ran and had them. `tests/test_rollback.py` has these cases.
+
+| Fault of node 1 | Cause | Fix |
+|---|---|---|
+| One link is cut, and the other drops large packets (two cases) | Only the candidate's own ping counted | A `PreVoteGrant` lists the voters that answer its sender. It needs version 4 |
+| It can dial, but cannot be dialed. Release 0.3.0 lost nothing here | Its handshake requests no longer counted without a call back | Such a request shows for 5 s that the disk's process runs |
+| With TLS, packets above 576 bytes are lost | The ping began with a TLS handshake | After 200 ms, it also sends a record of 6 bytes, which the listener answers with an alert |
+
+A block-level clone with the settings of a stopped node looks like the second case, so such an election now waits until the clone is stopped.
+
+From reading, and not reproduced: a replica at term 0 waits for nobody. That could matter if a disk returns to a state from before its shard was created. In all three
+attempts, a watermark exposed the rollback first.

@@ -10,6 +10,7 @@ ACTIONS = {
     "dial": "drop",  # Only on the connections that the source opened.
     "reject": "reject with tcp reset",
     "mtu": "meta length > 1400 drop",
+    "small_mtu": "meta length > 576 drop",  # It also drops TLS handshakes.
 }
 MAX_NODE_COUNT = 49
 TABLE = """table inet faults {

@@ -58,4 +58,10 @@ pub trait Network: Send + Sync {
 
     /// Connects to `address`.
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Connection>>>;
+
+    /// Succeeds if the process at `address` answers a few bytes. Only a network whose [`Self::connect`] needs large
+    /// packets supports it.
+    fn ping_listener(&self, _address: &str) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
 }

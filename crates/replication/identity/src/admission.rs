@@ -33,7 +33,8 @@ impl State {
         }
     }
 
-    /// Fails if `message` is from a directory that has left its recorded address without an adoption, and without this one.
+    /// Fails if only one of the two directories has left its recorded address without an adoption. Both sides check that,
+    /// because a node on an empty directory has no recorded addresses.
     pub fn check_sender_address(&self, message: &HandshakeMessage) -> Result<(), String> {
         match self.identity.addresses.get(&message.sender) {
             Some(recorded)
@@ -46,6 +47,12 @@ impl State {
                     "the recorded address of node {} is {recorded}; if it has moved, stop it and run `raftsearch adopt \
                      --data-dir DIR --address {}`",
                     message.sender, message.address
+                ))
+            }
+            Some(recorded) if *recorded == message.address && self.directory_state == DirectoryState::Moved => {
+                Err(format!(
+                    "the data directory of node {} has moved without node {}, and waits for `raftsearch adopt`",
+                    self.config.node_id, message.sender
                 ))
             }
             _ => Ok(()),

@@ -120,6 +120,10 @@ impl Boot {
                 }
                 drop(state);
                 self.changed.notify(usize::MAX);
+                // A founder that has moved may have returned to the address in the settings.
+                if let Some(configured) = self.config.initial_cluster.get(&node).filter(|&other| *other != address) {
+                    self.start_callback(node, configured.clone());
+                }
             } else if is_complete {
                 // Only the lanes are missing, and their handshakes need the CPU time.
                 self.runtime.sleep(self.transport.get_retry_delay()).await;
@@ -241,7 +245,15 @@ impl Boot {
         let result = self.state.lock().receive_message(message, dialed_address);
         self.publish_changes();
         match result? {
-            NextStep::CallBack(address) => self.start_callback(message.sender, address),
+            NextStep::CallBack(address) => {
+                let request = Some((message.history.current.disk_id, self.runtime.now()));
+                if let Some(peer) = self.state.lock().peers.get_mut(&message.sender)
+                    && !message.is_from_waiting_copy()
+                {
+                    peer.unverified_request = request;
+                }
+                self.start_callback(message.sender, address);
+            }
             NextStep::Verify(peer_boot) if self.flush_before_handshake().await => {
                 self.verify_peer(message.sender, peer_boot)
             }

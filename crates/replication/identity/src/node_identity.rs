@@ -57,7 +57,8 @@ impl NodeIdentity {
     /// This starts a ping, so repeated calls notice when the peer stops answering.
     pub fn may_peer_be_running(&self, peer: NodeId, disk_id: DiskId) -> bool {
         let mut state = self.boot.state.lock();
-        let may_be_running = state.peers.get(&peer).is_some_and(|peer| peer.may_be_running(disk_id));
+        let may_be_running =
+            state.peers.get(&peer).is_some_and(|peer| peer.may_be_running(disk_id, self.boot.runtime.now()));
         if may_be_running {
             self.boot.start_ping(&mut state, peer);
         }

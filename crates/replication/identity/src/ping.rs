@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_model::FormatVersion;
+use raftsearch_runtime::Instant;
 use raftsearch_transport::NodeId;
 
 use crate::DiskId;
@@ -19,10 +20,21 @@ use crate::state::{PeerState, State};
 const PING_REQUEST: &[u8] = &[0];
 /// It covers one lost connection attempt, which TCP repeats after 1 s.
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A ping that takes longer may be waiting for the large packets of a TLS handshake.
+const LISTENER_PING_DELAY: Duration = Duration::from_millis(200);
+/// A process that this node cannot dial counts as running for this long after each of its handshake requests. It exceeds
+/// the longest timeout of a handshake, after which the process sends the next one.
+const UNVERIFIED_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl PeerState {
     /// Returns true unless the peer is silent, or its last handshake has shown that it does not run on `disk_id`.
-    pub fn may_be_running(&self, disk_id: DiskId) -> bool {
+    pub fn may_be_running(&self, disk_id: DiskId, now: Instant) -> bool {
+        if self
+            .unverified_request
+            .is_some_and(|(disk, time)| disk == disk_id && now < time + UNVERIFIED_REQUEST_TIMEOUT)
+        {
+            return true;
+        }
         !self.is_silent
             && !self.is_refusing()
             && self.last_error != Some(io::ErrorKind::InvalidData)
@@ -65,12 +77,21 @@ impl Boot {
         }
         let (boot, start_time) = (Arc::clone(self), *peer.ping_start_time.insert(self.runtime.now()));
         self.runtime.spawn(async move {
-            let result = boot.transport.call_node(node, &address, Bytes::from_static(PING_REQUEST), PING_TIMEOUT).await;
+            let is_silent = tokio::select! {
+                biased;
+                result = boot.transport.call_node(node, &address, Bytes::from_static(PING_REQUEST), PING_TIMEOUT) => {
+                    result.is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied)
+                }
+                Ok(()) = async {
+                    boot.runtime.sleep(LISTENER_PING_DELAY).await;
+                    boot.runtime.network.ping_listener(&address).await
+                } => false,
+            };
             // A handshake that has succeeded meanwhile supersedes the result.
             if let Some(peer) = boot.state.lock().peers.get_mut(&node)
                 && peer.ping_start_time.take_if(|time| *time == start_time).is_some()
             {
-                peer.is_silent = result.is_err_and(|error| error.kind() != io::ErrorKind::PermissionDenied);
+                peer.is_silent = is_silent;
                 if peer.is_silent && boot.transport.is_connected(node) {
                     peer.wake.notify_one();
                 }

@@ -39,6 +39,8 @@ pub(crate) struct PeerState {
     pub is_silent: bool,
     /// When the ping that is in flight was started.
     pub ping_start_time: Option<Instant>,
+    /// The disk and the time of the last handshake request whose sender has not answered at its address since.
+    pub unverified_request: Option<(DiskId, Instant)>,
     /// The newest format version of the release that last greeted.
     pub newest_version: Option<u8>,
     pub needs_description: bool,
@@ -314,7 +316,7 @@ impl State {
         let peer = self.track_peer(sender, &message.address);
         (peer.checking_disk, peer.last_error, peer.has_chosen_copy) = (Some(sender_boot.disk_id), None, false);
         (peer.checking_boot, peer.is_silent, peer.ping_start_time) = (Some(sender_boot.boot_id), false, None);
-        peer.newest_version = Some(message.get_versions().newest);
+        (peer.newest_version, peer.unverified_request) = (Some(message.get_versions().newest), None);
         if message.verified_boot == Some(own_boot.boot_id) {
             peer.verified_by = Some(sender_boot.boot_id);
         }
@@ -322,7 +324,10 @@ impl State {
         if message.is_from_waiting_copy() {
             return Ok(NextStep::None);
         }
-        self.set_peer_address(sender, &message.address);
+        // A moved directory needs the former addresses until it is confirmed, also after a restart.
+        if self.directory_state != DirectoryState::Moved {
+            self.set_peer_address(sender, &message.address);
+        }
         if self.identity.record_boot(sender, sender_boot) {
             self.revision += 1;
         }

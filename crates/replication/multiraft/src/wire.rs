@@ -156,6 +156,12 @@ pub(crate) enum Body {
     Halt,
     /// Answers a pre-vote request for a replica that the node does not have. It needs version 4.
     ReplicaAbsent,
+    /// From version 4 on, it replaces the [`Self::VoteResponse`] that grants a pre-vote.
+    PreVoteGrant {
+        commit: Position,
+        /// The other voters that may still answer the sender, although they may not answer the candidate.
+        running_voters: Vec<ReplicaId>,
+    },
 }
 
 /// One message between two replicas.
@@ -194,6 +200,7 @@ impl Envelope {
             Body::AppendRejected { index, hint, .. } => *index < MAX_COUNTER && hint.index < MAX_COUNTER,
             Body::VoteRequest { last, commit, .. } => last.is_valid() && commit.is_valid(),
             Body::VoteResponse { commit, .. }
+            | Body::PreVoteGrant { commit, .. }
             | Body::Heartbeat { commit, .. }
             | Body::CommitNotice { commit }
             | Body::HeartbeatResponse { commit, .. } => commit.is_valid(),
@@ -271,6 +278,10 @@ impl Envelope {
             Body::VoteResponse { is_pre_vote, is_granted, commit } => {
                 (message.commit, message.commit_term, message.reject) = (commit.index, commit.term, !is_granted);
                 if is_pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+            }
+            Body::PreVoteGrant { commit, .. } => {
+                (message.commit, message.commit_term) = (commit.index, commit.term);
+                MessageType::MsgRequestPreVoteResponse
             }
             Body::TimeoutNow => MessageType::MsgTimeoutNow,
             // The commit index stays 0: `raft-rs` panics on a heartbeat that commits past the end of the log.

@@ -11,8 +11,8 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::io::{ReadHalf, WriteHalf};
+use rustls::{ClientConfig, ContentType, RootCertStore, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -23,6 +23,8 @@ use crate::{BoxFuture, Connection, Listener, Network};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further connections wait in the listener's backlog.
 const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
+/// A record with one byte of application data. Before a handshake, a listener answers it with an alert.
+const PING_RECORD: [u8; 6] = [23, 3, 3, 0, 1, 0];
 
 /// Returns the cryptography of every TLS connection of the product.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds quickly with a C compiler alone")]
@@ -89,6 +91,18 @@ impl Network for TlsNetwork {
             socket.set_nodelay(true)?;
             let stream = TlsStream::from(connector.connect(get_peer_name(), socket).await?);
             Ok(Box::new(FramedConnection::new(stream)) as Box<dyn Connection>)
+        })
+    }
+
+    fn ping_listener(&self, address: &str) -> BoxFuture<'static, io::Result<()>> {
+        let address = address.to_owned();
+        Box::pin(async move {
+            let mut socket = connect_socket(&address).await?;
+            socket.write_all(&PING_RECORD).await?;
+            match ContentType::from(socket.read_u8().await?) {
+                ContentType::Alert => Ok(()),
+                _ => Err(io::ErrorKind::InvalidData.into()),
+            }
         })
     }
 }

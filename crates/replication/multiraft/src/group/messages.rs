@@ -87,8 +87,8 @@ impl Group {
                 self.step(envelope);
                 self.campaign_if_log_is_newer(context, last);
             }
-            Body::VoteResponse { is_pre_vote: true, is_granted: true, .. } => {
-                if self.record_pre_vote_grant(context, sender.replica) {
+            Body::VoteResponse { is_pre_vote: true, is_granted: true, .. } | Body::PreVoteGrant { .. } => {
+                if self.record_pre_vote_grant(context, &envelope) {
                     self.step(envelope);
                 }
             }
@@ -143,6 +143,9 @@ impl Group {
                     if *commit_index == self.raft.raft_log.committed {
                         informed_followers.push(recipient.replica);
                     }
+                }
+                &mut Body::VoteResponse { is_pre_vote: true, is_granted: true, commit } => {
+                    envelope.body = self.create_pre_vote_grant(context, recipient.replica, commit);
                 }
                 Body::AppendAccepted { .. } => batch = self.durability.entry_batch,
                 Body::ReadProbe { .. } if !self.configuration.is_voter(recipient.replica) => continue,

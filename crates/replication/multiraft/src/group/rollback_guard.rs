@@ -2,26 +2,27 @@
 //!
 //! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
 //! vote could then elect a leader that lacks committed entries. Such a majority therefore waits, without a timeout, for
-//! every other voter whose process answers a small message, so that the newest log among them wins.
+//! every other voter whose process answers a small message of any of its members, so that the newest log among them wins.
 //!
 //! A voter counts as restarted unless its process already ran when this replica last had every committed entry. A closed
 //! connection is no restart: the process keeps its log and its watermarks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_model::{FormatVersion, NodeId};
 
 use super::{Context, Group};
 use crate::log_writer::BatchNumber;
 use crate::record::WalRecord;
+use crate::wire::{Body, Envelope, Position};
 use crate::{GroupMember, ReplicaId};
 
 #[derive(Default)]
 pub(super) struct RollbackGuard {
     /// The last tick at which this replica had every committed entry.
     complete_log_tick: Option<u64>,
-    /// The voters that have granted a pre-vote for the next term.
-    granting_voters: BTreeSet<ReplicaId>,
+    /// The voters that have granted a pre-vote for the next term, with the `running_voters` of their last grants.
+    granting_voters: BTreeMap<ReplicaId, Vec<ReplicaId>>,
     /// The voters whose nodes have answered that they have no replica, and so no log to wait for.
     absent_voters: BTreeSet<ReplicaId>,
     /// See [`WalRecord::RefusedTerm`].
@@ -37,6 +38,7 @@ impl RollbackGuard {
 
     pub fn record_absent_voter(&mut self, voter: ReplicaId) {
         self.absent_voters.insert(voter);
+        self.granting_voters.remove(&voter);
     }
 
     pub fn clear_responses(&mut self) {
@@ -60,7 +62,7 @@ impl Group {
     fn list_awaited_voters(&self, context: &Context) -> Vec<NodeId> {
         let RollbackGuard { granting_voters, absent_voters, .. } = &self.rollback_guard;
         let has_granted =
-            |voter: &GroupMember| voter.replica == self.raft.id || granting_voters.contains(&voter.replica);
+            |voter: &GroupMember| voter.replica == self.raft.id || granting_voters.contains_key(&voter.replica);
         // Term 0 precedes a group's first election.
         if self.raft.term == 0
             || !self.configuration.has_quorum(has_granted)
@@ -68,15 +70,37 @@ impl Group {
         {
             return Vec::new();
         }
+        // A voter that has become unreachable no longer updates its report.
+        let reporting_voters = self.configuration.iter_voters().filter(|voter| context.peers.is_reachable(voter));
+        let reported_voters =
+            BTreeSet::from_iter(reporting_voters.filter_map(|voter| granting_voters.get(&voter.replica)).flatten());
         let awaited_voters = self.configuration.iter_voters().filter(|voter| {
-            !has_granted(voter) && !absent_voters.contains(&voter.replica) && context.peers.may_be_running(voter)
+            !has_granted(voter)
+                && !absent_voters.contains(&voter.replica)
+                && (context.peers.may_be_running(voter) || reported_voters.contains(&voter.replica))
         });
         awaited_voters.map(|voter| voter.node).collect()
     }
 
-    /// Records that `sender` has granted a pre-vote, and returns whether grants may be counted.
-    pub(super) fn record_pre_vote_grant(&mut self, context: &Context, sender: ReplicaId) -> bool {
-        self.rollback_guard.granting_voters.insert(sender);
+    /// Returns the message that grants the pre-vote of `candidate`.
+    pub(super) fn create_pre_vote_grant(&self, context: &Context, candidate: ReplicaId, commit: Position) -> Body {
+        if context.peers.get_identity().get_cluster_version() < FormatVersion::V4 {
+            return Body::VoteResponse { is_pre_vote: true, is_granted: true, commit };
+        }
+        let running_voters = self
+            .configuration
+            .iter_voters()
+            .filter(|voter| ![self.raft.id, candidate].contains(&voter.replica) && context.peers.may_be_running(voter));
+        Body::PreVoteGrant { commit, running_voters: running_voters.map(|voter| voter.replica).collect() }
+    }
+
+    /// Records `grant`, and returns whether grants may be counted.
+    pub(super) fn record_pre_vote_grant(&mut self, context: &Context, grant: &Envelope) -> bool {
+        let running_voters = match &grant.body {
+            Body::PreVoteGrant { running_voters, .. } => running_voters.clone(),
+            _ => Vec::new(),
+        };
+        self.rollback_guard.granting_voters.insert(grant.from, running_voters);
         self.list_awaited_voters(context).is_empty()
     }
 
