@@ -21,6 +21,8 @@ CASES = [
     ("jo@example.com", ["<p>jo&#64;example.com</p>"], ["<p>Hi</p><!-- jo@example.com -->"], ["<p>jo</p>"]),
     ("1234567", ["1234567/1234568"], ["1234567/2024-001"], ["123456"]),
     ("PROJ-12", ["\u0301PROJ-12"], ["PROJ-12\u0301", "PRO\u0301J-12"], ["PROJ-13"]),
+    ("21", ["21 years"], ["2½ years", "2¹"], ["12"]),
+    ("al@example.com", ["al@\u200bexample.com"], ["al@example.com\u200b.au", "v\u200bal@example.com"], ["al"]),
 ]
 
 

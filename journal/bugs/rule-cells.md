@@ -22,3 +22,20 @@ only the user can choose. So the import stops, and names the unit.
 **Tests.** `tests/test_import_cells.py`.
 
 **Cost.** One search for the `op` column per CSV row, and one pass over the schema per Parquet file. Not timed.
+
+## Independent check
+
+A model that wrote none of the code converted about 100 files with `9aa8c270`: CSV, JSON, and Parquet from pyarrow, pandas, Polars and DuckDB.
+Each fix has a test in `tests/test_import_cells.py` that failed before it.
+
+| Finding | Fix |
+|---|---|
+| A row such as `Ed,Text` became the header in a file of two columns, or below a blank line, and the rows above it vanished | If only a default name matches, an earlier line with as many names is an error, unless a space follows each of its delimiters |
+| pandas stores an index of evenly spaced integers only in the file's metadata, so `set_index("id")` lost the ids | A named range is a column |
+| The first of two Parquet columns with one name vanished | The import stops |
+| `--type c=string` stored the period `2024-03` as `"650"`, and a 128-bit integer as bytes | Only a number type, or a stored string, lifts the check |
+| With CR CR LF, `--header-line` counted other lines than the error did | Both count alike |
+
+A file of one column whose row is `text` cannot be told from titles above a header, so the command now says which line it took.
+Not changed: a repeated key of a JSON object or Parquet map keeps its last value, and a tensor is stored flat, in its physical order.
+A patch with `"s": null` keeps the text fields of `--text-column s.a,s.b`.

@@ -41,3 +41,20 @@ Searches, writes and deletions without a text are unchanged.
 
 **Tests.** `tests/test_undecided_documents.py` fails on 0.3.0. The five expected failures of `textquery/tests/deletion.rs` are ordinary cases now, and a property test there and
 the oracle of `tests/test_deletion_text.py` check that no document with the letters and digits goes unlisted.
+
+## Independent check
+
+A model that wrote none of the code tested `9aa8c270`. Each fix has a case in `tests/test_undecided_documents.py` that failed before it.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| An address in a field of weight 0 was neither deleted nor listed | The field was skipped | Such a field makes its document undecided |
+| `21` deleted `2½ years`, and `102` deleted `10²` | NFKC turns those signs into digits | They keep their form |
+| `jo@example.com` deleted `jo@example.com.au` with a zero-width space before `.au` | It counted as a space | It does so only after a script without spaces |
+| A match that was patched 50 times a second made a deletion among 60,000 documents time out after 20 s. Release 0.3.0 took 5 ms | Each version conflict repeated the scan, during which the document changed again | Only the changed ids are read again |
+
+Nothing was wrong in the recorded histories of 599 deletions beside 20,000 writes, with kills, pauses, an emptied disk, a reindex, a purge and a rolling upgrade, nor in 608 more after the fixes.
+For 284 filters, the scan agreed with a scroll. Of 29 reproduction scripts for deletions and imports, 27 passed. The other two need a build of `67cc5ca`, and did not run.
+
+The comparison of phone numbers still has its cost: `122.4194` has the form of `555.0143`, so it deletes `1224194`, and `2024-001` deletes `202-4001`.
+A text with a Greek iota subscript that follows no letter (U+0345, U+037A) misses an identical document.

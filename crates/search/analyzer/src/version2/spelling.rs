@@ -38,10 +38,8 @@ impl Spelling {
     }
 
     fn fold_text(text: &str) -> Self {
-        let is_space = |character| character == '\u{200b}' || TRADEMARK_SIGNS.contains(&character);
-        let characters = text.chars().map(|character| if is_space(character) { ' ' } else { character });
         let mut spelling = Self::default();
-        for character in characters.take_while(|_| !should_stop(30)).nfkc() {
+        for character in iterate_normalized_characters(text) {
             // An accent without a letter, such as the NFKC form of `´`, is in no word.
             if is_mark(character)
                 && CharacterClass::new(character) == CharacterClass::Alphanumeric
@@ -49,7 +47,10 @@ impl Spelling {
             {
                 continue;
             }
-            if character.is_whitespace() {
+            // In other scripts, a zero-width space only allows a line break inside a long word or address.
+            let separates_unspaced_words = character == '\u{200b}'
+                && spelling.text.ends_with(|last| CharacterClass::new(last) == CharacterClass::Unspaced);
+            if character.is_whitespace() || separates_unspaced_words {
                 let has_line_feed = character == '\n' || spelling.text.ends_with('\n');
                 spelling.text.truncate(spelling.text.trim_end().len());
                 spelling.text.push(if has_line_feed { '\n' } else { ' ' });
@@ -61,6 +62,16 @@ impl Spelling {
         }
         spelling
     }
+}
+
+/// Returns the NFKC form of `text`, except for fractions, superscripts and circled numbers: `2½` must not begin with `21`.
+fn iterate_normalized_characters(text: &str) -> impl Iterator<Item = char> {
+    let is_kept = |next: char| !next.is_ascii() && next.general_category() == GeneralCategory::OtherNumber;
+    text.split_inclusive(is_kept).take_while(|_| !should_stop(30)).flat_map(move |piece| {
+        let (start, number) = piece.split_at(piece.trim_end_matches(is_kept).len());
+        let characters = start.chars().map(|next| if TRADEMARK_SIGNS.contains(&next) { ' ' } else { next });
+        characters.take_while(|_| !should_stop(30)).nfkc().chain(number.chars())
+    })
 }
 
 /// Returns `source`, and if it has HTML, also its decoded form with and without the markup.
