@@ -14,6 +14,7 @@ TEXTS = {
     "notice": "card notice",
     "checkin": "online checkin",
     "subscription": "subscription renewal",
+    "internet": "slow internet",
     "link": "password reset link",
     "reset": "reset my password",
     "refund": "환불 요청",
@@ -27,6 +28,9 @@ SEARCHES = [
     ("card no ", {"prefix": True}, ["lost", "notice"]),
     ("online check-in", {"prefix": True}, ["checkin"]),
     ("subcsrip", {"prefix": True, "fuzziness": "auto"}, ["subscription"]),
+    ("card not", {"prefix": True, "fuzziness": "auto"}, ["notice"]),
+    ("slow into", {"prefix": True, "fuzziness": "auto"}, ["internet"]),
+    ("into", {"prefix": True, "fuzziness": "auto"}, ["internet"]),
     ("subcsr*", {"syntax": "simple", "fuzziness": 1}, ["subscription"]),
     ('"password res*"', {"syntax": "simple"}, ["link"]),
     *[(text, {"prefix": True}, ["refund"]) for text in ("화", "환부", "환불 욫")],
@@ -56,9 +60,10 @@ def test_ambiguous_texts_and_prefixes_are_found_in_memtables_and_segments():
 def test_completion_of_the_typed_prefix_outranks_a_fuzzy_one():
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
-        cluster.write_bulk(collection, [{"id": "1", "text": "return"}, {"id": "2", "text": "refund"}])
+        texts = ["return", "refund " + "word " * 80, *["refund"] * 5]
+        cluster.write_bulk(collection, [{"id": index, "text": text} for index, text in enumerate(texts)])
         hits = search_documents(cluster, collection, text="refu", prefix=True, fuzziness="auto")
-        assert [hit["id"] for hit in hits] == ["2", "1"]
+        assert [hit["id"] for hit in hits] == list("2345610")
 
 
 @pytest.mark.parametrize("key_format", ["IT-{}", "2024-{:04}", "24/{}"])
@@ -78,6 +83,18 @@ def test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare(key_fo
         assert search_documents(cluster, collection, text=key_format.format(7), **options)[0]["id"] == "7"
         # An identifier would add 4.
         assert search_documents(cluster, collection, text="30-day", **options)[0]["score"] < 4
+
+
+def test_key_is_an_identifier_before_a_possessive_and_after_a_label():
+    key_formats = ["IT-{}", "SUP-{}", "2024-{:04}"]
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        texts = [" ".join(key.format(number) + "'s" * (number == 7) for key in key_formats) for number in range(120)]
+        cluster.write_bulk(collection, [{"id": id, "text": text, "vector": [id, 9]} for id, text in enumerate(texts)])
+        for key_format in key_formats:
+            for form, number in [("{}", 7), ("{}'s", 7), ("{}\u2019s", 8), ("ticket#{}", 8), ("id={}", 8)]:
+                text = form.format(key_format.format(number))
+                assert search_documents(cluster, collection, text=text, vector=[1, 0])[0]["id"] == str(number), text
 
 
 @pytest.mark.parametrize("release", [2, 3])

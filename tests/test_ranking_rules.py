@@ -85,7 +85,8 @@ def test_total_and_facets_are_equal_on_every_page(cluster, text):
     assert counts == [counts[0]] * 4
 
 
-def test_scores_of_a_key_with_hidden_fields_equal_those_without_the_fields_in_every_bit():
+@pytest.mark.parametrize("options", [{}, {"prefix": True, "fuzziness": "auto"}])
+def test_scores_of_a_key_with_hidden_fields_equal_those_without_the_fields_in_every_bit(options):
     with Cluster(1, use_tls=True) as cluster:
         grant = {"actions": ["search"], "hidden_fields": ["text.notes"]}
         secret, scores = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"], []
@@ -94,6 +95,6 @@ def test_scores_of_a_key_with_hidden_fields_equal_those_without_the_fields_in_ev
             collection = cluster.create_collection(name)
             cluster.write_bulk(collection, [{"id": id, "text": {"body": it, **fields}} for id, it in enumerate(texts)])
             body = {"text": "refund parcel late", "limit": 100, "consistency": "linearizable", "timeout_ms": 30_000}
-            hits = cluster.send_checked(1, "POST", f"{collection}/search", body, api_key=api_key)["hits"]
+            hits = cluster.send_checked(1, "POST", f"{collection}/search", body | options, api_key=api_key)["hits"]
             scores.append({hit["id"]: hit["score"] for hit in hits})
         assert scores[0] == scores[1]

@@ -41,3 +41,25 @@ Hybrid nDCG@10 from `measure_ndcg` of `benchmarks/relevance.py`, in one run of o
 Three figures fall by 0.001. The likely cause is that a rare time or date in a long query now puts its documents first. That was not isolated.
 
 **Limits.** `jo@shop.de.we` is read as one address, like `jo@shop.com.au`. A well-formed tag in prose, as in `<p>the <table> broke</p>`, is only markup.
+
+## Independent check of terms and rankings
+
+A model that wrote none of this code checked it through HTTP. All 13 reproduction scripts of terms, rankings, highlights and LangChain passed.
+
+| Check | Result |
+|---|---|
+| 7,037 requests of 12 searches, beside overwrites, through a rolling upgrade from release 3, a reindex, 6 kills and 6 pauses | Each of the 5,952 answers equaled the reference answer of its version. The rest were connection errors |
+| Highlights of 53,000 random HTML fragments | No crash, and no hit without a highlight |
+| Cursor pages of 3,000 strings of 1,021 to 5,006 bytes, in both directions | Byte order |
+| 341 random searches: pages, totals, facets, weights of 0, and `hidden_fields` against a collection without the fields | 82 differed under `hidden_fields` |
+
+| Finding | Fix |
+|---|---|
+| `hidden_fields` changed the 8th digit of prefix and fuzzy scores | The frequency that marks an exact match is no longer divided by the weight unit. The brute-force model had the same division |
+| With `prefix` and `fuzziness`, `refu` ranked a short `return` above a long `refund` | A completion of the typed prefix earns the whole IDF of the fuzzy prefix |
+| Under `english`, the prefix `into` ignored `fuzziness` | A stop word has edits where it is a prefix |
+| A hybrid search for `SUP-7` did not rank `SUP-7's` first, nor the reverse | A span with a digit also has its spellings without `'s` |
+| `ticket#IT-7` in a query hid the identifier `IT-7` | A rare identifier may be inside another |
+| Ids order equal scores past the window | [Open](ties-past-the-window.md) |
+
+nDCG was not measured again after the two fixes to identifiers. `#7`, `12.7` and `주문-7` are no identifiers, because the analyzer forms no span of them.

@@ -29,6 +29,7 @@ impl Analyzer {
     /// another, such as the host of an address. Version 1 has none.
     ///
     /// Version 4 adds each other punctuated word with a digit, unless it overlaps one of those, as `order#48213` does.
+    /// Such a word may be inside another, as in `ticket#IT-7`.
     pub fn list_identifiers(&self, text: &str) -> Vec<Identifier> {
         if self.version == 1 || version2::find_complex_byte(text, 0).is_none() {
             return Vec::new();
@@ -36,16 +37,21 @@ impl Analyzer {
         let mut found: Vec<(Range<u32>, Identifier)> = Vec::new();
         self.tokenize(text, &mut Scratch::default(), |token| {
             let overlaps = |positions: &Range<u32>| positions.contains(&token.position);
-            if token.is_identifier {
-                found.pop_if(|(positions, earlier)| earlier.requires_rarity && overlaps(positions));
+            while token.is_identifier
+                && found.pop_if(|(positions, earlier)| earlier.requires_rarity && overlaps(positions)).is_some()
+            {
             }
-            if found.last().is_none_or(|(positions, _)| !overlaps(positions))
+            let token_positions = token.position..token.position + token.word_count;
+            let covers_token = |(positions, earlier): &(Range<u32>, Identifier)| {
+                overlaps(positions) && (!earlier.requires_rarity || *positions == token_positions)
+            };
+            if !found.last().is_some_and(covers_token)
                 && (token.is_identifier || (self.version >= 4 && is_punctuated_with_digit(&token, text)))
             {
                 let weight = 1 + usize::from(token.is_identifier && version2::is_specific_identifier(&token, text));
                 let identifier =
                     Identifier { term: token.term.to_owned(), weight, requires_rarity: !token.is_identifier };
-                found.push((token.position..token.position + token.word_count, identifier));
+                found.push((token_positions, identifier));
             }
         });
         let mut terms = BTreeSet::new();

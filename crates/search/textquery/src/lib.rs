@@ -99,14 +99,21 @@ impl TextQuery {
         self.field_weights.extend(self.hidden_fields.iter().map(|name| (name.clone(), 0.0)));
     }
 
-    /// Returns the index of each scored prefix or fuzzy pattern, with that of its word as it was typed.
+    /// Returns the index of each scored prefix or fuzzy pattern, with that of its prefix or word as it was typed.
     pub fn pair_expanded_patterns(&self) -> Vec<(usize, usize)> {
         let scored = || self.patterns.iter().enumerate().filter(|&(index, _)| self.is_scored[index]);
         let find_word = |(index, expanded): (usize, &TermPattern)| {
             let is_word = |word: &TermPattern| {
                 word.is_one_word() && word.term == expanded.get_exact_term() && word.field == expanded.field
             };
-            Some((index, scored().find(|(_, word)| is_word(word))?.0))
+            let is_typed_prefix = |typed: &TermPattern| {
+                expanded.max_edits > 0
+                    && typed.max_edits == 0
+                    && !typed.is_one_word()
+                    && (&typed.prefix, &typed.field) == (&expanded.prefix, &expanded.field)
+            };
+            let typed_prefix = scored().find(|(_, typed)| is_typed_prefix(typed));
+            Some((index, typed_prefix.or_else(|| scored().find(|(_, word)| is_word(word)))?.0))
         };
         scored().filter(|(_, pattern)| !pattern.is_one_word()).filter_map(find_word).collect()
     }

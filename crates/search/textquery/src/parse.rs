@@ -132,10 +132,11 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    /// Adds the prefix `word`, which equals a stop word. Before analyzer version 4, nothing requires it.
+    /// Adds the prefix `word`, which equals a stop word. Before analyzer version 4, nothing requires it, and it has no edits.
     fn add_stop_word_prefix(&mut self, item: &AnalyzedItem<'_>, word: &str, position: u32) -> Result<()> {
         let (mut role, mut term, mut alternatives) = (Role::Optional, word, Vec::new());
-        if self.analyzer.get_version() >= 4 && item.role == Role::Required {
+        let has_version_4 = self.analyzer.get_version() >= 4;
+        if has_version_4 && item.role == Role::Required {
             (role, term) = (item.role, item.list.find_word(position).unwrap_or(word));
             // `check-in` also finds `checkin`.
             let has_word = |tokens: &&[QueryToken]| tokens[tokens.len() - 1].position == position;
@@ -143,7 +144,11 @@ impl<'a> Parser<'a> {
             alternatives = self.add_searched_tokens(item, iterate_covering(last_tokens));
         }
         let pattern = TermPattern { term: term.into(), prefix: Some(word.into()), max_edits: 0, field: None };
-        let index = self.add_pattern(pattern, true);
+        let max_edits = if item.allows_edits && has_version_4 { self.choose_max_edits(word) } else { 0 };
+        let mut index = self.add_pattern(pattern.clone(), true);
+        if max_edits > 0 {
+            index = self.add_pattern(TermPattern { term: word.into(), max_edits, ..pattern }, true);
+        }
         self.stop_word_prefixes.insert(index);
         self.add_clause(role, vec![(index, 0)], alternatives)
     }
@@ -310,7 +315,9 @@ impl<'a> Parser<'a> {
         {
             prefix.push(COMPOSITION_SUFFIX);
         }
-        if allows_edits && item.allows_edits && (token.kind == TokenKind::Word || token.is_identifier) {
+        let is_stop_word_prefix = token.kind == TokenKind::StopWord && is_prefix && self.analyzer.get_version() >= 4;
+        let is_word = token.kind == TokenKind::Word || token.is_identifier || is_stop_word_prefix;
+        if allows_edits && item.allows_edits && is_word {
             let spelling = written.filter(|_| self.analyzer.has_written_forms()).unwrap_or(term);
             pattern.max_edits = self.choose_max_edits(spelling);
             if pattern.max_edits > 0 && spelling != term {

@@ -167,9 +167,26 @@ impl<'a> Group<'a> {
         }
     }
 
-    /// Adds the punctuated and the unpunctuated spelling of `words`, whose weakest connector is `connector`.
+    /// Adds the spans of `words`, whose weakest connector is `connector`. From version 4, `SUP-7's` also has those of
+    /// `SUP-7`, and a query looks for these.
     fn add_node(self, words: Range<usize>, connector: Connector, spans: &mut Vec<Span>) {
-        let (punctuated, joined) = (self.get_text(words.clone()), self.join_words(words.clone()));
+        let (text, first_index) = (self.get_text(words.clone()), spans.len());
+        self.add_spellings(words.clone(), connector, 0, spans);
+        if self.version >= 4
+            && let Some(key) = text.strip_suffix(['s', 'S']).and_then(|text| text.strip_suffix(['\'', '’']))
+            && count_digits(key) > 0
+            && text.len() - key.len() < self.get_word(words.end - 1).len()
+        {
+            spans[first_index..].iter_mut().for_each(|span| span.role = SpanRole::Indexed);
+            self.add_spellings(words, connector, text.len() - key.len(), spans);
+        }
+    }
+
+    /// Adds the punctuated and the unpunctuated spelling of `words`, without their last `suffix_length` bytes.
+    fn add_spellings(self, words: Range<usize>, connector: Connector, suffix_length: usize, spans: &mut Vec<Span>) {
+        let (punctuated, mut joined) = (self.get_text(words.clone()), self.join_words(words.clone()));
+        let punctuated = &punctuated[..punctuated.len() - suffix_length];
+        joined.truncate(joined.len() - suffix_length);
         let digit_count = count_digits(&joined);
         let is_identifier = self.is_identifier(words.clone(), connector, &joined);
         let is_joined_exact = self.is_punctuation_redundant(words.clone(), connector, &joined);

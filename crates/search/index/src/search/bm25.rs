@@ -8,6 +8,10 @@ use super::Statistics;
 const K1: f64 = 1.2;
 const B: f64 = 0.75;
 
+/// It earns the whole IDF of a prefix or fuzzy pattern, so the word as it was typed outscores its other terms at any length.
+/// It has no unit.
+pub(super) const EXACT_MATCH_FREQUENCY: u32 = u32::MAX;
+
 /// BM25 for one query's terms under fixed statistics. It is the only source of final keyword scores.
 #[derive(Clone, Debug)]
 pub struct Bm25 {
@@ -50,7 +54,8 @@ impl Bm25 {
         let mut score = 0.0;
         for (term_index, &frequency) in (0..self.idfs.len()).zip(term_frequencies) {
             if frequency > 0 {
-                let frequency = f64::from(frequency) / self.divisor;
+                let divisor = if frequency == EXACT_MATCH_FREQUENCY { 1.0 } else { self.divisor };
+                let frequency = f64::from(frequency) / divisor;
                 score += self.idfs[term_index] * frequency / (frequency + norm);
             }
         }

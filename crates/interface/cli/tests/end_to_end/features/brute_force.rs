@@ -146,10 +146,10 @@ impl TextSearch {
             let document_frequency = frequencies.iter().filter(|&&frequency| frequency > 0.0).count() as f64;
             let idf = (1.0 + (count - document_frequency + 0.5) / (document_frequency + 0.5)).ln();
             for ((score, frequency), ticket) in scores.iter_mut().zip(frequencies).zip(tickets) {
-                let exact_term = Word { is_prefix: false, max_edits: 0, ..term };
+                let is_fuzzy_prefix = term.is_prefix && term.max_edits > 0 && term.text.len() >= 3;
+                let exact_term = Word { is_prefix: is_fuzzy_prefix, max_edits: 0, ..term };
                 let is_exact_match = exact_term != term && self.contains_phrase(ticket, &[exact_term]);
-                let unit = if self.weights.values().any(|&weight| weight != 1.0) { 100.0 } else { 1.0 };
-                let frequency = if is_exact_match { f64::from(u32::MAX) / unit } else { frequency };
+                let frequency = if is_exact_match { f64::from(u32::MAX) } else { frequency };
                 *score += idf * frequency / (frequency + 1.2 * (0.25 + 0.75 * ticket.count_words() / average_length));
             }
         }

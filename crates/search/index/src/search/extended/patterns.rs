@@ -19,15 +19,13 @@ use super::weighting::compute_weight_range;
 use crate::bitmap::{create_mask, get_bit};
 use crate::length_sum::LengthSum;
 use crate::posting::{CHUNK_ROWS, Posting, get_length_class};
+use crate::search::bm25::EXACT_MATCH_FREQUENCY;
 use crate::search::bounds::WeightRange;
 use crate::search::lists::{TermList, TermLists};
 use crate::search::scope::{Scope, Scopes};
 
 /// The postings between the prefetch of a row's length and its use.
 const PREFETCH_DISTANCE: usize = 16;
-
-/// It earns the whole IDF of a prefix or fuzzy pattern, so the word as it was typed outscores its other terms at any length.
-pub(super) const EXACT_MATCH_FREQUENCY: u32 = u32::MAX;
 
 /// Reads what the stored lists of a text query's exact terms lack.
 pub(in crate::search) struct PatternReader<'a> {

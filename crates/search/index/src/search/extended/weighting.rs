@@ -6,8 +6,9 @@ use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
 use super::occurrences::{Frequencies, unpack_position};
-use super::patterns::{EXACT_MATCH_FREQUENCY, PatternReader};
+use super::patterns::PatternReader;
 use crate::bitmap::{create_mask, iterate_bits};
+use crate::search::bm25::EXACT_MATCH_FREQUENCY;
 use crate::search::bounds::WeightRange;
 use crate::search::scope::Scope;
 use crate::text::TextLayout;
