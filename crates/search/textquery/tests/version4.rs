@@ -47,6 +47,12 @@ fn each_keystroke_of_a_korean_phrase_finds_it() {
     assert_eq!(highlight_whole_text("화*", &options, "환불"), None);
 }
 
+#[test]
+fn a_link_target_that_ends_in_a_comment_has_a_highlight() {
+    let fragment = highlight_whole_text("é", &TextOptions::default(), "<br><a href=<?<!--é-->");
+    assert!(fragment.unwrap().contains('é'));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(3000))]
 

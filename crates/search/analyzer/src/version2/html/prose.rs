@@ -86,9 +86,9 @@ impl VisibleText {
                 rendered.append_line_break(range.start);
             }
             while let Some(target) = link_targets.next_if(|target| target.start < range.end) {
-                // That of an ambiguous tag is in the text already.
-                if target.start >= range.start {
-                    rendered.append_words(source, target.clone());
+                // The part before `range` belongs to an ambiguous tag, and is in the text already.
+                if target.end > range.start {
+                    rendered.append_words(source, target.start.max(range.start)..target.end);
                     rendered.append_line_break(target.end);
                 }
             }
