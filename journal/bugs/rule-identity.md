@@ -31,6 +31,19 @@ stored format changed, so the rules also hold at cluster version 3.
 | Delete the 1.5 s for which a founder, or a restart without peers, listens | Kept. All founders can still be emptied together, and a machine's snapshot rolls its settings back too. Reachable members need that time to expose both |
 | Delete the comparison of inodes | Kept. It only ever makes a node wait, and protects a file copy whose witnesses are down |
 
+## A wiped node after a peer's move
+
+Simulator seeds 41000135, 53000245, 930064 (`--reindex`) and 52030041 (`--reindex --upgrade`) failed `progress`. In each, a founder was adopted at a new address, and another
+founder then lost its disk. A node dials a founder at the address in `--initial-cluster`, which may be an alias such as a proxy, unless its directory has seen the founder leave
+that address. The empty directory had not, so it dialed the former address forever, and never accepted the moved node.
+
+| Idea | Result |
+|---|---|
+| Let the simulator update all settings, as the manual asks | It would hide an outage that appears only at a disk loss, long after the omitted step |
+| Dial the advertised address when the configured one fails | A node would bypass its alias during every outage |
+| Compare the advertised address with that of the bootstrap record | The record has the proposer's aliases, so every alias would count as a move |
+| Send the known former addresses in each handshake | Chosen, from version 4 on. An adoption records the node's own former address, so no witness of the move is needed. A handshake grows by one address for each node that has left or moved |
+
 ## Tests
 
 The seven tests of `tests/test_identity.py` that need no older release failed with 0.3.0. `duplicates.rs` has the clones and moves. The simulator has three new

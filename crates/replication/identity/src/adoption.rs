@@ -22,7 +22,10 @@ pub fn adopt_directory(runtime: &Runtime, directory: &Path, address: Option<Stri
     let (mut files, identity) = IdentityFiles::open(runtime, directory)?;
     let mut identity = identity.filter(|identity| identity.is_confirmed).ok_or_else(create_error)?;
     identity.file_identity = files.file_identity;
-    identity.address_history.own_address = address.or(identity.address_history.own_address);
+    let history = &mut identity.address_history;
+    if address.is_some() && address != history.own_address {
+        history.former_addresses.extend(std::mem::replace(&mut history.own_address, address));
+    }
     files.save(&identity)?;
     Ok(identity.node_id)
 }

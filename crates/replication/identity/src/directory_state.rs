@@ -36,7 +36,7 @@ pub(crate) struct AddressHistory {
     pub own_address: Option<String>,
     /// The peer addresses in the settings of the last completed start.
     pub configured_addresses: BTreeSet<String>,
-    /// The addresses that peers had before they left the cluster or moved.
+    /// The addresses that nodes had before they left the cluster or moved.
     pub former_addresses: BTreeSet<String>,
     /// The cluster's addresses before it moved as a whole. The original of a clone may still run there.
     pub original_addresses: BTreeSet<String>,

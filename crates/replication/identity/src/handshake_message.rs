@@ -47,6 +47,9 @@ pub(crate) struct HandshakeMessage {
     /// `None` from a release of version 1.
     #[serde(skip)]
     pub versions: Option<VersionRange>,
+    /// The addresses that the sender knows nodes to have left. It is sent from cluster version 4 on.
+    #[serde(skip)]
+    pub former_addresses: BTreeSet<String>,
 }
 
 impl HandshakeMessage {
@@ -57,7 +60,8 @@ impl HandshakeMessage {
 
     pub fn encode(&self) -> Bytes {
         match self.versions {
-            Some(versions) => postcard::to_stdvec(&(self, versions)),
+            Some(versions) if self.former_addresses.is_empty() => postcard::to_stdvec(&(self, versions)),
+            Some(versions) => postcard::to_stdvec(&(self, versions, &self.former_addresses)),
             None => postcard::to_stdvec(self),
         }
         .expect("a handshake message has no value that postcard refuses")
@@ -67,7 +71,11 @@ impl HandshakeMessage {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut message, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
         if !rest.is_empty() {
-            message.versions = Some(postcard::from_bytes(rest).ok()?);
+            let (versions, rest) = postcard::take_from_bytes(rest).ok()?;
+            message.versions = Some(versions);
+            if !rest.is_empty() {
+                message.former_addresses = postcard::from_bytes(rest).ok()?;
+            }
         }
         let format_version = message.get_founding_version();
         if let ClusterStatus::Forming { proposal: Some(bootstrap_record), .. } = &mut message.status {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{FileIdentity, Instant};
 use raftsearch_transport::NodeId;
 use tokio::sync::Notify;
@@ -264,6 +265,11 @@ impl State {
             recipient_watermarks: recipient.map_or(Vec::new(), |node| self.identity.get_watermarks(node).to_vec()),
             verified_boot: peer.and_then(|peer| peer.verified).map(|(_, boot_id)| boot_id),
             versions: Some(self.get_versions()),
+            former_addresses: if self.identity.cluster_version >= FormatVersion::V4 {
+                self.identity.address_history.former_addresses.clone()
+            } else {
+                BTreeSet::new()
+            },
         }
     }
 
@@ -308,6 +314,10 @@ impl State {
         if self.identity.get_watermarks(sender).iter().any(|stored| message.history.is_contradicted_by(stored)) {
             // The watermark stays, and the sender finds it in this node's handshake message.
             return Err("its disk has lost state that this node has seen".to_owned());
+        }
+        // A directory that has not seen a move cannot tell the former address in its settings from an alias.
+        for address in &message.former_addresses {
+            self.revision += u64::from(self.identity.address_history.former_addresses.insert(address.clone()));
         }
         if !self.is_sender_at_its_address(message, dialed_address) {
             return Ok(NextStep::CallBack(self.get_callback_address(message).to_owned()));

@@ -32,6 +32,7 @@ fn greetings_keep_their_bytes() {
         recipient_watermarks: vec![Watermark { disk_id: 308, boot_number: 7, boot_id: 309, sequence: 310 }],
         verified_boot: Some(311),
         versions: None,
+        former_addresses: [].into(),
     };
     let create_forming = |proposal| HandshakeMessage {
         status: ClusterStatus::Forming { initial_members: vec![1, 2], proposal },

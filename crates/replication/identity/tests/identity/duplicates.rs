@@ -200,6 +200,37 @@ fn adopted_node_rejoins_peers_whose_settings_have_its_former_address() {
 }
 
 #[test]
+fn wiped_node_reaches_an_adopted_peer_whose_former_address_is_in_its_settings() {
+    for is_wiped_before_move in [false, true] {
+        let cluster = Cluster::new(1, 2, 4);
+        cluster.simulation.block_on(async {
+            (0..2).for_each(|id| cluster.start_node(id));
+            cluster.wait_until_linked(&[0, 1]).await;
+            let disk_id = cluster.get_disk_id(0);
+            let wipe_peer = || {
+                cluster.hosts[1].kill();
+                cluster.hosts[1].get_disk().wipe();
+                cluster.start_node(1);
+            };
+            cluster.hosts[0].kill();
+            if is_wiped_before_move {
+                wipe_peer();
+            }
+            cluster.adopt_and_start(CLONE_OFFSET, {
+                let IdentityConfig { advertise_address, .. } = create_clone(&cluster, 0, false);
+                IdentityConfig { advertise_address, ..cluster.create_config(0) }
+            });
+            if !is_wiped_before_move {
+                cluster.simulation.sleep(10 * SECOND).await;
+                wipe_peer();
+            }
+            let is_linked = || cluster.get_node(1).is_some_and(|node| node.heard.lock().get(&0) == Some(&disk_id));
+            assert!(cluster.simulation.wait_until(10 * SECOND, is_linked).await, "{is_wiped_before_move}");
+        });
+    }
+}
+
+#[test]
 fn partial_clone_waits_for_every_member_and_never_dials_the_original_addresses() {
     let cluster = Cluster::new(1, 2, 4);
     cluster.simulation.block_on(async {
