@@ -200,15 +200,18 @@ impl<'a> Client<'a> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
         let (timeout, sent) = (request.timeout, request.clone());
         // A node scores by the earlier version until it learns of the raise, which a fault can delay.
-        if member.get_node().and_then(|node| node.get_cluster_version())
+        let has_previous_version = member.get_node()?.get_cluster_version()
             != Some(raftsearch_model::FormatVersion::LATEST)
-            && self.cluster.held_version.is_some()
-        {
-            let start_time = self.cluster.simulation.get_elapsed();
-            self.cluster.upgrade_end.update(|end| end.max(start_time + Duration::from_micros(1)));
-        }
+            && self.cluster.held_version.is_some();
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
-        self.send(member, timeout, call, |result| vec![Call::Search { request, result }]).await
+        let create_calls = |result| {
+            if has_previous_version {
+                let history = &mut *self.history.borrow_mut();
+                history.previous_version_searches.insert(history.events.len());
+            }
+            vec![Call::Search { request, result }]
+        };
+        self.send(member, timeout, call, create_calls).await
     }
 
     /// Returns the state of the shards, and checks each digest against those seen earlier at the same log index.

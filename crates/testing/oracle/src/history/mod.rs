@@ -17,6 +17,7 @@ mod searches;
 mod timeline;
 mod writes;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -41,8 +42,10 @@ pub struct History {
     /// The settings that each reindex has switched to, or may have. The log indexes after `n` of them are of epoch `n`.
     pub reindexes: Vec<CollectionSettings>,
     /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
-    /// Only a request that began earlier may get the response of the previous version.
+    /// A request that began earlier may get the response of the previous version.
     pub upgrade_end: Duration,
+    /// The indexes in `events` of searches whose node had not learned of the latest version. They may get that response too.
+    pub previous_version_searches: BTreeSet<usize>,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
 }
@@ -50,7 +53,13 @@ pub struct History {
 impl History {
     /// Creates an empty history.
     pub fn new(settings: CollectionSettings) -> Self {
-        Self { settings, reindexes: Vec::new(), upgrade_end: Duration::ZERO, events: Vec::new() }
+        Self {
+            settings,
+            reindexes: Vec::new(),
+            upgrade_end: Duration::ZERO,
+            previous_version_searches: BTreeSet::new(),
+            events: Vec::new(),
+        }
     }
 
     /// Returns the settings of the shards whose logs have `index`.
