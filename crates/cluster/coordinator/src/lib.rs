@@ -130,6 +130,7 @@ pub struct Coordinator {
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
     feed_permits: tokio::sync::Semaphore,
+    read_permits: tokio::sync::Semaphore,
 }
 
 impl Coordinator {
@@ -150,6 +151,7 @@ impl Coordinator {
             synonym_cache: Default::default(),
             search_metrics: search::SearchMetrics::new(),
             feed_permits: tokio::sync::Semaphore::new(changes::MAX_CONCURRENT_PAGES),
+            read_permits: tokio::sync::Semaphore::new(read::MAX_CONCURRENT_NODE_READS),
         }
     }
 

@@ -1,14 +1,23 @@
 //! Linearizable reads through a shard's leader.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
-use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result, Token};
+use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result, ShardId, Token};
 use raftsearch_runtime::{Instant, MemoryUse};
+use tokio::sync::SemaphorePermit;
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+
+/// The reads that one request for many documents has in progress.
+const MAX_CONCURRENT_READS: usize = 64;
+/// The same for all such requests of a node. Without this limit, a flood's requests would advance together and all time out.
+pub(crate) const MAX_CONCURRENT_NODE_READS: usize = 64 * MAX_CONCURRENT_READS;
+/// A batch of reads that takes this long waits for a faulty shard, so it no longer counts toward the node's limit.
+const STALLED_BATCH_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) fn create_absence_error(key: &DocumentKey) -> Error {
     Error::new(ErrorCode::NotFound, format!("document `id` \"{}\" does not exist", key.id))
@@ -56,6 +65,25 @@ impl Coordinator {
         }
     }
 
+    /// Waits for half of the remaining time until the node may start the reads of `keys`. A request that needs a shard
+    /// without a live majority takes no permits, so that it delays no other.
+    async fn acquire_read_permits(
+        &self,
+        routes: &CollectionRoutes,
+        keys: &[DocumentKey],
+        shards: &BTreeSet<ShardId>,
+        deadline: Instant,
+    ) -> Result<Option<SemaphorePermit<'_>>> {
+        if !shards.iter().all(|&shard| self.has_live_majority(routes.get_group(shard))) {
+            return Ok(None);
+        }
+        let (now, count) = (self.runtime.now(), keys.len().min(MAX_CONCURRENT_READS) as u32);
+        match self.runtime.timeout_at(now + (deadline - now) / 2, self.read_permits.acquire_many(count)).await {
+            Ok(permits) => Ok(permits.ok()),
+            Err(_) => Err(Error::new(ErrorCode::Overloaded, "the node has too many reads of `mget` in progress")),
+        }
+    }
+
     /// Returns the current version of each document that exists and that `restrict_document` accepts. The limits count
     /// only what that leaves of a document, so they reveal nothing hidden.
     pub async fn get_documents(
@@ -65,7 +93,6 @@ impl Coordinator {
         restrict_document: impl Fn(&mut Document) -> bool,
         deadline: Instant,
     ) -> Result<Vec<Option<Document>>> {
-        const MAX_CONCURRENT_READS: usize = 64;
         const UNRESERVED_BYTES: u64 = 64 << 10;
         let (mut documents, mut byte_count, mut shards) = (vec![None; keys.len()], 0, BTreeSet::new());
         let mut memory = self.runtime.memory.charge(MemoryUse::Searches, 0);
@@ -74,11 +101,21 @@ impl Coordinator {
             shards.insert(keys[index].compute_shard(routes.settings.shards)) || keys.len() <= MAX_CONCURRENT_READS
         });
         let (mut memory_bytes, mut concurrency) = (0, MAX_CONCURRENT_READS);
+        let mut permits = self.acquire_read_permits(routes, keys, &shards, deadline).await?;
         while !indexes.is_empty() {
+            let mut stall_timer = self.runtime.sleep(STALLED_BATCH_DURATION);
             let read = |index| async move { (index, self.get_document(routes, &keys[index], deadline).await) };
             let mut reads = FuturesUnordered::from_iter(indexes.iter().copied().map(read));
             let (mut unreachable_shards, mut refusal_count) = (BTreeSet::new(), 0);
-            while let Some((index, result)) = reads.next().await {
+            while !reads.is_empty() {
+                let (index, result) = tokio::select! {
+                    biased;
+                    Some(outcome) = reads.next() => outcome,
+                    () = &mut stall_timer, if permits.is_some() => {
+                        permits = None;
+                        continue;
+                    }
+                };
                 match result {
                     Err(error) if error.code == ErrorCode::NotFound => {}
                     Err(error) if error.code == ErrorCode::ShardsUnreachable => {

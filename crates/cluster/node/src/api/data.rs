@@ -25,14 +25,15 @@ impl Node {
         timeout: Duration,
     ) -> Result<Vec<Option<Document>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
+        let permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
         let (keys, restrict_document) = (&keys, &restrict_document);
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
             member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
         // Without `keys`, no shard confirms that the collection exists.
-        context.run_on_collection(collection, Vec::is_empty, read).await
+        let result = context.run_on_collection(collection, Vec::is_empty, read).await;
+        result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
     /// Returns the first `limit` tenants whose names follow `after`, with their document counts. It is linearizable.
@@ -45,14 +46,15 @@ impl Node {
     ) -> Result<Vec<(String, u64)>> {
         check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = context.admit_request(collection, "").await?;
+        let permit = context.admit_request(collection, "").await?;
         let list = |entry: Arc<CollectionEntry>| async move {
             if !entry.routes.settings.multi_tenant {
                 return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));
             }
             member.coordinator.list_tenants(&entry.routes, after, limit, deadline).await
         };
-        context.run_on_collection(collection, |_| false, list).await
+        let result = context.run_on_collection(collection, |_| false, list).await;
+        result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
     /// Returns one page of a shard's documents, as [`raftsearch_coordinator::Coordinator::export_shard`] describes.
@@ -83,7 +85,7 @@ impl Node {
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let _permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
+        let permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
         // A cursor of shards that a reindex has just replaced would expire at once.
         if !matches!(request.start, FeedStart::Cursor(_)) {
             context.sync_catalog().await?;
@@ -100,7 +102,8 @@ impl Node {
             }
             Ok(page)
         };
-        context.run_on_collection(collection, |_| false, read).await
+        let result = context.run_on_collection(collection, |_| false, read).await;
+        result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
     /// Returns once no node's files hold a document of the collection that was deleted or replaced before the call.

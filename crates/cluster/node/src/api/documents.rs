@@ -142,13 +142,14 @@ impl Node {
         timeout: Duration,
     ) -> Result<(Document, Token)> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let _permit = context.admit_request(collection, &key.tenant).await?;
+        let permit = context.admit_request(collection, &key.tenant).await?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
             member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
         };
-        context.run_on_collection(collection, |_| false, read).await
+        let result = context.run_on_collection(collection, |_| false, read).await;
+        result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
     /// Searches a collection.

@@ -113,3 +113,21 @@ fn dead_zone_is_dialed_within_the_budget_and_reconnects_at_once() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "searches are overloaded")]
+fn known_issue_isolated_node_reports_no_overload_under_ordinary_load() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let member = harness.cluster.get_member(1);
+        harness.commit(&member, [create_put(0, "open")]).await;
+        harness.isolate_node(1);
+        let send_search = async |index: u64| {
+            harness.sleep_millis(index).await;
+            harness.search(&member, create_search(Consistency::Linearizable)).await.unwrap().unwrap_err().code
+        };
+        let codes = join_all((0..2000).map(send_search)).await;
+        let refusal_count = codes.iter().filter(|&&code| code == ErrorCode::Overloaded).count();
+        assert_eq!(refusal_count, 0, "{refusal_count} searches are overloaded");
+        harness.cluster.simulation.get_network().heal();
+    });
+}

@@ -24,6 +24,7 @@ mod outdated_metadata;
 mod partial_partition;
 mod purge;
 mod ranking;
+mod read_floods;
 mod readiness;
 mod rebalancing;
 mod reindex;
