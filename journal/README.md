@@ -452,10 +452,12 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [The analyzer's guesses removed terms](bugs/rule-TERMS.md)
 - [The importer stores every cell, or stops and names it](bugs/rule-cells.md)
 - [A key whose grant the cluster cannot prove is refused](bugs/rule-grant.md)
 - [HISTORY: every position names the leadership that wrote it](bugs/rule-history.md)
 - [An operator's command decides what a node cannot prove](bugs/rule-identity.md)
+- [Floods of each kind of request (partly open)](bugs/rule-overload.md)
 - [Only relevance decides the order](bugs/rule-ranking.md)
 - [A forced recovery destroys nothing before it has finished](bugs/rule-recovery.md)
 - [RESTORE: a restore is one job, and retention knows nothing of clusters](bugs/rule-restore.md)
@@ -504,6 +506,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A tenant deletion misreported its second step](bugs/tenant-deletion-misreports-synonyms.md)
 - [The clients cannot delete some tenants through nodes of earlier releases](bugs/tenant-deletion-needs-new-route.md)
 - [A few single writes kept a disk without headroom from counting as full](bugs/throttled-disk-never-counts-as-full.md)
+- [Ids order equal keyword scores past the window (open)](bugs/ties-past-the-window.md)
 - [A time with the offset `-0030` did not equal itself during the upgrade](bugs/time-differs-from-itself-in-upgrade.md)
 - [A move turned repairable damage of an only replica into a stopped shard](bugs/transfer-bypasses-parity.md)
 - [A transient I/O error ended a node](bugs/transient-error-ends-node.md)
