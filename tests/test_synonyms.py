@@ -1,6 +1,7 @@
 """Synonyms of the words in a query's identifiers, and changes of synonyms while nodes are unreachable."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from raftsearch import Client
 
@@ -51,6 +52,22 @@ def test_majority_of_nodes_confirms_no_synonyms_that_a_majority_of_voters_has_re
         cluster.set_link_faults([])
         wait_until(lambda: cluster.send(1, "PUT", path, rules).status == 200)
         assert count_matches().body.get("count") != 0
+
+
+def test_deletion_that_outlasts_an_isolation_uses_no_replaced_field_weights():
+    with PartitionableCluster() as cluster, ThreadPoolExecutor() as executor:
+        collection = cluster.create_collection()
+        cluster.wait_until_green()
+        cluster.write_bulk(collection, [{"id": field, "text": {field: "spam"}} for field in ("subject", "note")])
+        cluster.isolate_node(3)
+        time.sleep(2)  # Node 3 then considers its peers dead.
+        wait_until(lambda: cluster.send(1, "PATCH", collection, {"field_weights": {"note": 0}}).status == 200)
+        request = {"text": "spam", "timeout_ms": 30_000}
+        deletion = executor.submit(cluster.send_checked, 3, "POST", f"{collection}/delete_by_query", request)
+        time.sleep(0.1)
+        cluster.set_link_faults([])
+        assert deletion.result()["deleted"] == 1
+        assert list(cluster.scroll_documents(collection)) == ["note"]
 
 
 def test_only_survivor_of_a_recovery_changes_synonyms():

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use raftsearch_admission::{Admission, SearchExecutor};
 use raftsearch_auth::KeyLease;
@@ -9,6 +10,7 @@ use raftsearch_context::{Catalog, MemberContext};
 use raftsearch_coordinator::{Coordinator, GroupRoute};
 use raftsearch_forced_recovery::RecoveryService;
 use raftsearch_metadata::{ClusterState, encode_descriptor};
+use raftsearch_model::LogIndex;
 use raftsearch_multiraft::{BootstrapRecord, GroupId, MultiRaft};
 use raftsearch_replica::Service;
 use raftsearch_runtime::{Instant, Runtime};
@@ -16,13 +18,15 @@ use raftsearch_runtime::{Instant, Runtime};
 use crate::NodeConfig;
 use crate::peers::{self, Peers};
 
+const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
 pub(crate) struct Member {
     context: Arc<MemberContext>,
     pub service: Arc<Service>,
     pub key_lease: Arc<KeyLease>,
     pub recovery: Arc<RecoveryService>,
     /// When the last round of [`crate::text_settings::fetch_required_index`] began, and its result.
-    pub text_settings_round: tokio::sync::Mutex<Option<(Instant, raftsearch_model::LogIndex)>>,
+    pub text_settings_round: tokio::sync::Mutex<Option<(Instant, crate::text_settings::Round)>>,
 }
 
 impl std::ops::Deref for Member {
@@ -86,5 +90,16 @@ impl Member {
         crate::text_settings::register_service(&member);
         crate::upgrade::register_service(&member);
         member
+    }
+
+    /// Waits until a restart of this node would keep the catalog through `index`, which it has applied.
+    pub async fn persist_catalog(&self, index: LogIndex) {
+        loop {
+            match self.multiraft.get_replica(GroupId::METADATA) {
+                Some(replica) if replica.persist_commit_index(index).await.is_ok() => return,
+                // A snapshot is replacing the replica.
+                _ => self.runtime.sleep(REPLICA_POLL_INTERVAL).await,
+            }
+        }
     }
 }

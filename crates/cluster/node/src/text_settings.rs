@@ -1,10 +1,10 @@
 //! Lets a node find out that it has missed a change of the synonyms or field weights, also without the metadata group.
 //!
-//! A change returns once half the replicas of one shard of its collection have applied it. A complete linearizable search
-//! reaches a majority of every shard. So it suffices to ask the live peers, and no search needs a quorum that it did not
-//! need anyway. See `journal/bugs/rule-single.md`.
+//! A change returns once half the replicas of one shard of its collection have stored it. So a majority of every shard's
+//! replicas includes one that knows of it, and a complete linearizable search needs those majorities anyway. See
+//! `journal/bugs/rule-single.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,46 +23,90 @@ use crate::member::Member;
 const SYNC_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// A peer that takes longer counts as unreachable.
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
-const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(1);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The result of asking for missed changes.
+#[derive(Clone)]
+pub(crate) enum Round {
+    /// The metadata group has answered, and the catalog is up to date.
+    Synced,
+    /// The result of [`get_change_index`] on each node that has answered.
+    Replies(Arc<BTreeMap<NodeId, LogIndex>>),
+}
 
 /// Returns a log index after which `state` has no change of synonyms or field weights.
 pub(crate) fn get_change_index(state: &ClusterState) -> LogIndex {
     state.synonyms.last_index.max(state.last_settings_index)
 }
 
+/// A request has a log index. The reply follows once the node has replayed its metadata, and stored it through that index.
 pub(crate) fn register_service(member: &Arc<Member>) {
-    let catalog = Arc::downgrade(&member.catalog);
+    let weak_member = Arc::downgrade(member);
     member.multiraft.get_transport().register_service(TEXT_SETTINGS_SERVICE, move |request| {
-        let Some(catalog) = catalog.upgrade() else { return };
-        request.responder.respond(&get_change_index(&catalog.get_state()).to_le_bytes());
+        let (Some(member), Some(index)) = (weak_member.upgrade(), decode_index(&request.payload)) else { return };
+        member.clone().runtime.spawn(async move {
+            if let Some(change_index) = read_change_index(&member, index).await {
+                request.responder.respond(&change_index.to_le_bytes());
+            }
+        });
     });
 }
 
-/// Returns an index that covers every change which has returned. Concurrent calls share one round of requests.
-pub(crate) async fn fetch_required_index(member: &Member) -> LogIndex {
+/// Returns an index that covers every change of the collection `name` which has returned. It waits for the metadata group,
+/// or for a majority of the replicas of every shard.
+pub(crate) async fn fetch_required_index(member: &Member, name: &str, deadline: Instant) -> LogIndex {
+    let attempt = || async move {
+        let Round::Replies(replies) = run_round(member).await else { return Some(0) };
+        let state = member.catalog.get_state();
+        let has_majorities = state.find_live_collection(name)?.shards.iter().all(|shard| {
+            let nodes = &shard.current_nodes;
+            2 * nodes.iter().filter(|node| replies.contains_key(node)).count() > nodes.len()
+        });
+        replies.values().copied().max().filter(|_| has_majorities)
+    };
+    if let Some(index) = attempt().await {
+        return index;
+    }
+    let repeat_attempts = async {
+        loop {
+            if let Some(index) = attempt().await {
+                return index;
+            }
+        }
+    };
+    // A round ends with the peers' replies, which may always precede that of a distant metadata leader.
+    tokio::select! {
+        biased;
+        true = member.sync_catalog(deadline) => 0,
+        index = repeat_attempts => index,
+    }
+}
+
+/// Asks the metadata group, and the live peers if it is slow. Concurrent calls share one round of requests.
+async fn run_round(member: &Member) -> Round {
     let call_time = member.runtime.now();
     let mut last_round = member.text_settings_round.lock().await;
-    if let Some((_, index)) = last_round.filter(|&(start_time, _)| start_time > call_time) {
-        return index;
+    if let Some((_, round)) = last_round.as_ref().filter(|(start_time, _)| *start_time > call_time) {
+        return round.clone();
     }
     let start_time = member.runtime.now();
     let ask_peers = async {
         member.runtime.sleep(SYNC_HEDGE_DELAY).await;
         let state = member.catalog.get_state();
-        let live_nodes = state.nodes.keys().filter(|&&node| member.multiraft.is_node_alive(node));
-        join_all(live_nodes.map(|&node| fetch_change_index(member, node))).await.into_iter().flatten().max()
+        let live_nodes = Vec::from_iter(state.nodes.keys().copied().filter(|&it| member.multiraft.is_node_alive(it)));
+        let ask_peer = |node| async move { Some((node, fetch_change_index(member, node, 0).await?)) };
+        BTreeMap::from_iter(join_all(live_nodes.into_iter().map(ask_peer)).await.into_iter().flatten())
     };
-    let index = tokio::select! {
+    let round = tokio::select! {
         biased;
-        true = member.sync_catalog(start_time + CALL_TIMEOUT) => 0,
-        index = ask_peers => index.unwrap_or(0),
+        true = member.sync_catalog(start_time + CALL_TIMEOUT) => Round::Synced,
+        replies = ask_peers => Round::Replies(Arc::new(replies)),
     };
-    *last_round = Some((start_time, index));
-    index
+    *last_round = Some((start_time, round.clone()));
+    round
 }
 
-/// Returns once half the replicas of one shard of `collection` have applied the changes up to `index`.
+/// Returns once half the replicas of one shard of `collection` have stored the changes up to `index`.
 pub(crate) async fn wait_until_change_holds(
     member: &Member,
     collection: &Collection,
@@ -75,10 +119,8 @@ pub(crate) async fn wait_until_change_holds(
     }
     let mut outdated_nodes = BTreeSet::from_iter(collection.shards.iter().flat_map(|it| &it.current_nodes).copied());
     let mut polls = FuturesUnordered::from_iter(outdated_nodes.iter().map(|&node| async move {
-        let mut interval = FIRST_POLL_INTERVAL;
-        while fetch_change_index(member, node).await < Some(index) {
-            member.runtime.sleep(interval).await;
-            interval = MAX_POLL_INTERVAL.min(2 * interval);
+        while fetch_change_index(member, node, index).await < Some(index) {
+            member.runtime.sleep(RETRY_INTERVAL).await;
         }
         node
     }));
@@ -98,11 +140,29 @@ pub(crate) async fn wait_until_change_holds(
     Ok(())
 }
 
-async fn fetch_change_index(member: &Member, node: NodeId) -> Option<LogIndex> {
+/// Returns the result of [`read_change_index`] on `node`.
+async fn fetch_change_index(member: &Member, node: NodeId, durable_index: LogIndex) -> Option<LogIndex> {
     if node == member.config.id {
-        return Some(get_change_index(&member.catalog.get_state()));
+        return read_change_index(member, durable_index).await;
     }
     let (transport, deadline) = (member.multiraft.get_transport(), member.runtime.now() + CALL_TIMEOUT);
-    let reply = transport.call(node, Lane::Request, TEXT_SETTINGS_SERVICE, &[], deadline).await.ok()?;
-    Some(LogIndex::from_le_bytes(reply[..].try_into().ok()?))
+    let payload = durable_index.to_le_bytes();
+    decode_index(&transport.call(node, Lane::Request, TEXT_SETTINGS_SERVICE, &payload, deadline).await.ok()?)
+}
+
+/// Returns [`get_change_index`] once the catalog is neither empty nor replaying, and a restart would keep it through
+/// `durable_index`. Returns `None` if that takes longer than [`CALL_TIMEOUT`].
+async fn read_change_index(member: &Member, durable_index: LogIndex) -> Option<LogIndex> {
+    let read = async {
+        member.catalog.wait_until_applied(durable_index.max(member.replay_index).max(1)).await;
+        if durable_index > 0 {
+            member.persist_catalog(durable_index).await;
+        }
+        get_change_index(&member.catalog.get_state())
+    };
+    member.runtime.timeout_at(member.runtime.now() + CALL_TIMEOUT, read).await.ok()
+}
+
+fn decode_index(bytes: &[u8]) -> Option<LogIndex> {
+    bytes.try_into().ok().map(LogIndex::from_le_bytes)
 }

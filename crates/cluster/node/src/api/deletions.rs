@@ -45,7 +45,7 @@ impl Node {
         }
         context.wait_for_text_settings(&request.selection).await?;
         if request.selection.text.is_some() {
-            context.confirm_text_settings().await?;
+            context.confirm_text_settings(collection).await?;
         }
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();

@@ -163,7 +163,7 @@ impl Node {
             member.coordinator.search(&entry.routes, request, deadline).await
         };
         let search = || context.run_on_collection(collection, |_| false, search);
-        let result = context.search_with_current_settings(request, search).await;
+        let result = context.search_with_current_settings(collection, request, search).await;
         permit.record_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result.map_err(|error| context.report_error(&permit, collection, error))
     }

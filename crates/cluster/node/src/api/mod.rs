@@ -27,7 +27,6 @@ use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, LogIndex, Result};
-use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
 pub use self::progress::RequestProgress;
@@ -125,17 +124,8 @@ impl<'a> Context<'a> {
     /// field weights without asking the metadata group.
     async fn persist_catalog(&self, index: LogIndex) -> Result<()> {
         let Self { member, deadline, .. } = *self;
-        let persist = async {
-            loop {
-                match member.multiraft.get_replica(GroupId::METADATA) {
-                    Some(replica) if replica.persist_commit_index(index).await.is_ok() => return,
-                    // A snapshot is replacing the replica.
-                    _ => member.runtime.sleep(FENCE_BACKOFF).await,
-                }
-            }
-        };
         let code = if matches!(self.access, Access::Write) { ErrorCode::OutcomeUnknown } else { ErrorCode::Overloaded };
-        let result = member.runtime.timeout_at(deadline, persist).await;
+        let result = member.runtime.timeout_at(deadline, member.persist_catalog(index)).await;
         result.map_err(|_| Error::new(code, "the node's disk has not stored the committed metadata by the deadline"))
     }
 

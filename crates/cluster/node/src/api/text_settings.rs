@@ -2,7 +2,7 @@
 
 use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest, SearchResponse};
 
-use super::Context;
+use super::{Context, NO_METADATA_CAUSE, create_unavailable_error};
 use crate::text_settings::{fetch_required_index, get_change_index, wait_until_change_holds};
 
 impl Context<'_> {
@@ -10,6 +10,7 @@ impl Context<'_> {
     /// from before the call. They rarely change, so they are confirmed beside the search.
     pub(super) async fn search_with_current_settings<F: Future<Output = Result<SearchResponse>>>(
         &self,
+        name: &str,
         request: &SearchRequest,
         search: impl Fn() -> F,
     ) -> Result<SearchResponse> {
@@ -19,7 +20,7 @@ impl Context<'_> {
         Box::pin(async {
             let get_index = || get_change_index(&self.member.catalog.snapshot.load().state);
             let used_index = get_index();
-            let (mut first_search, mut confirmation) = (Box::pin(search()), Box::pin(self.confirm_text_settings()));
+            let (mut first_search, mut confirmation) = (Box::pin(search()), Box::pin(self.confirm_text_settings(name)));
             let is_partial = |response: &SearchResponse| !response.unreachable_shards.is_empty();
             let (response, confirmation) = tokio::select! {
                 biased;
@@ -38,12 +39,19 @@ impl Context<'_> {
         .await
     }
 
-    /// Waits until the catalog has every change of synonyms or field weights that has returned.
-    pub(super) async fn confirm_text_settings(&self) -> Result<()> {
+    /// Waits until the catalog has every returned change of the synonyms or field weights of the collection `name`.
+    pub(super) async fn confirm_text_settings(&self, name: &str) -> Result<()> {
         if self.member.catalog.get_cluster_version() < FormatVersion::V4 {
             return Ok(());
         }
-        self.wait_for_catalog(fetch_required_index(self.member)).await
+        let Self { member, deadline, .. } = *self;
+        let fetch = Box::pin(fetch_required_index(member, name, deadline));
+        let Ok(index) = member.runtime.timeout_at(deadline, fetch).await else {
+            let cause =
+                format!("{NO_METADATA_CAUSE}, or of every shard, to confirm the synonyms and field weights for `text`");
+            return Err(create_unavailable_error(self.access, &cause));
+        };
+        self.wait_for_catalog(index).await
     }
 
     /// Returns once [`Context::confirm_text_settings`] finds the changes up to `index` for the collection `name` on any node.
@@ -61,11 +69,11 @@ impl Context<'_> {
         if request.text.is_none() || self.member.catalog.snapshot.load().state.index >= self.member.replay_index {
             return Ok(());
         }
-        self.wait_for_catalog(async { self.member.replay_index }).await
+        self.wait_for_catalog(self.member.replay_index).await
     }
 
-    async fn wait_for_catalog(&self, required_index: impl Future<Output = LogIndex>) -> Result<()> {
-        let wait = async { self.member.catalog.wait_until_applied(required_index.await).await };
+    async fn wait_for_catalog(&self, required_index: LogIndex) -> Result<()> {
+        let wait = self.member.catalog.wait_until_applied(required_index);
         let cause = "the node is still replaying its metadata, which has the synonyms and field weights for `text`";
         self.member.runtime.timeout_at(self.deadline, wait).await.map_err(|_| Error::new(ErrorCode::Overloaded, cause))
     }

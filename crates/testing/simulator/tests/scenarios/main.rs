@@ -32,6 +32,7 @@ mod reindex_faults;
 mod restore;
 mod shared_tenant;
 mod stalls;
+mod text_settings;
 mod time_slots;
 mod upgrade;
 mod visibility;
