@@ -11,10 +11,24 @@ A search took its synonyms and field weights from the local metadata, also if it
 | A lease, as for API keys | Free for searches, but each `PUT` would poll all nodes, and wait 5.5 s while any one is down |
 | Ask the metadata leader first | One more round trip in series, and no keyword search with facets while that group has no majority |
 | Ask it beside the search, and else require a majority of all nodes | My first version. A tester split 7 nodes into 3 voters and 4 others, which confirmed the old rules. It also refused searches of collections without synonyms while their shards worked, which failed nine simulator tests |
-| Ask it beside the search, and else the live peers. A change waits for half the replicas of one shard | Chosen. A complete linearizable search reaches a majority of every shard, so one of its peers knows |
+| Ask it beside the search, and else the live peers. A change waits for half the replicas of one shard | A complete linearizable search reaches a majority of every shard, but maybe only after the round. See the check below |
+| The same, but a majority of every shard must answer, and a replica confirms a change once its commit index is durable | Chosen. A change costs one more sync. A search on a healthy cluster sends the same requests |
 
 A node has one such round in flight, which all searches that began before it share. The search is repeated if the settings changed meanwhile. Default searches ask nothing.
-The argument fails if the informed replica restarts before it has stored its commit index, or if the shard moves before any other node learns of the change. Both need the metadata group to stay unreachable.
+
+### Independent check
+
+A model that wrote none of this code found two faults in `657bfa36`, and fixed them with the table's last option.
+
+- A round without any reply counted as confirmation. A `delete_by_query` that was sent 100 ms before its node's isolation ended deleted a document by a field
+  whose weight had become 0. A pause of the only replica for 700 ms gave a search the old synonyms.
+- A replica confirmed a change before its commit index was durable. After a kill, and a restart without a metadata majority, it used the old synonyms in 3 of 3 runs.
+
+Three histories on 3 and 5 nodes recorded changes and linearizable searches under 54 partitions, pauses and kills. Before the fix, 1 of 38,732 answers was outdated.
+After it, none of 36,359 was. Two of five nodes kept serving their shard's searches and deletions, also after their restart.
+
+Found by reading and not reproduced: a node that reaches no metadata leader counts the replicas that it last knew, which may all have missed both a move of the shard
+and the change. A node that has missed the raise to cluster version 4 confirms nothing.
 
 ## Strings that differ after 1,023 bytes
 
