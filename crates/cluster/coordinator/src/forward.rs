@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use raftsearch_model::{Error, ErrorCode, NodeId, Result, SearchRequest, SearchResponse};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, Result, SearchRequest, SearchResponse};
 use raftsearch_runtime::{BoxFuture, Instant, WorkBudget};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
@@ -180,9 +180,13 @@ impl Coordinator {
     }
 
     async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {
-        let request = match call.request.use_synonyms {
-            true => Request::ForwardAfter(Box::new(call), self.cluster.get_synonym_index()),
-            false => Request::Forward(Box::new(call)),
+        let synonym_index = call.request.use_synonyms.then(|| self.cluster.get_synonym_index());
+        let (call, version) = (Box::new(call), self.get_cluster_version());
+        let request = match synonym_index {
+            // An owner that has not learned of `version` would compute other scores.
+            index if version >= FormatVersion::V4 => Request::ForwardAtVersion(call, index.unwrap_or(0), version),
+            Some(index) => Request::ForwardAfter(call, index),
+            None => Request::Forward(call),
         };
         let response = self.cluster.call(owner, request, deadline).await;
         let Ok(Response::Forward(reply)) = response else { return None };

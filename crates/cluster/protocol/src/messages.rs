@@ -9,7 +9,8 @@ use compact_str::CompactString;
 use raftsearch_index::{Candidates, Query, RowAddress, TextScanPage, TextScanQuery};
 use raftsearch_model::{
     ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
-    HistoryHash, Hit, LeadershipId, LogIndex, NodeId, Position, SearchRequest, SearchResponse, ShardChanges, ShardId,
+    FormatVersion, HistoryHash, Hit, LeadershipId, LogIndex, NodeId, Position, SearchRequest, SearchResponse,
+    ShardChanges, ShardId,
 };
 use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,8 @@ pub enum Request {
     ChangesWithHistory(ChangesCall, LogIndex),
     /// Compares a page of one replica's documents with the text of a deletion. It needs version 4.
     TextScan(TextScanCall),
+    /// Like [`Request::ForwardAfter`], if the owner has also learned of this cluster version. It needs version 4.
+    ForwardAtVersion(Box<ForwardCall>, LogIndex, FormatVersion),
 }
 
 /// The arguments of [`Request::TextScan`].

@@ -120,9 +120,11 @@ impl Service {
             Request::TextScan(call) => self.scan_text(call, deadline).await,
             Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
             // The coordinator answers this request.
-            Request::Forward(_) | Request::ForwardAfter(..) | Request::FindGrouping(_) | Request::Relay { .. } => {
-                Ok(Response::Overloaded)
-            }
+            Request::Forward(_)
+            | Request::ForwardAfter(..)
+            | Request::ForwardAtVersion(..)
+            | Request::FindGrouping(_)
+            | Request::Relay { .. } => Ok(Response::Overloaded),
         };
         response.unwrap_or(Response::Dropped)
     }

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, ChangesRequest, Content, ErrorCode, ExpectedVersion, FeedStart, FormatVersion, Operation, ReindexRequest,
-    Text, WriteOptions,
+    Change, ChangesRequest, Consistency, Content, ErrorCode, ExpectedVersion, FeedStart, FormatVersion, Operation,
+    ReindexRequest, Text, WriteOptions,
 };
-use raftsearch_node::{Node, Tuning};
+use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_simulation::Simulation;
 use raftsearch_simulator::Cluster;
 
@@ -107,4 +107,42 @@ fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
             network.heal();
         });
     }
+}
+
+#[test]
+fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
+    let create_cluster = |simulation| {
+        let tuning = Tuning { slot_mode: SlotMode::Always, ..Tuning::create_for_simulation() };
+        Cluster::with_held_version(simulation, 3, 0, tuning, Some(FormatVersion::V3))
+    };
+    run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
+        let [leader, entry, stale] = harness.list_metadata_roles();
+        // Only version 3 counts a document without text in the statistics of BM25.
+        let put_without_text = Operation {
+            change: Change::Put(Content { vector: Some(vec![1.0; 2]), ..Content::default() }),
+            ..create_delete(1)
+        };
+        harness.commit(&leader, [create_put(0, "open"), put_without_text]).await;
+        harness.converge().await;
+        let network = harness.cluster.simulation.get_network();
+        let last_entry = get_metadata_replica(&leader).get_last_term_and_index();
+        let cut_link = async {
+            while get_metadata_replica(&leader).get_last_term_and_index() == last_entry {
+                harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+            }
+            network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
+        };
+        let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
+        futures::join!(upgrade, cut_link).0.unwrap().unwrap();
+        harness.sleep_millis(100).await;
+        let mut scores = Vec::new();
+        for _ in 0..30 {
+            scores.push(harness.find_hits(&entry, create_search(Consistency::Local)).await[0].score);
+            harness.sleep_millis(1).await;
+        }
+        let versions = [&entry, &stale].map(|member| member.get_node().unwrap().get_cluster_version().unwrap());
+        assert_eq!(versions, [FormatVersion::V4, FormatVersion::V3]);
+        assert!(scores.iter().all(|&score| score == scores[0]), "{scores:?}");
+        network.heal();
+    });
 }
