@@ -1,7 +1,6 @@
 # The tests of open bugs
 
-The README lists all [known issues](../../README.md#known-issues). A gap that a fix left is described in that fix's `bug-*.md`, whose title says
-"open" or "partly open", unless the gap ends with cluster version 2.
+The README lists all [known issues](../../README.md#known-issues). A gap that a fix left is described in that fix's entry.
 
 Most expected failures are in [tests/known_issues](../../tests/known_issues). These are beside the tests of their fixes:
 
@@ -26,6 +25,6 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Bug | Found by a model that | Why it has none |
 |---|---|---|
 | Stalls and failed requests after a sudden start, in a large snapshot, and in an hour without faults | Ran the benchmarks | They [did not reproduce](failed-requests-under-load.md) on one machine |
-| 503s in a sudden flood, and a slow reindex beside writes that get 429 | Tested client histories and the operator's tools | They [take a saturated machine](leads-of-clients-histories-and-operations.md), and so depend on its speed |
 | Low throughput in a flood | Tested floods of each kind of request | It is [a matter of CPU time](rule-overload.md), which the simulator does not charge |
+| A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |

@@ -70,3 +70,13 @@ In 26 of them, three clients wrote and read meanwhile, and the record was checke
 Of 17 earlier reproduction scripts, 14 pass. Three grow a single node without restarting it, which the rule refuses. Their cases are in
 `test_copy_from_before_growth_does_not_serve_while_peers_are_down`, `test_emptied_sole_founder_founds_no_cluster_while_members_are_paused` and
 `sole_initial_member_with_damaged_identity_files_is_rebuilt_from_a_joined_node`.
+
+## Failover times
+
+Three alternating runs on a loaded machine, in ms. The new code was a development build.
+
+| | 0.3.0 | With VOTE and IDENTITY |
+|---|---|---|
+| First write after a kill | 45, 16, 16 | 29, 12, 46 |
+| First write after a pause | 407, 430, 377 | 424, 389, 392 |
+| Restart until ready | 190, 184, 174 | 221, 372, 148 |

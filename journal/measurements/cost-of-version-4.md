@@ -1,0 +1,18 @@
+# The cost of version 4's fixes
+
+`2929111` and `6fc98700` took turns on an idle 32-core machine, three times each. The latter has every rule but TERMS, and the budgets against congestion.
+Three nodes shared 8 cores:
+
+```sh
+taskset -c 8-11 raftsearch bench --cpus 0-7 --documents 1000000 --warmup 2 --samples 32 --phases load,mixed,writes --rate 8000 --duration 10
+```
+
+| Median (range) | 0.3.0 | With the fixes |
+|---|---|---|
+| Loaded documents/s | 132,787 (70,349–138,184) | 128,192 (123,378–135,373) |
+| CPU µs per search at 8,000/s, with its writes | 384 (367–414) | 390 (383–395) |
+| Search p99, ms | 9.3 (6.8–11.2) | 9.3 (8.1–9.3) |
+| Single writes/s | 32,262 (32,258–33,197) | 32,266 (31,740–33,120) |
+
+Every median is within the release's range. On the shared machine, three runs had shown 14 to 23% fewer writes, which was its noise.
+A deletion by text is the one known slowdown: it [scans the tenant](../bugs/rule-text.md).
