@@ -34,7 +34,8 @@ With disks from 400 MiB, both runs were green within 8 s of the filler's removal
 **Cause.** The headroom does not count the writes that a follower has skipped. The follower regained 61 KB, which ended the full state, but its snapshots did not fit.
 Leaders rewrite segments only for a full follower, so deletions would not have made the snapshots smaller. The code is that of release 0.3.0, in which none of 126 seeds failed.
 
-**Fix.** A full disk stays full while a peer offers a snapshot that does not fit for one of its replicas. Subtracting the snapshots from the headroom was not built:
+**Fix.** A full disk stays full while a peer offers a snapshot that does not fit for one of its replicas. A replica without files does not count:
+the first version counted it, which kept a disk that is simply too small full for good, and failed four process tests. Subtracting the snapshots from the headroom was not built:
 the disk would count as exhausted, and so accept no snapshot that adds bytes.
 
 **Test.** `follower_stays_full_while_its_headroom_is_too_small_for_its_snapshots` enlarges the disk slightly. It failed in 3 of 3 seeds without the fix.

@@ -199,7 +199,9 @@ impl Driver {
 
     fn report_blocked_replicas(&self) {
         let (shared, now) = (&self.context.shared, self.context.now);
-        let has_blocked_replica = shared.blocked_snapshots.has_current_offer(now, |id| self.groups.contains_key(id));
+        // A replica that has given up its files has freed their space for the others.
+        let has_files = |id: &_| self.groups.get(id).is_some_and(|group| !group.handle.is_damaged());
+        let has_blocked_replica = shared.blocked_snapshots.has_current_offer(now, has_files);
         shared.disk_budget.set_has_blocked_replica(has_blocked_replica);
     }
 
