@@ -36,4 +36,6 @@ I had expected no fall. To find its cause, I fused each query's exact rankings o
 The standard error of a difference is 0.0002 for Banking77. So half of its fall is the order of its ids, and the rest is within that error. Another order of ids moves XQuAD by
 up to 0.0006, but shared ranks do not explain its fall.
 
+With analyzer version 4 too, at `657bfa36`, [four of the eight figures](../../docs/hybrid-search.md#ranking-quality) are below 0.3.0's, by up to 0.0011. The goal of no fall is missed.
+
 **Tests.** `tests/test_ranking_rules.py`: all 10 fail on 0.3.0. The oracle follows the version.
