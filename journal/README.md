@@ -89,6 +89,7 @@ Runs of the whole system. The current figures are in the manual.
 
 - [Baseline](measurements/baseline.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
+- [The cost of version 4's fixes](measurements/cost-of-version-4.md)
 - [Measuring failures on one machine](measurements/failure-scenarios.md)
 - [The checks after the last fixes of format version 3](measurements/final-checks.md)
 - [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
@@ -234,6 +235,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A flapping node leaves shards without a leader for up to 2.5 s](bugs/flapping-node-delays-failover.md)
 - [An `offset` page ignored the replicas of a forwarded page](bugs/forwarded-page-has-another-hash.md)
 - [A forwarded search waited for an owner that could not answer](bugs/forwarded-search-waits-for-owner.md)
+- [A search forwarded to a node that has missed the upgrade](bugs/forwarding-across-an-upgrade.md)
 - [Two small placement groups kept their full copies in a large cluster](bugs/full-copies-block-rebalancing.md)
 - [On a full disk, deletes were refused or blocked for good](bugs/full-disk-refuses-deletes.md)
 - [With every disk full, a shard could not elect a leader (partly open)](bugs/full-disks-prevent-election.md)
@@ -452,7 +454,6 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
-- [The analyzer's guesses removed terms](bugs/rule-TERMS.md)
 - [The importer stores every cell, or stops and names it](bugs/rule-cells.md)
 - [A key whose grant the cluster cannot prove is refused](bugs/rule-grant.md)
 - [HISTORY: every position names the leadership that wrote it](bugs/rule-history.md)
@@ -463,6 +464,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [RESTORE: a restore is one job, and retention knows nothing of clusters](bugs/rule-restore.md)
 - [A record lives for its promised time, and is consulted before anything is logged](bugs/rule-retry.md)
 - [Small unrelated wrong answers](bugs/rule-single.md)
+- [The analyzer's guesses removed terms](bugs/rule-terms.md)
 - [One rule for the text of a deletion](bugs/rule-text.md)
 - [No client is served below cluster version 3](bugs/rule-versions.md)
 - [No timer overrides a running voter's log](bugs/rule-vote.md)
