@@ -55,6 +55,9 @@ All runs shared 8 cores of a machine with a load average of 10 to 80, so they ar
 fault. In the one run with a timeline, the median was 33 to 76 ms before the congestion, below 100 ms two seconds after it, and 133 ms 13 s later. The release
 stayed above 100 ms for 16 s. It needs a run on more cores.
 
+On an idle machine with 32 cores, `d94f1abb` passed that run three times: 100.0% served, with worst medians of 3, 3 and 2 ms. Release 0.3.0 took turns with it, and had 3, 3 and **778** ms.
+So with spare cores, one run of the script often cannot tell the two apart.
+
 ## Floods
 
 Six nodes share two cores. A search with its writes takes about 700 µs, and a refusal 45 to 50 µs. The profile is flat, with 39% in the kernel. Refusing nine
