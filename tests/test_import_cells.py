@@ -150,3 +150,42 @@ def test_header_line_counts_lines_as_the_error_does(convert_file):
     content = "a,b,c\r\r\nid,text,status\r\r\n1,a,open\r\r\n"
     assert "line 1 or line 2" in convert_file(content)[1]
     assert len(convert_file(content, "--header-line", 2)[0]) == 1
+
+
+@pytest.mark.parametrize("content", ["channel\nemail\ntext\nphone\n", "channel,\nemail,\n\nText,\nphone,\n"])
+def test_no_row_of_a_single_column_is_taken_for_the_header(convert_file, content):
+    lines, error = convert_file(content)
+    assert not lines and "the header may be line 1 or line" in error
+    assert len(convert_file(content, "--text-column", "channel")[0]) == 3
+    assert len(convert_file("Tickets\ntext\nhello\n", "--text-column", "text")[0]) == 1
+
+
+@pytest.mark.parametrize("value", ['1, "c": 2', '{"k": 1, "k": 2}', '[{"a": {"k": 1, "b": 2, "\\u006b": 3}}]'])
+def test_row_with_a_repeated_key_is_rejected(convert_file, value):
+    row = f'{{"id": "1", "text": "a", "c": {value}}}'
+    assert "` twice" in convert_file(row)[1]
+    assert len(convert_file(row, "--ignore-column", "c")[0]) == 1
+
+
+def test_parquet_map_with_a_repeated_key_is_rejected(convert_file):
+    column = pyarrow.array([[("k", 1), ("k", 2)]], pyarrow.map_(pyarrow.string(), pyarrow.int64()))
+    assert "the key `k` twice" in convert_file(pyarrow.table({"text": ["a"], "c": column}))[1]
+
+
+def test_tensor_with_several_axes_stops_the_import(convert_file):
+    def convert_tensor(shape, *arguments):
+        tensor_type = pyarrow.fixed_shape_tensor(pyarrow.int32(), shape)
+        column = tensor_type.wrap_array(pyarrow.array([[1, 2, 3, 4]], tensor_type.storage_type))
+        return convert_file(pyarrow.table({"text": ["a"], "c": column}), *arguments)
+
+    assert "tensor of shape [2, 2]" in convert_tensor([2, 2])[1]
+    for lines, _ in [convert_tensor([4]), convert_tensor([2, 2], "--type", "c=number")]:
+        assert lines[0]["metadata"] == {"c": [1, 2, 3, 4]}
+
+
+@pytest.mark.parametrize("parent", [None, []])
+def test_empty_parent_of_text_columns_in_a_patch_removes_their_fields(convert_file, parent):
+    rows = [{"id": "1", "s": {"a": "x", "b": "y"}}, {"op": "patch", "id": "1", "s": parent}]
+    content = "\n".join(map(json.dumps, rows))
+    assert convert_file(content, "--text-column", "s.a,s.b")[0][1]["text"] == {"a": None, "b": None}
+    assert "`s.a` is null" in convert_file(content, "--text-column", "s.a")[1]

@@ -36,6 +36,11 @@ Each fix has a test in `tests/test_import_cells.py` that failed before it.
 | `--type c=string` stored the period `2024-03` as `"650"`, and a 128-bit integer as bytes | Only a number type, or a stored string, lifts the check |
 | With CR CR LF, `--header-line` counted other lines than the error did | Both count alike |
 
-A file of one column whose row is `text` cannot be told from titles above a header, so the command now says which line it took.
-Not changed: a repeated key of a JSON object or Parquet map keeps its last value, and a tensor is stored flat, in its physical order.
-A patch with `"s": null` keeps the text fields of `--text-column s.a,s.b`.
+## The cases that the check left open
+
+| Case | Fix |
+|---|---|
+| In a file of one column, a row `text` became the header | The rule for two columns had an exception for one, which is gone. A title above a single column now needs `--text-column` or `--header-line`, since nothing tells it from a header |
+| A repeated key of a JSON object or Parquet map kept its last value | The row is rejected, unless the column is ignored |
+| A tensor was stored flat, in its physical order | One with several axes, or whose shape is not JSON, stops the import. `--type c=number` asks for the flat list |
+| A patch with `"s": null` kept the text fields of `--text-column s.a,s.b` | A null or empty parent counts as null in each of its columns |

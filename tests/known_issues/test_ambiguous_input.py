@@ -3,7 +3,6 @@
 import pytest
 
 from support.cluster import Cluster
-from support.system import run_command
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the text has the form of a phone number")
@@ -14,10 +13,3 @@ def test_deletion_of_a_number_spares_other_groups_of_its_digits(text, other_text
         cluster.write_bulk(collection, [{"id": "1", "text": text}, {"id": "2", "text": other_text}])
         cluster.send_checked(1, "POST", f"{collection}/delete_by_query", {"text": text})
         assert list(cluster.scroll_documents(collection)) == ["2"]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the first rows also read as titles above a header")
-def test_import_takes_no_row_of_a_single_column_for_the_header(tmp_path):
-    (tmp_path / "rows.csv").write_text("channel\nemail\ntext\nphone\n")
-    result = run_command("import", "tickets", tmp_path / "rows.csv", "--dry-run")
-    assert len(result.stdout.splitlines()) == (3 if result.returncode == 0 else 0)

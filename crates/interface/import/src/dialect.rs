@@ -93,7 +93,7 @@ impl Candidate {
     fn has_layout_of(&self, later: &Self) -> bool {
         let is_prose = |record: &Self| record.cells.iter().skip(1).all(|cell| cell.starts_with(b" "));
         self.cells.len() >= later.cells.len()
-            && self.count_names() >= later.count_names().max(2)
+            && self.count_names() >= later.count_names()
             && (!is_prose(self) || is_prose(later))
     }
 
@@ -185,7 +185,7 @@ impl Dialect {
         // delimiter is more likely a title, unless that cell recurs.
         let Self { delimiter, header_offset, .. } = header.dialect;
         let min_column_count = if matches.len() > 1 && header.match_count == 1 { 2 } else { 3 };
-        let is_uncertain = header.cells.len() > 1 && header.may_match_by_chance(mapping);
+        let is_uncertain = header.may_match_by_chance(mapping);
         let offsets = candidates.iter().map(|candidate| candidate.dialect.header_offset);
         let earlier_header = offsets
             .take_while(|&offset| offset < header_offset)

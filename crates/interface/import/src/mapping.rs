@@ -244,6 +244,7 @@ impl Mapping {
         for name in &self.ignored_columns {
             while columns.remove_value(name)?.is_some() {}
         }
+        columns.check_unique_keys(0)?;
         for (name, column_type) in &self.types {
             let result = columns.edit_values(name, &mut |value| column_type.convert_value(value));
             result.with_context(|| format!("column `{name}` is invalid; see --type"))?;
@@ -282,7 +283,7 @@ impl Mapping {
     fn remove_text<'a>(&self, columns: &mut Object<'a>, is_patch: bool) -> Result<Option<ValueOrObject<'a>>> {
         if self.text_columns.len() <= 1 {
             let name = self.text_columns.first().map_or(DEFAULT_TEXT_COLUMN, String::as_str);
-            let is_patched = is_patch && columns.contains(name);
+            let is_patched = is_patch && columns.is_specified(name)?;
             let text = remove_text_column(columns, name)?;
             ensure!(
                 text.is_some() || !is_patched,
@@ -294,7 +295,7 @@ impl Mapping {
         for path in &self.text_columns {
             let key = columns.iter_names().find(|key| is_same_name(key, path));
             let name = key.unwrap_or_else(|| self.shorten_path(path)).to_owned();
-            let removal = (is_patch && columns.contains(path)).then_some(Cow::Borrowed(RawValue::NULL));
+            let removal = (is_patch && columns.is_specified(path)?).then_some(Cow::Borrowed(RawValue::NULL));
             fields.0.extend(remove_text_column(columns, path)?.or(removal).map(|text| (name, text)));
         }
         Ok((!fields.0.is_empty()).then_some(ValueOrObject::Object(fields)))

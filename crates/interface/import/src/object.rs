@@ -1,12 +1,17 @@
 //! A JSON object whose values stay unparsed, so that none changes, and paths such as `_source.subject` into it.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::HashSet;
+use std::fmt;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use raftsearch_model::json;
-use serde::{Serialize, Serializer};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
+
+/// The recursion limit of `serde_json`, which is above the nesting that a server accepts.
+const MAX_DEPTH: usize = 128;
 
 pub type Json<'a> = Cow<'a, RawValue>;
 /// Returns the replacement of a value, or `None` to remove its key.
@@ -40,8 +45,32 @@ pub struct Object<'a>(pub Vec<(String, Json<'a>)>);
 
 impl<'a> Object<'a> {
     pub fn parse(text: &'a str) -> Result<Self> {
-        let entries: BTreeMap<String, &RawValue> = json::decode(text.as_bytes())?;
-        Ok(Self(entries.into_iter().map(|(name, value)| (name, Cow::Borrowed(value))).collect()))
+        let mut object: Self = json::decode(text.as_bytes())?;
+        object.0.sort_by(|left, right| left.0.cmp(&right.0));
+        Ok(object)
+    }
+
+    /// Fails if this object or a nested one repeats a key, since only the last of its values would be stored.
+    pub fn check_unique_keys(&self, depth: usize) -> Result<()> {
+        let mut names = HashSet::new();
+        if !self.iter_names().is_sorted_by(|left, right| left < right)
+            && let Some(name) = self.iter_names().find(|&name| !names.insert(name))
+        {
+            bail!("an object or map has the key `{name:.64}` twice");
+        }
+        self.0.iter().try_for_each(|(_, value)| check_nested_keys(value, depth + 1))
+    }
+
+    /// Returns whether `path` has a value, or an ancestor that is null or `[]`.
+    pub fn is_specified(&mut self, path: &str) -> Result<bool> {
+        let mut has_empty_ancestor = false;
+        for (offset, _) in path.match_indices('.') {
+            self.edit_values(&path[..offset], &mut |value| {
+                has_empty_ancestor |= value.get() == "null" || parse_array(value).is_some_and(|it| it.is_empty());
+                Ok(Some(value.to_owned()))
+            })?;
+        }
+        Ok(has_empty_ancestor || self.contains(path))
     }
 
     pub fn iter_names(&self) -> impl Iterator<Item = &str> {
@@ -90,6 +119,39 @@ impl<'a> Object<'a> {
     pub fn find_key(&self, name: &str) -> Option<usize> {
         let exact_index = self.iter_names().position(|key| key == name);
         exact_index.or_else(|| self.iter_names().position(|key| is_same_name(key, name)))
+    }
+}
+
+fn check_nested_keys(value: &RawValue, depth: usize) -> Result<()> {
+    let text = value.get();
+    if !text.starts_with(['{', '[']) || !text.contains('{') {
+        return Ok(());
+    }
+    anyhow::ensure!(depth <= MAX_DEPTH, "the row is nested more than {MAX_DEPTH} levels deep");
+    match parse_array(value) {
+        Some(elements) => elements.into_iter().try_for_each(|element| check_nested_keys(element, depth + 1)),
+        None => Object::parse(text)?.check_unique_keys(depth),
+    }
+}
+
+impl<'de> Deserialize<'de> for Object<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Object<'de> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some((name, value)) = map.next_entry()? {
+            self.0.push((name, Cow::Borrowed(value)));
+        }
+        Ok(self)
     }
 }
 

@@ -15,8 +15,9 @@ use super::cell::ColumnType;
 use super::mapping::{Mapping, Role};
 
 /// The Arrow extension types whose stored values keep their meaning.
-const KNOWN_EXTENSIONS: [&str; 5] =
-    ["arrow.json", "arrow.uuid", "arrow.fixed_shape_tensor", "ray.data.arrow_tensor", "ray.data.arrow_tensor_v2"];
+const KNOWN_EXTENSIONS: [&str; 2] = ["arrow.json", "arrow.uuid"];
+/// These store a flat list, which loses the shape of a tensor with several axes.
+const TENSOR_EXTENSIONS: [&str; 3] = ["arrow.fixed_shape_tensor", "ray.data.arrow_tensor", "ray.data.arrow_tensor_v2"];
 
 /// Fails if an imported column has a type that is not known. Its stored value is imported only if `--type` names
 /// it a number, or converts a stored string: as a string, the period `2024-03` would become "650".
@@ -86,13 +87,23 @@ fn find_unknown_arrow_column(text: &str, is_checked: impl Fn(&str) -> bool) -> R
 
 fn describe_unknown_arrow_type(field: FieldRef) -> Result<Option<String>> {
     use TypeRef::*;
+    let (mut extension, mut parameters) = (None, "");
     for entry in field.custom_metadata()?.into_iter().flatten() {
         let entry = entry?;
-        if let (Some("ARROW:extension:name"), Some(name)) = (entry.key()?, entry.value()?)
-            && !KNOWN_EXTENSIONS.contains(&name)
-        {
-            return Ok(Some(format!("{name:.64}")));
+        match entry.key()? {
+            Some("ARROW:extension:name") => extension = entry.value()?,
+            Some("ARROW:extension:metadata") => parameters = entry.value().ok().flatten().unwrap_or_default(),
+            _ => {}
         }
+    }
+    match extension.filter(|name| !KNOWN_EXTENSIONS.contains(name)) {
+        Some(name) if !TENSOR_EXTENSIONS.contains(&name) => return Ok(Some(format!("{name:.64}"))),
+        Some(_) => match parse_tensor_shape(parameters) {
+            Some(shape) if shape.iter().filter(|&&length| length != 1).count() <= 1 => {}
+            Some(shape) => return Ok(Some(format!("tensor of shape {shape:?}"))),
+            None => return Ok(Some("tensor of unknown shape".to_owned())),
+        },
+        None => {}
     }
     Ok(match field.type_()?.context("a field has no type")? {
         Int(integer) if integer.bit_width()? > 64 => Some(format!("{}-bit integer", integer.bit_width()?)),
@@ -102,4 +113,10 @@ fn describe_unknown_arrow_type(field: FieldRef) -> Result<Option<String>> {
         List(_) | LargeList(_) | FixedSizeList(_) | ListView(_) | LargeListView(_) | Struct(_) | Map(_) => None,
         other => Some(format!("{other:?}")),
     })
+}
+
+/// Arrow's `parameters` are an object with `shape`, and Ray's are the shape itself.
+fn parse_tensor_shape(parameters: &str) -> Option<Vec<u64>> {
+    let parameters: serde_json::Value = serde_json::from_str(parameters).ok()?;
+    parameters.get("shape").unwrap_or(&parameters).as_array()?.iter().map(serde_json::Value::as_u64).collect()
 }
