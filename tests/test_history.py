@@ -302,18 +302,7 @@ def test_import_of_the_previous_release_resumes_after_an_upgrade(tmp_path):
         assert len(cluster.scroll_documents(collection)) == 100
 
 
-@pytest.mark.parametrize(
-    "release",
-    [
-        3,
-        pytest.param(
-            4,
-            marks=pytest.mark.xfail(
-                reason="tokens of version 3 have no leadership", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("release", [3, 4])
 def test_import_does_not_resume_past_lost_rows_at_cluster_version_3(tmp_path, release):
     binary = get_release_binary(3) if release == 3 else BINARY
     with Cluster(1, binary=get_release_binary(3)) as cluster:
@@ -324,3 +313,26 @@ def test_import_does_not_resume_past_lost_rows_at_cluster_version_3(tmp_path, re
         command = interrupt_import(cluster, tmp_path, binary=binary)
         return_to_copy(cluster, tmp_path / "copy", 30)
         assert "rollback; delete it to start over" in run_command(*command, binary=binary).stderr
+
+
+@pytest.mark.parametrize("has_reindex", [False, True], ids=["same shards", "reindex"])
+def test_writes_of_cluster_version_3_are_checked_after_the_upgrade(tmp_path, has_reindex):
+    def embed_documents(documents):
+        return [None] * len(documents)
+
+    with Cluster(1, binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()) as client:
+        cluster.create_collection()
+        client.create_collection("source", dimensions=2, shards=1)
+        source, target = client.open_collection("source"), client.open_collection("tickets")
+        source.put("a", text="refund")
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
+        cursor = reembed_documents(source, target, embed_documents)
+        command = interrupt_import(cluster, tmp_path)
+        reembed_documents(source, target, embed_documents, cursor=cursor)
+        return_to_copy(cluster, tmp_path / "copy", 30)
+        cluster.replace_binary(1)
+        if has_reindex:
+            client.reindex("tickets", shards=2)
+        assert "delete it to start over" in run_command(*command).stderr
+        with pytest.raises(CursorExpiredError):
+            reembed_documents(source, target, embed_documents, cursor=cursor)

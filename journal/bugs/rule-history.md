@@ -63,7 +63,7 @@ The times are three runs of a loop on one core of a busy machine, in a standalon
 ## What stays
 
 - While the cluster version is 3, nodes must store the runs of 0.3.0 and exchange its cursors. `version_3_history.rs` and `version_3_cursors.rs` do that, and check such a cursor
-  once at version 4. Nodes still check the hashed tokens of release 0.3.0. The new clients send none, so at version 3 only the epoch and the log's length check their imports and re-embeddings.
+  once at version 4. Nodes still check hashed tokens, which imports and re-embeddings keep for their writes at version 3.
 - A number in `if_version` can still match another write. The request is the same, byte for byte, as a right one.
 - A lost token beyond the end of the log makes a search time out instead of failing at once, because a replica cannot tell it from its own lag.
 
@@ -83,8 +83,9 @@ A model that wrote none of this code tested `9aa8c270` on real processes.
 | 1,416 feed cursors from around a copy, half of the runs across an upgrade from 0.3.0 | 208 expired, none of them from before the copy. All others converged to the documents |
 | `import`, `export`, `backup` and `restore` of both releases across restarts, and an incremental backup after a return to a copy | Right |
 | 0.3.0's `import` with a checkpoint | It could not parse `hashed_tokens` without a hash. Each batch waited 5 s, and a checkpoint from before the upgrade did not resume. Fixed |
-| `import` after a return to a copy, in a cluster held at version 3 | "100 rows imported" with 21 present, by the commands of both releases. Fixed for 0.3.0's, and open for 0.4.0's |
+| `import` after a return to a copy, in a cluster held at version 3 | "100 rows imported" with 21 present, by the commands of both releases. Fixed |
 
 A constant suffix would have let the old command parse the response, but it would then have resumed past lost rows after an upgrade. Nodes therefore
 compute and check the hashes again for tokens without a leadership, with the call that the cursors of version 3 use.
-The open case needs hashed tokens in both new clients. The upgrade procedure avoids it, because it replaces the clients last.
+Both new clients keep such hashes too. Each request for new hashes checks the previous ones, so a rollback during a run is noticed as well.
+At version 4, an import sends no such request unless the collection was reindexed meanwhile. A reindex drops the logs behind the hashes, so a checkpoint or cursor that has some is refused after it, with that cause.

@@ -465,8 +465,9 @@ class CollectionCalls:
     def _send_copy_start(self, tenant: Identifier | None) -> Call[Json]:
         return self._send("POST", "begin_copy", _DELETION_TIMEOUT_MS, encode_json({"tenant": _format_tenant(tenant)}))
 
-    def _send_token_resolution(self, tokens: list[str]) -> Call[Json]:
-        return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, encode_json({"tokens": tokens}))
+    def _send_token_resolution(self, tokens: list[str], hashed_tokens: list[str] | None = None) -> Call[Json]:
+        body = encode_json({"tokens": tokens, "hashed_tokens": hashed_tokens})
+        return self._send("POST", "resolve_tokens", _DEFAULT_TIMEOUT_MS, body)
 
     def _send_initial_token_request(self) -> Call[str]:
         return _fetch_initial_token(self._cluster, self._path)

@@ -8,11 +8,12 @@ from functools import cache, partial
 
 from ._clients import Collection
 from ._errors import ApiError, CursorExpiredError, VersionConflictError
-from ._session import SessionTokens
+from ._session import SessionTokens, list_collections, parse_token
 from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
 
 _CHECK_PAGE_SIZE = 256
 _MAX_RESOLVED_TOKENS = 8192
+_UNKNOWN_HASH = ".AAAA"
 _LOST_WRITES_MESSAGE = "`target` has lost the writes that `cursor` follows"
 _GENERATION_PATTERN = re.compile(r"generation (\d+) has begun")
 
@@ -27,8 +28,8 @@ class _Cursor:
     target_empty_at: str = ""
     generation: str = ""
     target_tokens: str = ""
-    # Earlier releases stored hashes of the target's tokens here.
-    unused: str = ""
+    # The newest token of each shard with the hash of its log, if it is of cluster version 3 and so names no leadership.
+    hashed_target_tokens: str = ""
     generation_token: str = ""
 
     def __str__(self) -> str:
@@ -86,7 +87,7 @@ def reembed_documents(
             save_cursor(str(state))
     target_tokens = SessionTokens()
     target_tokens.add_tokens(filter(None, [*state.target_tokens.split(","), state.generation_token]))
-    _check_target_writes(target, target_tokens)
+    _check_target_writes(target, target_tokens, state, is_resuming=True)
     read_pages = partial(_read_pages, source, tenant=tenant, page_size=page_size)
     is_target_readable = cache(partial(_is_readable, target, tenant))
     has_more = True
@@ -187,24 +188,39 @@ def reembed_documents(
         if not has_more:
             copy_deleted_versions()
         if save_cursor or not has_more:
-            _check_target_writes(target, target_tokens)
+            _check_target_writes(target, target_tokens, state)
         if save_cursor:
             save_cursor(str(state))
     return str(state)
 
 
-def _check_target_writes(target: Collection, tokens: SessionTokens) -> None:
-    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost."""
+def _check_target_writes(
+    target: Collection, tokens: SessionTokens, state: _Cursor, *, is_resuming: bool = False
+) -> None:
+    """Fail if a write of `tokens` went to another collection than `target` now names, or may be lost.
+
+    It stores their hashes in `state`, by which the next check detects a rollback.
+    """
+    expected = list(filter(None, state.hashed_target_tokens.split(",")))
+    hashed_tokens: dict[int, tuple[int, str]] = {}
     for group in tokens.group_by_collection():
         for start in range(0, len(group), _MAX_RESOLVED_TOKENS):
             batch = group[start : start + _MAX_RESOLVED_TOKENS]
             try:
-                response = target._resolve_tokens(batch)
+                response = target._resolve_tokens(batch, expected)
             except ApiError as error:
                 raise _convert_lost_token_error(error) from None
             if not response["tokens"]:
                 raise CursorExpiredError("cursor_expired", _LOST_WRITES_MESSAGE)
             tokens.remove_superseded_tokens(batch)
+            for hashed_token in response.get("hashed_tokens", ()):
+                _, shard, index = parse_token(hashed_token)
+                hashed_tokens[shard] = max(hashed_tokens.get(shard, (0, "")), (index, hashed_token))
+            if is_resuming and not list_collections(expected) <= list_collections(response["tokens"]):
+                message = "`cursor` follows writes at cluster version 3 and before a reindex of `target`"
+                raise CursorExpiredError("cursor_expired", message + ", so a rollback cannot be ruled out")
+    known_tokens = (token for index, token in hashed_tokens.values() if index and not token.endswith(_UNKNOWN_HASH))
+    state.hashed_target_tokens = ",".join(known_tokens)
 
 
 def _convert_lost_token_error(error: ApiError) -> ApiError:

@@ -15,13 +15,14 @@ if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_LOCK.acquire, after_in_parent=_LOCK.release, after_in_child=_LOCK.release)
 
 
-def _parse_token(token: str) -> tuple[int, int, int]:
+def parse_token(token: str) -> tuple[int, int, int]:
     """Return the issuer, the shard and the log index, which follow the format version as LEB128 integers.
 
     The high half of the issuer identifies the collection, and the low half the leadership that wrote the entry.
+    A hash after a period is ignored.
     """
     numbers, number, shift = [], 0, 0
-    for byte in base64.urlsafe_b64decode(token + "==")[1:-_TOKEN_CHECKSUM_BYTES]:
+    for byte in base64.urlsafe_b64decode(token.partition(".")[0] + "==")[1:-_TOKEN_CHECKSUM_BYTES]:
         number, shift = number | (byte & 0x7F) << shift, shift + 7
         if byte < 0x80:
             numbers.append(number)
@@ -30,8 +31,8 @@ def _parse_token(token: str) -> tuple[int, int, int]:
     return issuer, shard, index
 
 
-def _list_collections(tokens: Iterable[str]) -> set[int]:
-    return {_parse_token(token)[0] >> _LEADERSHIP_BITS for token in tokens}
+def list_collections(tokens: Iterable[str]) -> set[int]:
+    return {parse_token(token)[0] >> _LEADERSHIP_BITS for token in tokens}
 
 
 class SessionTokens:
@@ -44,7 +45,7 @@ class SessionTokens:
 
     def add_tokens(self, tokens: Iterable[str]) -> None:
         for token in tokens:
-            issuer, shard, index = _parse_token(token)
+            issuer, shard, index = parse_token(token)
             # No token stands for one from before a forced recovery, whose write may be lost.
             ranked_token = (-(index >> _EPOCH_SHIFT), index), token
             with _LOCK:
@@ -53,7 +54,7 @@ class SessionTokens:
     def replace_tokens(self, old_tokens: Iterable[str], new_tokens: list[str]) -> None:
         removed = set(old_tokens)
         with _LOCK:
-            self.is_incomplete |= not _list_collections(removed) <= _list_collections(new_tokens)
+            self.is_incomplete |= not list_collections(removed) <= list_collections(new_tokens)
             self._newest = {key: value for key, value in self._newest.items() if value[1] not in removed}
             self.add_tokens(new_tokens)
 

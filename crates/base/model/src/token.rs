@@ -84,8 +84,8 @@ fn decode_token(text: &str) -> Option<Token> {
     (crc32fast::hash(body).to_le_bytes() == *checksum && version == FORMAT_VERSION && rest.is_empty()).then_some(token)
 }
 
-/// A token with the hash of its shard's log, by which clients of release 0.3.0 detect the loss of a position without a leadership.
-#[derive(Clone, Copy, Debug)]
+/// A token with the hash of its shard's log, by which clients detect the loss of a position without a leadership.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HashedToken {
     /// The token.
     pub token: Token,

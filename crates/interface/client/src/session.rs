@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use hyper::Method;
 use raftsearch_model::json::{self, DEFAULT_SCAN_TIMEOUT, TokenListJson};
 use raftsearch_model::limits::MAX_TOKENS;
-use raftsearch_model::{Consistency, ErrorCode, SearchRequest, ShardId, Token, get_epoch};
+use raftsearch_model::{Consistency, ErrorCode, HashedToken, SearchRequest, ShardId, Token, get_epoch};
 
 use crate::retry::send_idempotent;
 use crate::transport::Request;
@@ -105,11 +105,21 @@ impl Collection {
         self.send_token_resolution("?pin_collection=true", &[]).await
     }
 
+    /// Returns the newest of `tokens` and `expected` for each current shard, with its hash. It gives `invalid_token` if a
+    /// rollback has lost one of `expected`, the result of an earlier call. Only writes at cluster version 3 need this check.
+    pub async fn hash_tokens(&self, tokens: &[Token], expected: &[HashedToken]) -> Result<Vec<HashedToken>> {
+        let request = self.create_resolution_request("", &TokenListJson::new(tokens).with_hashed_tokens(expected));
+        Ok(send_idempotent(&self.transport, &request, json::decode_token_lists).await?.1.unwrap_or_default())
+    }
+
     async fn send_token_resolution(&self, query: &str, tokens: &[Token]) -> Result<Vec<Token>> {
-        let target = format!("{}/resolve_tokens{query}", self.path);
-        let request =
-            Request::new(Method::POST, target, json::encode(&TokenListJson::new(tokens)), DEFAULT_SCAN_TIMEOUT);
+        let request = self.create_resolution_request(query, &TokenListJson::new(tokens));
         send_idempotent(&self.transport, &request, json::decode_tokens).await
+    }
+
+    fn create_resolution_request(&self, query: &str, body: &TokenListJson) -> Request {
+        let target = format!("{}/resolve_tokens{query}", self.path);
+        Request::new(Method::POST, target, json::encode(body), DEFAULT_SCAN_TIMEOUT)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use raftsearch_client::Collection;
-use raftsearch_model::{ErrorCode, Token, TokenSet};
+use raftsearch_model::{ErrorCode, HashedToken, ShardId, Token, TokenSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -36,6 +36,9 @@ pub struct Checkpoint {
     initial_token: Option<Token>,
     /// The positions at which the shards have written, skipped or rejected the rows.
     pub tokens: TokenSet,
+    /// The newest position of each shard, if it was written at cluster version 3 and so names no leadership.
+    #[serde(default)]
+    pub hashed_tokens: BTreeMap<ShardId, HashedToken>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
     /// The requests of those batches, and the split ones of all unfinished batches, by idempotency key.
@@ -63,6 +66,17 @@ async fn has_positions(collection: &Collection, tokens: &TokenSet) -> Result<boo
         }
     }
     Ok(true)
+}
+
+/// Returns whether the logs of `collection` agree with the hashes of `tokens`.
+async fn has_hashes(collection: &Collection, tokens: &[HashedToken]) -> Result<bool> {
+    if tokens.is_empty() {
+        return Ok(true);
+    }
+    match collection.hash_tokens(&[], tokens).await {
+        Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
 }
 
 /// Returns false if `tokens` span several collection ids or leaderships of a shard, and `collection` lacks one of them.
@@ -102,14 +116,25 @@ impl Checkpoint {
             return Ok(empty);
         }
         let tokens = Vec::from_iter(stored.tokens.iter().chain(stored.initial_token));
-        if !has_positions(collection, &tokens.into()).await? {
+        let hashed_tokens = Vec::from_iter(stored.hashed_tokens.values().copied());
+        if !has_positions(collection, &tokens.into()).await? || !has_hashes(collection, &hashed_tokens).await? {
             ensure!(
                 !has_progress,
                 "its rows went to another collection of that name, or precede a forced recovery or a rollback; delete it to start over"
             );
             return Ok(empty);
         }
+        let is_current = |hashed: &HashedToken| initial_token.is_some_and(|token| hashed.token.is_from(token.issuer));
+        ensure!(
+            hashed_tokens.iter().all(is_current),
+            "its rows were written at cluster version 3 and before a reindex, so a rollback cannot be ruled out; delete it to start over"
+        );
         Ok(stored)
+    }
+
+    /// Returns whether `token` may name no leadership. Its issuer is then a collection id, as that of the initial token is.
+    pub fn needs_hash(&self, token: Token) -> bool {
+        self.initial_token.is_some_and(|initial| token.issuer == initial.issuer || !token.is_from(initial.issuer))
     }
 
     /// Replaces the file at `path` durably, since an import that resumes from an earlier state repeats appends.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use memchr::{memchr, memchr_iter, memrchr};
 use parking_lot::Mutex;
 use raftsearch_client::{ClientError, Collection};
-use raftsearch_model::{Error, ErrorCode, WriteOptions, WriteResult};
+use raftsearch_model::{Error, ErrorCode, TokenSet, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -51,7 +51,7 @@ pub async fn upload_batches(
         while uploads.len() >= concurrency
             || uploads.iter().any(|upload| !upload.batch.key_hashes.is_disjoint(&batch.key_hashes))
         {
-            let is_slow = finish_oldest(&mut uploads, report).await? > TARGET_BATCH_DURATION;
+            let is_slow = finish_oldest(&collection, &mut uploads, report).await? > TARGET_BATCH_DURATION;
             concurrency = (if is_slow { concurrency - 1 } else { concurrency + 1 }).clamp(1, max_concurrency);
         }
         report.lock().begin_batch(&batch)?;
@@ -61,7 +61,7 @@ pub async fn upload_batches(
         uploads.push_back(Upload { batch, task: tokio::spawn(upload) });
     };
     while !uploads.is_empty() {
-        finish_oldest(&mut uploads, report).await?;
+        finish_oldest(&collection, &mut uploads, report).await?;
     }
     read_result
 }
@@ -133,7 +133,11 @@ async fn write_lines(
 }
 
 /// Returns how long the upload took.
-async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &Mutex<Report>) -> Result<Duration> {
+async fn finish_oldest(
+    collection: &Collection,
+    uploads: &mut VecDeque<Upload>,
+    report: &Mutex<Report>,
+) -> Result<Duration> {
     let Some(Upload { batch, task }) = uploads.pop_front() else { return Ok(Duration::ZERO) };
     let (outcomes, duration) =
         task.await?.with_context(|| format!("cannot write the rows from line {}", batch.rows[0].line_number))?;
@@ -141,6 +145,17 @@ async fn finish_oldest(uploads: &mut VecDeque<Upload>, report: &Mutex<Report>) -
         Ok(result) => Some(result.token),
         Err(error) => error.token.as_deref().copied(),
     });
+    if tokens.clone().any(|token| report.lock().checkpoint.needs_hash(token)) {
+        let newest_tokens = Vec::from(TokenSet::from(Vec::from_iter(tokens.clone())));
+        let expected = Vec::from_iter(report.lock().checkpoint.hashed_tokens.values().copied());
+        let hashed_tokens = match collection.hash_tokens(&newest_tokens, &expected).await {
+            // The checks at the end of the import and before it resumes report the cause.
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) && expected.is_empty() => Vec::new(),
+            result => result.context("cannot confirm the imported rows")?,
+        };
+        let known_tokens = hashed_tokens.into_iter().filter(|hashed| hashed.hash != Default::default());
+        report.lock().checkpoint.hashed_tokens = known_tokens.map(|hashed| (hashed.token.shard, hashed)).collect();
+    }
     let mut report = report.lock();
     tokens.for_each(|token| report.checkpoint.tokens.insert(token));
     report.record_batch(&batch, outcomes).map(|()| duration)
