@@ -1,8 +1,8 @@
 //! Lets a node find out that it has missed a change of the synonyms or field weights, also without the metadata group.
 //!
 //! A change returns once half the replicas of one shard of its collection have stored it. So a majority of every shard's
-//! replicas includes one that knows of it, and a complete linearizable search needs those majorities anyway. See
-//! `journal/bugs/rule-single.md`.
+//! replicas includes one that knows of it, and a complete linearizable search needs those majorities anyway. A partial one
+//! lacks some of them, and so needs the metadata group. See `journal/bugs/rule-single.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

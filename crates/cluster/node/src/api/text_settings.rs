@@ -6,8 +6,8 @@ use super::{Context, NO_METADATA_CAUSE, create_unavailable_error};
 use crate::text_settings::{fetch_required_index, get_change_index, wait_until_change_holds};
 
 impl Context<'_> {
-    /// Runs `search`. If `request` is linearizable and has a text, a complete result follows every synonym and field weight
-    /// from before the call. They rarely change, so they are confirmed beside the search.
+    /// Runs `search`. If `request` is linearizable and has a text, its result follows every synonym and field weight from
+    /// before the call, also if it is partial. They rarely change, so they are confirmed beside the search.
     pub(super) async fn search_with_current_settings<F: Future<Output = Result<SearchResponse>>>(
         &self,
         name: &str,
@@ -21,17 +21,18 @@ impl Context<'_> {
             let get_index = || get_change_index(&self.member.catalog.snapshot.load().state);
             let used_index = get_index();
             let (mut first_search, mut confirmation) = (Box::pin(search()), Box::pin(self.confirm_text_settings(name)));
-            let is_partial = |response: &SearchResponse| !response.unreachable_shards.is_empty();
+            // Only such a response is the same under any settings.
+            let covers_no_shard = |it: &SearchResponse| it.unreachable_shards.len() == it.total_shards as usize;
             let (response, confirmation) = tokio::select! {
                 biased;
                 response = &mut first_search => match response? {
-                    response if is_partial(&response) => return Ok(response),
+                    response if covers_no_shard(&response) => return Ok(response),
                     response => (response, confirmation.await),
                 },
                 confirmation = &mut confirmation => (first_search.await?, confirmation),
             };
             match confirmation {
-                _ if is_partial(&response) => Ok(response),
+                _ if covers_no_shard(&response) => Ok(response),
                 Ok(()) if get_index() != used_index => search().await,
                 confirmation => confirmation.map(|()| response),
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{Consistency, ErrorCode, SearchRequest};
+use raftsearch_model::{Consistency, ErrorCode, SearchRequest, SearchResponse};
 use raftsearch_node::Tuning;
 use raftsearch_simulator::{Cluster, SimulatedNode};
 use serde_json::json;
@@ -17,10 +17,14 @@ async fn set_synonyms(member: &SimulatedNode) {
 }
 
 async fn count_synonym_hits(member: &SimulatedNode) -> Result<usize, ErrorCode> {
+    search_synonym(member, false).await.map(|response| response.hits.len())
+}
+
+async fn search_synonym(member: &SimulatedNode, allow_partial: bool) -> Result<SearchResponse, ErrorCode> {
     let (text, timeout) = (Some("issue".into()), Duration::from_secs(20));
-    let request = SearchRequest { text, timeout, ..create_search(Consistency::Linearizable) };
+    let request = SearchRequest { text, timeout, allow_partial, ..create_search(Consistency::Linearizable) };
     let result = member.call(TIMEOUT, async |node| node.search("main", request).await).await.unwrap();
-    result.map(|response| response.hits.len()).map_err(|error| error.code)
+    result.map_err(|error| error.code)
 }
 
 #[test]
@@ -68,5 +72,30 @@ fn only_replica_keeps_synonyms_through_a_power_loss() {
         harness.sleep_millis(10_000).await;
         assert_eq!(count_synonym_hits(&replica).await, Ok(1));
         harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn partial_search_uses_no_replaced_synonyms() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..2, create_cluster, (2, 1), async |harness| {
+        let cluster = harness.cluster;
+        let shards = harness.get_shards(&cluster.get_member(1)).await.unwrap();
+        let replica_nodes = [0, 1].map(|shard| shards[shard].leader.unwrap());
+        let [isolated, connected] = replica_nodes.map(|node| cluster.get_member(node));
+        let without_replica = cluster.get_member((1..=5).find(|node| !replica_nodes.contains(node)).unwrap());
+        harness.commit(&connected, (0..20).map(|id| create_put(id, "open"))).await;
+        cluster.isolate_member(&isolated);
+        cluster.isolate_member(&without_replica);
+        harness.sleep_millis(5000).await;
+        set_synonyms(&connected).await;
+        let describe_search = async |member| {
+            let response = search_synonym(member, true).await?;
+            Ok((!response.hits.is_empty(), response.unreachable_shards))
+        };
+        assert_eq!(describe_search(&isolated).await, Err(ErrorCode::NoQuorum));
+        assert_eq!(describe_search(&connected).await, Ok((true, vec![0])));
+        assert_eq!(describe_search(&without_replica).await, Ok((false, vec![0, 1])));
+        cluster.simulation.get_network().heal();
     });
 }
