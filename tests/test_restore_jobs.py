@@ -19,6 +19,7 @@ from support.cluster import Cluster
 from support.network import PartitionableCluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
+from support.s3 import MockS3
 from support.system import get_release_binary, run_checked_command, run_command, wait_until
 
 SYNONYMS = {"rules": [{"terms": ["refund", "money back"], "also_finds": []}]}
@@ -130,6 +131,28 @@ def test_repetition_ends_the_writes_of_the_earlier_command(cluster, tmp_path):
 
 def test_delayed_write_of_a_replaced_job_reaches_no_published_collection(tmp_path):
     assert read_texts_after_delayed_write(tmp_path, is_merge=False) == {"edited"}
+
+
+def test_delayed_write_of_a_replaced_merge_overwrites_no_later_edit(tmp_path):
+    assert read_texts_after_delayed_write(tmp_path, is_merge=True) == {"edited"}
+
+
+def test_repeated_merge_from_a_read_only_location_takes_no_later_backup_at_version_3():
+    def refuse_records(request, forward):
+        is_refused = request.method == "PUT" and "unfinished-restores" in request.path
+        return ProxyResponse(403) if is_refused else forward(request)
+
+    location = "s3://backups/series"
+    with Cluster(1, binary=get_release_binary(3)) as cluster, MockS3(refuse_records) as s3:
+        collection = create_tickets(cluster, shards=2)
+        back_up(cluster, location, environment=s3.environment)
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(index)} for index in range(20)])
+        run_refused_restore(cluster, location, "--merge", accepted_count=1, environment=s3.environment)
+        back_up(cluster, location, environment=s3.environment)
+        result = run_command("restore", location, "--url", cluster.get_url(), "--merge", environment=s3.environment)
+        assert result.returncode == 1 and "select a backup with --backup" in result.stderr
+        restore_backup(cluster, location, "--merge", "--backup=1", environment=s3.environment)
+        assert len(cluster.scroll_documents(collection)) == 20
 
 
 def test_repetition_publishes_no_tenant_that_was_excluded_meanwhile(cluster, tmp_path):

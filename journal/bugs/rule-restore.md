@@ -48,6 +48,16 @@ These options were compared by reasoning, not built.
 Two parts of the rule as first proposed were not enough. The publishing entry can compare only the epochs that the metadata knows, and a shard reports its new epoch some time
 after its recovery, so the node also asks every leader. And conditional puts alone do not fix the lock, because the manifest's own put can be the delayed request.
 
+## Delayed writes of a merge
+
+A merge has no new shards, so a write that a node had accepted for a replaced job could overwrite an edit made after the repetition. Shards already fence
+attempts that resolved an alias too early. A restore's writes now carry the metadata index at which they found their job in the same way, and a publication
+first commits that fence in every shard. A job that runs at the same time finds itself again, and repeats its write. The record lasts as long as an idempotency key, 15 minutes, and the command's requests end after one.
+It costs one entry for each shard. Storing job ids in the shards would have needed a new entry kind and checkpoint field, and waiting for the deadline would depend on clocks.
+
+At cluster version 3, nothing can record a merge from a read-only location into an existing collection. The command cannot know whether it repeats one, so it asks for `--backup` if there are several.
+The expected-failure test had deleted the record from a writable location. Its replacement has the location refuse the record.
+
 ## Checks and cost
 
 The simulator runs restore jobs in the seeds that create other collections. 200 seeds published 79 jobs, interrupted 60 and cancelled 44, without a violation.
@@ -87,7 +97,5 @@ and passes with `--grace-hours 0`. One has an S3 mock that does not store the lo
 Each has a row in the README and an expected failure in `tests/known_issues/test_backup_and_restore.py`.
 
 - S3 has no deletion that depends on another object. A deletion that is in transit for over a minute can remove an object that the next holder has stored again. `check-backup` finds that, and the next backup replaces it.
-- A merge's write that a node accepted before its job was replaced can apply until its deadline. A fix needs the shards to know the job's id. Its test depends on a race, so it may pass.
-- At cluster version 3, nothing records a merge from a read-only location into a collection that exists.
 
 A merge is visible while it runs. That is its documented behavior, since the collection keeps serving requests.

@@ -1,7 +1,7 @@
 //! Commits entries in shards.
 
 use futures::future::join_all;
-use raftsearch_model::{Error, ErrorCode, Operation, Result, ShardId, WriteResult};
+use raftsearch_model::{Error, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
     AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, decode_output, encode_keyed_write,
@@ -73,6 +73,22 @@ impl Coordinator {
     /// Commits a write without operations, whose time expires the idempotency keys of `shard`.
     pub async fn advance_shard_time(&self, routes: &CollectionRoutes, shard: ShardId, deadline: Instant) -> Result<()> {
         self.write_shard(routes, shard, &[], None, false, deadline).await.map(drop)
+    }
+
+    /// Makes every shard refuse the delayed writes that found their restore job before `metadata_index`. The coordinator
+    /// of such a write repeats it if the job still exists.
+    pub async fn fence_restore_writes(
+        &self,
+        routes: &CollectionRoutes,
+        metadata_index: LogIndex,
+        deadline: Instant,
+    ) -> Result<()> {
+        let scope = IdempotencyScope::Lookup { scoped_key: [0; 16], fingerprint: None, shared_keys: [None; 2] };
+        let identity =
+            (Idempotency { key: String::new(), scope }, WriteOrigin::default().with_restore_resolution(metadata_index));
+        let lookups = (0..routes.settings.shards)
+            .map(|shard| self.write_shard(routes, shard, &[], Some(identity.clone()), true, deadline));
+        join_all(lookups).await.into_iter().filter(|result| !is_fenced(result)).try_for_each(|result| result.map(drop))
     }
 
     /// Commits the final entry of every shard, after which no replica serves the collection. If `is_retained`, the replicas

@@ -71,6 +71,12 @@ impl WriteOrigin {
         Self { alias_resolution: Some(resolution), ..self.clone() }
     }
 
+    /// Returns the origin of an attempt that has found its restore job in the metadata at `metadata_index`. All restores
+    /// share one name, which no alias can have, and one key. So one lookup fences the earlier attempts of all of them.
+    pub fn with_restore_resolution(&self, metadata_index: LogIndex) -> Self {
+        Self { name_hash: Self::new("@").name_hash, ..self.with_alias_resolution("", metadata_index) }
+    }
+
     /// Returns the first and the last line number as one number, which is the fingerprint of a record of line results.
     fn encode_line_range(&self) -> u64 {
         let [first, last] = [self.line_numbers.first(), self.line_numbers.last()].map(|it| *it.unwrap_or(&0) as u64);

@@ -106,9 +106,9 @@ impl Repository {
         tokio::select! { result = task => result, result = renew_periodically => result }
     }
 
-    /// Writes a file, unless the repository is read-only, full or slow.
-    pub(crate) async fn try_write_file(&self, path: &Path, content: String) {
-        tokio::time::timeout(OPTIONAL_UPLOAD_TIMEOUT, self.store.put(path, content.into())).await.ok();
+    /// Writes a file, unless the repository is read-only, full or slow. Returns whether it did.
+    pub(crate) async fn try_write_file(&self, path: &Path, content: String) -> bool {
+        matches!(tokio::time::timeout(OPTIONAL_UPLOAD_TIMEOUT, self.store.put(path, content.into())).await, Ok(Ok(_)))
     }
 
     /// Returns `None` if the file is missing or damaged.

@@ -61,15 +61,18 @@ impl Node {
 impl Context<'_> {
     /// Returns the `routes` of `name`. For a keyed write through an alias, they include the collections that it has recently stood for,
     /// and come with the origin of this attempt. Such a write is fenced if the alias has left `routes`.
+    /// A keyed write of a restore job also gets an origin, and is fenced if the job has ended.
     pub(super) fn select_write_routes(
         &self,
         name: &str,
         routes: &Arc<CollectionRoutes>,
         idempotency_key: Option<RequestKey<'_>>,
     ) -> Result<(Arc<CollectionRoutes>, Option<WriteOrigin>)> {
-        let is_alias = name != routes.name && raftsearch_model::parse_write_name(name).is_none();
-        let Some(key) = idempotency_key.filter(|_| is_alias) else { return Ok((routes.clone(), None)) };
+        let Some(key) = idempotency_key.filter(|_| name != routes.name) else { return Ok((routes.clone(), None)) };
         let snapshot = self.member.catalog.snapshot.load();
+        if snapshot.state.find_by_write_name(name).is_some() {
+            return Ok((routes.clone(), Some(key.origin.with_restore_resolution(snapshot.state.index))));
+        }
         if snapshot.state.aliases.get(name) != Some(&routes.name) {
             return Err(create_not_found_error(name));
         }

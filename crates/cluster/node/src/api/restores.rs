@@ -43,9 +43,9 @@ impl Node {
     pub async fn publish_restore(&self, id: &str, names: &[String]) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
-        let epoch_check = context.check_restore_epochs(id, names).await;
+        let preparation = context.prepare_publication(id, names).await;
         let command = RestoreCommand::Publish { id: id.to_owned(), names: names.to_vec(), is_forced: false };
-        context.commit_request(|_| epoch_check.clone().map(|()| Some(Command::Restore(command.clone())))).await
+        context.commit_request(|_| preparation.clone().map(|()| Some(Command::Restore(command.clone())))).await
     }
 
     /// Ends the restore job `id`. Its hidden collections are dropped in the background.
@@ -69,8 +69,9 @@ impl Node {
 }
 
 impl Context<'_> {
-    /// Asks the leader of every shard for its epoch, because the metadata learns of a forced recovery only later.
-    async fn check_restore_epochs(&self, id: &str, names: &[String]) -> Result<()> {
+    /// Fences the delayed writes of earlier jobs. Asks the leader of every shard for its epoch, because the metadata learns
+    /// of a forced recovery only later.
+    async fn prepare_publication(&self, id: &str, names: &[String]) -> Result<()> {
         let snapshot = self.member.catalog.snapshot.load_full();
         let job = snapshot.state.get_restore_job(id)?;
         for name in names {
@@ -80,6 +81,7 @@ impl Context<'_> {
             if !indexes.into_iter().map(get_epoch).eq(target.epochs.iter().copied()) {
                 return Err(create_invalidation_error(name));
             }
+            self.member.coordinator.fence_restore_writes(&entry.routes, snapshot.state.index, self.deadline).await?;
         }
         Ok(())
     }

@@ -80,12 +80,31 @@ impl Restore<'_> {
         // The release of version 3 requires these fields.
         let name = request.collections.keys().next();
         let record = serde_json::json!({"backup": request.backup, "name": name, "had_documents": true});
-        self.repository.try_write_file(&path, record.to_string()).await;
+        if !self.repository.try_write_file(&path, record.to_string()).await {
+            self.check_unrecorded_merge(&request).await?;
+        }
         let outcomes = self.write_visible_collections(&request).await?;
         if outcomes.values().all(Result::is_ok) {
             self.repository.try_write_file(&path, String::new()).await;
         }
         Ok(outcomes)
+    }
+
+    /// Fails if the command may be repeating the merge of another backup, which could not be recorded either.
+    async fn check_unrecorded_merge(&self, request: &RestoreRequest) -> Result<()> {
+        if self.options.backup.is_some() || self.repository.list_backups().await?.len() == 1 {
+            return Ok(());
+        }
+        for name in request.collections.keys() {
+            let collection = find_collection(self.client, name).await?;
+            ensure!(
+                collection.is_none_or(|collection| collection.restore.is_some_and(|status| !status.is_finished)),
+                "neither the location, which accepts no write, nor a cluster of version 3 records whether a merge into \
+                 \"{name}\" is unfinished; select a backup with --backup, such as the newest, {}",
+                request.backup
+            );
+        }
+        Ok(())
     }
 
     async fn write_visible_collections(&self, request: &RestoreRequest) -> Result<Outcomes> {
