@@ -61,7 +61,7 @@ A model that wrote none of this code checked it through HTTP. All 13 reproductio
 | A hybrid search for `SUP-7` did not rank `SUP-7's` first, nor the reverse | A span with a digit also has its spellings without `'s` |
 | `ticket#IT-7` in a query hid the identifier `IT-7` | A rare identifier may be inside another |
 | The property test of highlights failed on `<br><a href=<?<!--é-->` | A matching link target is shown to its end |
-| Ids order equal scores past the window | [Open](ties-past-the-window.md) |
+| Ids order equal scores past the window | [Fixed later](ties-past-the-window.md) |
 
 After the fixes, the scripts and all four checks passed, with 6,435 answers under faults and 325 random searches.
 nDCG was not measured again after the two fixes to identifiers. `#7`, `12.7` and `주문-7` are no identifiers, because the analyzer forms no span of them.

@@ -52,6 +52,7 @@ pub use raftsearch_blockfile::BlockCache;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
     RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,
+    find_tie_end,
 };
 pub use segment::replica_checksum::ReplicaChecksum;
 pub use text_scan::{TextScanPage, TextScanQuery};

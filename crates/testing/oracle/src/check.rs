@@ -72,6 +72,7 @@ impl<'a> Evaluation<'a> {
     pub(crate) fn new(case: Case<'a>, shares_ranks: bool) -> Self {
         let request = case.request;
         let window = iterate_windows(request).last().expect("a search has a window");
+        let shares_ranks = shares_ranks && request.is_hybrid();
         Self {
             case,
             keyword: Ranking::new(window, shares_ranks),
@@ -158,23 +159,27 @@ impl<'a> Evaluation<'a> {
         }
     }
 
-    /// Returns every document among the first `window` of a ranking, best first.
+    /// Returns the documents that are fused for `window`, best first: the first `window` of each ranking, those with a
+    /// rare identifier, and the first `window` by id that are past both windows but share a rank inside both.
     fn fuse_rankings(&self, [keyword, vector]: [&Ranking; 2], window: usize) -> Vec<ExpectedHit> {
-        let mut hits = BTreeMap::<&str, ExpectedHit>::new();
+        let (mut hits, mut window_ids) = (BTreeMap::<&str, ExpectedHit>::new(), BTreeSet::new());
         for (ranking, is_keyword) in [(keyword, true), (vector, false)] {
-            for (rank, entry) in ranking
-                .get_top()
-                .iter()
-                .take(window)
-                .enumerate()
-                .map(|(index, entry)| (ranking.get_fusion_rank(index), entry))
-            {
+            for (index, rank, entry) in ranking.iterate_ranked(window) {
                 let hit = hits.entry(&entry.id).or_default();
                 hit.id.clone_from(&entry.id);
                 hit.score += if self.case.request.is_hybrid() { self.compute_contribution(rank) } else { entry.score };
                 *(if is_keyword { &mut hit.keyword_score } else { &mut hit.vector_score }) = Some(entry.score);
+                window_ids.extend((index < window).then_some(entry.id.as_str()));
             }
         }
+        let mut tied_count = 0;
+        hits.retain(|id, hit| {
+            let is_tied_in_both = !window_ids.contains(id) && hit.keyword_score.and(hit.vector_score).is_some();
+            tied_count += usize::from(is_tied_in_both);
+            window_ids.contains(id)
+                || (is_tied_in_both && tied_count <= window)
+                || self.compute_identifier_score(id, false) > 0.0
+        });
         for id in self.identifier_frequencies.keys() {
             let is_in_window = hits.get(id.as_str()).is_some_and(|hit| hit.keyword_score.is_some());
             let score = self.compute_identifier_score(id, is_in_window);
@@ -323,9 +328,8 @@ impl<'a> Evaluation<'a> {
     fn get_fusion_ranks(&self, id: &str) -> [(RangeInclusive<usize>, bool); 2] {
         let window = self.case.request.rank_window;
         [(&self.keyword, true), (&self.vector, self.is_exact())].map(|(ranking, is_exact)| {
-            let (positions, ranks) = (ranking.get_possible_ranks(id), ranking.get_possible_fusion_ranks(id));
-            let last_rank = if is_exact && *positions.start() > window { 0 } else { window.min(*ranks.end()) };
-            (if is_exact { *ranks.start() } else { 1 }..=last_rank, !is_exact || *positions.end() > window)
+            let ranks = ranking.get_possible_fusion_ranks(id);
+            (if is_exact { *ranks.start() } else { 1 }..=window.min(*ranks.end()), !is_exact || *ranks.end() > window)
         })
     }
 
@@ -358,6 +362,16 @@ impl<'a> Evaluation<'a> {
         Ok(())
     }
 
+    /// Returns whether `id` must precede the hits of the page that have lower fused scores. Past the first
+    /// `rank_window` hits, a document that only shares a rank with a window may be left to a wider one.
+    fn must_precede_lower_scores(&self, id: &str) -> bool {
+        let window = self.case.request.rank_window;
+        self.case.request.get_page_end() <= window
+            || *self.keyword.get_possible_ranks(id).end() <= window
+            || (self.is_exact() && *self.vector.get_possible_ranks(id).end() <= window)
+            || self.compute_identifier_score(id, false) > 0.0
+    }
+
     /// Checks that a hybrid page omits no document that belongs on it, and starts no earlier than `offset`.
     fn check_omissions(&self) -> Result<(), Mismatch> {
         let (Some(first), Some(last)) = (self.case.hits.first(), self.case.hits.last()) else { return Ok(()) };
@@ -382,7 +396,9 @@ impl<'a> Evaluation<'a> {
             lowest += bounds[0].0 + bounds[1].0;
             highest += bounds[0].1 + bounds[1].1;
             possibly_above_first += usize::from(highest >= first.score);
-            if compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt() {
+            if self.must_precede_lower_scores(id)
+                && compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt()
+            {
                 certainly_above_last.push(id);
             }
         }

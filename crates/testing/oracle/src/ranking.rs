@@ -8,7 +8,8 @@ use itertools::Itertools;
 
 use crate::scoring::are_close;
 
-/// The entries that are kept past the window, because rounding may move them into it.
+/// The entries that are kept past the window, because rounding may move them into it. If ranks are shared, so are
+/// all that are close to its last one.
 const EXTRA_ENTRIES: usize = 64;
 /// The most orders of ties that are tried for one page. A page that needs a later one is rejected.
 pub(crate) const MAX_ORDER_COUNT: usize = 5000;
@@ -52,7 +53,7 @@ impl Ranking {
     pub(crate) fn offer(&mut self, id: &str, score: f64, compute_input_hash: impl FnOnce() -> u64) {
         let capacity = self.window + EXTRA_ENTRIES;
         let is_better = |entry: &Entry| compare_ranked((entry.score, &entry.id), (score, id)).is_lt();
-        if self.entries.len() == capacity && self.entries.last().is_some_and(is_better) {
+        if self.entries.get(capacity - 1).is_some_and(is_better) && !self.may_share_last_rank(score) {
             return;
         }
         let index = self.entries.partition_point(is_better);
@@ -65,7 +66,29 @@ impl Ranking {
                 level: (usize::MAX, (score + 0.0).to_bits()),
             },
         );
-        self.entries.truncate(capacity);
+        while self.entries[capacity.min(self.entries.len())..]
+            .last()
+            .is_some_and(|last| !self.may_share_last_rank(last.score))
+        {
+            self.entries.pop();
+        }
+    }
+
+    /// Returns whether an entry with `score` may share the rank of the last entry of the full window.
+    fn may_share_last_rank(&self, score: f64) -> bool {
+        self.shares_ranks && self.get_top().last().is_some_and(|last| are_close(last.score, score))
+    }
+
+    /// Iterates over the entries whose fusion ranks are at most `window`, with their indexes and those ranks.
+    pub(crate) fn iterate_ranked(&self, window: usize) -> impl Iterator<Item = (usize, usize, &Entry)> {
+        let mut rank = 1;
+        let entries = self.entries.iter().enumerate().map(move |(index, entry)| {
+            if !self.shares_ranks || entry.level != self.entries[rank - 1].level {
+                rank = index + 1;
+            }
+            (index, rank, entry)
+        });
+        entries.take_while(move |&(_, rank, _)| rank <= window)
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
@@ -75,7 +98,7 @@ impl Ranking {
     }
 
     /// Returns the entries inside the window.
-    pub(crate) fn get_top(&self) -> &[Entry] {
+    fn get_top(&self) -> &[Entry] {
         &self.entries[..self.window.min(self.entries.len())]
     }
 
@@ -121,13 +144,7 @@ impl Ranking {
         self.entries[order.first_index..].iter_mut().zip(&order.entries).for_each(|(old, new)| old.clone_from(new));
     }
 
-    /// Returns the rank that fusion gives the entry at `index`.
-    pub(crate) fn get_fusion_rank(&self, index: usize) -> usize {
-        let is_tied = |other: &&Entry| self.shares_ranks && other.level == self.entries[index].level;
-        index + 1 - self.entries[..index].iter().rev().take_while(is_tied).count()
-    }
-
-    /// Returns the ranks that a right fusion may give `id`, if it is inside the window.
+    /// Returns the ranks that a right fusion may give `id`.
     pub(crate) fn get_possible_fusion_ranks(&self, id: &str) -> RangeInclusive<usize> {
         let positions = self.get_possible_ranks(id);
         let index = self.entries.iter().position(|entry| entry.id == id);

@@ -38,7 +38,7 @@ pub(super) fn evaluate_parts(
     let selection = match request.is_sorted() {
         true => Selection::Page(summary::select_sorted_page(parts, &rankings, request)?),
         false if request.group_by.is_some() => {
-            let exact_matches = groups::select_exact_matches(exact_matches, &rankings.keyword);
+            let exact_matches = groups::select_exact_matches(exact_matches, &rankings);
             pager.select_page(parts, &groups::unify_groups(&rankings, &exact_matches), window, request)
         }
         false => pager.select_page(parts, &rankings, window, request),

@@ -1,11 +1,14 @@
 //! Combines the rankings into one order.
+//!
+//! From version 4, what a ranking adds to a document's score depends only on the document's score in it. So one past
+//! the window that ties with the last hit gets as much as that hit.
 
 use std::ops::Range;
 
 use compact_str::CompactString;
 use raftsearch_index::{HitIdentity, RowAddress};
 use raftsearch_model::{Cursor, FormatVersion, Fusion, FusionWeights, SearchRequest, ShardId};
-use raftsearch_runtime::HashMap;
+use raftsearch_runtime::{HashMap, HashSet};
 
 use super::Part;
 use super::identifiers::ExactMatch;
@@ -53,6 +56,54 @@ struct Fused<'a> {
     vector_score: Option<f64>,
 }
 
+/// A score in a ranking, and what it adds to the fused score.
+type Contribution = (f64, f64);
+
+impl Fused<'_> {
+    /// Does nothing if the hit has a keyword score.
+    fn add_keyword_score(&mut self, (score, contribution): Contribution) {
+        if self.keyword_score.is_none() {
+            self.keyword_score = Some(score);
+            self.ranked.score += contribution;
+        }
+    }
+
+    /// Does nothing if the hit has a vector score.
+    fn add_vector_score(&mut self, (score, contribution): Contribution) {
+        if self.vector_score.is_none() {
+            self.vector_score = Some(score);
+            self.ranked.score += contribution;
+        }
+    }
+}
+
+/// The documents that are fused.
+struct FusedHits<'a> {
+    hits: Vec<Fused<'a>>,
+    indexes_by_id: HashMap<&'a str, usize>,
+}
+
+impl<'a> FusedHits<'a> {
+    fn with_capacity(capacity: usize) -> Self {
+        let indexes_by_id = HashMap::with_capacity_and_hasher(capacity, Default::default());
+        Self { hits: Vec::with_capacity(capacity), indexes_by_id }
+    }
+
+    fn get_mut(&mut self, id: &str) -> Option<&mut Fused<'a>> {
+        self.indexes_by_id.get(id).map(|&index| &mut self.hits[index])
+    }
+
+    /// Returns the entry of the document of `hit`. A new one has no scores.
+    fn get_or_insert(&mut self, hit: &Ranked<'a>) -> &mut Fused<'a> {
+        let index = *self.indexes_by_id.entry(&hit.candidate.id).or_insert(self.hits.len());
+        if index == self.hits.len() {
+            // Only -0.0 keeps the sign of a zero that is added to it.
+            self.hits.push(Fused { ranked: Ranked { score: -0.0, ..*hit }, keyword_score: None, vector_score: None });
+        }
+        &mut self.hits[index]
+    }
+}
+
 /// Returns the documents of both rankings at `ranks` of their fused order, without those that `is_excluded`.
 pub(super) fn fuse_rankings(
     parts: &[Part],
@@ -61,29 +112,23 @@ pub(super) fn fuse_rankings(
     ranks: Range<usize>,
     is_excluded: impl Fn(HitIdentity) -> bool,
 ) -> Vec<PageEntry> {
-    let mut fused = Vec::with_capacity(rankings.keyword.len() + rankings.vector.len());
-    let mut indexes_by_id = HashMap::with_capacity_and_hasher(rankings.keyword.len(), Default::default());
+    let mut hits = FusedHits::with_capacity(rankings.keyword.len() + rankings.vector.len());
     let FusionWeights { keyword: keyword_weight, vector: vector_weight } = request.fusion_weights;
-    for (index, (hit, score)) in
-        iterate_contributions(&rankings.keyword, keyword_weight, request, rankings.version).enumerate()
-    {
-        indexes_by_id.insert(hit.candidate.id.as_str(), index);
-        let ranked = Ranked { score, ..*hit };
-        fused.push(Fused { ranked, keyword_score: Some(hit.score), vector_score: None });
+    let (mut last_keyword, mut last_vector) = (None, None);
+    for (hit, contribution) in iterate_contributions(&rankings.keyword, keyword_weight, request, rankings.version) {
+        hits.get_or_insert(hit).add_keyword_score(*last_keyword.insert((hit.score, contribution)));
     }
-    for (hit, score) in iterate_contributions(&rankings.vector, vector_weight, request, rankings.version) {
-        let ranked = Ranked { score, ..*hit };
-        match indexes_by_id.get(hit.candidate.id.as_str()) {
-            Some(&fused_index) => {
-                fused[fused_index].ranked.score += ranked.score;
-                fused[fused_index].vector_score = Some(hit.score);
-            }
-            None => fused.push(Fused { ranked, keyword_score: None, vector_score: Some(hit.score) }),
-        }
+    for (hit, contribution) in iterate_contributions(&rankings.vector, vector_weight, request, rankings.version) {
+        hits.get_or_insert(hit).add_vector_score(*last_vector.insert((hit.score, contribution)));
     }
-    if !rankings.exact_matches.is_empty() {
-        promote_exact_matches(&mut fused, rankings.exact_matches, request);
+    for found in rankings.exact_matches.iter().filter(|found| found.is_rare) {
+        hits.get_or_insert(&Ranked { part_index: found.part_index, candidate: &found.candidate, score: 0.0 });
     }
+    if rankings.version >= FormatVersion::V4 {
+        add_tied_scores(&mut hits, rankings, last_keyword, last_vector);
+    }
+    promote_exact_matches(&mut hits, rankings.exact_matches, request);
+    let mut fused = hits.hits;
     fused.retain(|hit| !is_excluded(hit.ranked.candidate.get_identity()));
     keep_best(&mut fused, ranks.end, |left, right| left.ranked.compare(&right.ranked));
 
@@ -96,20 +141,45 @@ pub(super) fn fuse_rankings(
     .collect()
 }
 
+/// Gives each document past a window that ties with its last hit the contribution of that hit.
+///
+/// A document that is in no window and ties in one ranking follows that whole window, so it is not fused. Of those
+/// that tie in both, as many are fused as a window has.
+fn add_tied_scores<'a>(
+    hits: &mut FusedHits<'a>,
+    rankings: &Rankings<'a>,
+    last_keyword: Option<Contribution>,
+    last_vector: Option<Contribution>,
+) {
+    let Rankings { tied_keyword, tied_vector, exact_matches, .. } = rankings;
+    let tied_vector_ids: HashSet<_> = tied_vector.iter().map(|hit| &hit.candidate.id).collect();
+    for hit in
+        tied_keyword.iter().filter(|hit| tied_vector_ids.contains(&hit.candidate.id)).take(rankings.keyword.len())
+    {
+        hits.get_or_insert(hit);
+    }
+    if let Some(last @ (score, _)) = last_keyword {
+        let matches = exact_matches.iter().filter(|found| found.keyword_score == score).map(|found| &found.candidate);
+        for candidate in tied_keyword.iter().map(|hit| hit.candidate).chain(matches) {
+            hits.get_mut(&candidate.id).into_iter().for_each(|hit| hit.add_keyword_score(last));
+        }
+    }
+    if let Some(last @ (score, _)) = last_vector {
+        let matches =
+            exact_matches.iter().filter(|found| found.vector_score == Some(score)).map(|found| &found.candidate);
+        for candidate in tied_vector.iter().map(|hit| hit.candidate).chain(matches) {
+            hits.get_mut(&candidate.id).into_iter().for_each(|hit| hit.add_vector_score(last));
+        }
+    }
+}
+
 /// Adds more for each identifier than both rankings can add together.
-fn promote_exact_matches<'a>(fused: &mut Vec<Fused<'a>>, matches: &'a [ExactMatch], request: &SearchRequest) {
+fn promote_exact_matches(hits: &mut FusedHits, matches: &[ExactMatch], request: &SearchRequest) {
     let identifier_score = 2.0 * (request.fusion_weights.keyword + request.fusion_weights.vector);
-    let indexes_by_id: HashMap<_, _> = fused.iter().map(|hit| hit.ranked.candidate.id.as_str()).zip(0..).collect();
-    for &ExactMatch { part_index, ref candidate, weight, is_rare } in matches {
-        let score = identifier_score * weight as f64;
-        match indexes_by_id.get(candidate.id.as_str()).map(|&index: &usize| &mut fused[index]) {
-            Some(hit) if is_rare || hit.keyword_score.is_some() => hit.ranked.score += score,
-            None if is_rare => fused.push(Fused {
-                ranked: Ranked { part_index, candidate, score },
-                keyword_score: None,
-                vector_score: None,
-            }),
-            _ => {}
+    for found in matches {
+        if let Some(hit) = hits.get_mut(&found.candidate.id).filter(|hit| found.is_rare || hit.keyword_score.is_some())
+        {
+            hit.ranked.score += identifier_score * found.weight as f64;
         }
     }
 }

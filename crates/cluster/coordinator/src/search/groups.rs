@@ -6,16 +6,25 @@ use raftsearch_runtime::{HashMap, HashSet};
 use super::identifiers::ExactMatch;
 use super::ranking::{Ranked, Rankings};
 
-/// Sorts `ranking`, and keeps the best document of each of the first `count` groups.
-pub(super) fn keep_best_groups(ranking: &mut Vec<Ranked>, count: usize) {
+/// Sorts `ranking`, and keeps the best document of each of the first `count` groups. It continues up to
+/// `max_tied_count` groups while they have the score of the last of those.
+pub(super) fn keep_best_groups(ranking: &mut Vec<Ranked>, count: usize, max_tied_count: usize) {
     ranking.sort_unstable_by(Ranked::compare);
-    let mut groups = HashSet::default();
-    ranking.retain(|hit| groups.len() < count && groups.insert(hit.candidate.get_identity()));
+    let (mut groups, mut last_score) = (HashSet::default(), f64::NAN);
+    ranking.retain(|hit| {
+        let max_count = if hit.score == last_score { count.max(max_tied_count) } else { count };
+        let is_kept = groups.len() < max_count && groups.insert(hit.candidate.get_identity());
+        if is_kept {
+            last_score = hit.score;
+        }
+        is_kept
+    });
 }
 
 /// Returns for each group the one of `matches` that has the highest weight, among those that count.
-pub(super) fn select_exact_matches(matches: &[ExactMatch], keyword_ranking: &[Ranked]) -> Vec<ExactMatch> {
-    let ranked_ids: HashSet<_> = keyword_ranking.iter().map(|hit| hit.candidate.id.as_str()).collect();
+pub(super) fn select_exact_matches(matches: &[ExactMatch], rankings: &Rankings) -> Vec<ExactMatch> {
+    let ranked_ids: HashSet<_> =
+        rankings.keyword.iter().chain(&rankings.tied_keyword).map(|hit| hit.candidate.id.as_str()).collect();
     let mut counted: Vec<_> =
         matches.iter().filter(|found| found.is_rare || ranked_ids.contains(found.candidate.id.as_str())).collect();
     counted.sort_by_key(|found| (std::cmp::Reverse(found.weight), &found.candidate.id));
@@ -29,6 +38,7 @@ pub(super) fn unify_groups<'a>(rankings: &Rankings<'a>, exact_matches: &'a [Exac
     let mut documents: HashMap<HitIdentity, _> = HashMap::default();
     let by_rank = (0..rankings.keyword.len().max(rankings.vector.len()))
         .flat_map(|rank| rankings.keyword.get(rank).into_iter().chain(rankings.vector.get(rank)))
+        .chain(rankings.tied_keyword.iter().chain(&rankings.tied_vector))
         .map(|hit| (hit.part_index, hit.candidate));
     for (part_index, candidate) in exact_matches.iter().map(|found| (found.part_index, &found.candidate)).chain(by_rank)
     {
@@ -41,6 +51,8 @@ pub(super) fn unify_groups<'a>(rankings: &Rankings<'a>, exact_matches: &'a [Exac
     Rankings {
         keyword: rankings.keyword.iter().map(replace_document).collect(),
         vector: rankings.vector.iter().map(replace_document).collect(),
+        tied_keyword: rankings.tied_keyword.iter().map(replace_document).collect(),
+        tied_vector: rankings.tied_vector.iter().map(replace_document).collect(),
         exact_matches,
         version: rankings.version,
     }

@@ -4,10 +4,11 @@
 //! are put first.
 
 use raftsearch_analyzer::Identifier;
-use raftsearch_index::{Candidate, KeywordCandidate, RowAddress, Statistics};
+use raftsearch_index::{Bm25, Candidate, KeywordCandidate, RowAddress, Statistics};
 use raftsearch_model::Result;
-use raftsearch_runtime::should_stop;
+use raftsearch_runtime::{HashMap, should_stop};
 
+use super::ranking::create_bm25;
 use super::{Part, Search, list_positions, locate_shard};
 
 /// So large that the IDF of a term in every document is negligible.
@@ -27,6 +28,10 @@ pub(super) struct ExactMatch {
     pub weight: usize,
     /// Whether at most `rank_window` documents have one of them. Otherwise only the keyword window's matches count.
     pub is_rare: bool,
+    /// The score under the cluster-wide statistics.
+    pub keyword_score: f64,
+    /// The score in its node's vector ranking.
+    pub vector_score: Option<f64>,
 }
 
 impl Search<'_> {
@@ -50,6 +55,8 @@ impl Search<'_> {
         let mut identifiers = self.queries.identifiers.clone();
         identifiers.retain(|identifier| !identifier.requires_rarity || rare_terms.contains(&identifier.term));
         let (step_identifiers, step_rare_terms) = (identifiers.clone(), rare_terms.clone());
+        let version = self.queries.get_version();
+        let bm25 = create_bm25(&self.parts, &statistics, version);
         let inspect_parts = move |parts: &mut Vec<Part>, _: &_| {
             let is_complete = |part: &Part| {
                 let candidates = &part.candidates.keyword;
@@ -64,7 +71,8 @@ impl Search<'_> {
                     .is_none_or(|query| candidates.len() < query.limit && !part.query.collapses_keyword_ranking())
                     || step_rare_terms.iter().all(has_all_documents)
             };
-            Ok((collect_matches(parts, parts, &step_identifiers, &step_rare_terms), parts.iter().all(is_complete)))
+            let matches = collect_matches(parts, parts, &bm25, &step_identifiers, &step_rare_terms);
+            Ok((matches, parts.iter().all(is_complete)))
         };
         let (mut matches, is_complete) = self.resources.run_step(&mut self.parts, inspect_parts).await?;
         if is_complete {
@@ -100,8 +108,10 @@ impl Search<'_> {
             return Ok(None);
         }
         self.parts = parts;
-        let collect =
-            move |parts: &mut Vec<Part>, _: &_| Ok(collect_matches(parts, &lookup_parts, &identifiers, &rare_terms));
+        let bm25 = create_bm25(&self.parts, &statistics, version);
+        let collect = move |parts: &mut Vec<Part>, _: &_| {
+            Ok(collect_matches(parts, &lookup_parts, &bm25, &identifiers, &rare_terms))
+        };
         matches.extend(self.resources.run_step(&mut self.parts, collect).await?);
         matches.sort_unstable_by(|left, right| left.candidate.id.cmp(&right.candidate.id));
         matches.dedup_by(|left, right| left.candidate.id == right.candidate.id);
@@ -113,18 +123,22 @@ impl Search<'_> {
 fn collect_matches(
     parts: &[Part],
     sources: &[Part],
+    bm25: &Bm25,
     identifiers: &[Identifier<usize>],
     rare_terms: &[usize],
 ) -> Vec<ExactMatch> {
     let mut matches = Vec::new();
-    for source in sources {
+    for source in sources.iter().take_while(|source| !should_stop(50 * source.candidates.vector.len())) {
+        let vector_scores: HashMap<_, _> = source.candidates.vector.iter().map(|hit| (&hit.id, hit.score)).collect();
         for found in source.candidates.keyword.iter().take_while(|_| !should_stop(50 + identifiers.len())) {
             let weight = identifiers.iter().filter(|it| has_term(found, it.term)).map(|it| it.weight).sum();
             if weight > 0 {
                 let (part_index, view) = locate_shard(parts, source.shards[found.candidate.view as usize]);
                 let candidate = Candidate { view, row: RowAddress::UNKNOWN, ..found.candidate.clone() };
                 let is_rare = rare_terms.iter().any(|&term| has_term(found, term));
-                matches.push(ExactMatch { part_index, candidate, weight, is_rare });
+                let keyword_score = bm25.score(&found.term_frequencies, found.length) * candidate.get_boost();
+                let vector_score = vector_scores.get(&candidate.id).copied();
+                matches.push(ExactMatch { part_index, candidate, weight, is_rare, keyword_score, vector_score });
             }
         }
     }

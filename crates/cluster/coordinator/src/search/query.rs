@@ -230,11 +230,12 @@ impl QueryBuilder {
         self.short_query.insert((limit, Arc::new(query))).1.clone()
     }
 
-    /// Returns the query for only the first `limit` of the keyword ranking under `statistics`.
+    /// Returns the query for the first `limit` of the keyword ranking under `statistics`. It has a vector ranking only
+    /// to find which of those documents tie with the end of its window.
     pub fn build_keyword_query(&self, limit: usize, statistics: Statistics) -> Arc<Query> {
         let query = Query::clone(&self.full_query);
         let keyword = query.keyword.map(|keyword| KeywordQuery { limit, statistics: Some(statistics), ..keyword });
-        Arc::new(Query { keyword, vector: None, ..query })
+        Arc::new(Query { keyword, vector: query.vector.filter(|_| self.full_query.fuses_ties()), ..query })
     }
 
     /// Returns the query that asks for the whole window under the cluster-wide `statistics`.

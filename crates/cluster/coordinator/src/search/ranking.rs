@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 
 use raftsearch_index::{Bm25, Candidate, KeywordCandidate, Statistics};
 use raftsearch_model::FormatVersion;
+use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_runtime::should_stop;
 
 use super::Part;
@@ -33,6 +34,10 @@ impl Ranked<'_> {
 pub(super) struct Rankings<'a> {
     pub keyword: Vec<Ranked<'a>>,
     pub vector: Vec<Ranked<'a>>,
+    /// The hits past each window that have the score of its last one, by id. A node may have left out those that
+    /// change no fused score. See [`raftsearch_index::Candidates`].
+    pub tied_keyword: Vec<Ranked<'a>>,
+    pub tied_vector: Vec<Ranked<'a>>,
     pub exact_matches: &'a [ExactMatch],
     /// The version by whose rules they are fused.
     pub version: FormatVersion,
@@ -47,14 +52,21 @@ pub(super) enum Merge<'a> {
     },
 }
 
+/// Returns the scorer of the keyword candidates of `parts`, under the cluster-wide `statistics`.
+pub(super) fn create_bm25(parts: &[Part], statistics: &Statistics, version: FormatVersion) -> Bm25 {
+    let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
+    Bm25::new(statistics).with_frequency_unit(frequency_unit, version)
+}
+
 pub(super) fn merge_parts(parts: &[Part], window: usize, version: FormatVersion) -> Merge<'_> {
     let mut statistics = Statistics::default();
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
-    let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
-    let bm25 = Bm25::new(&statistics).with_frequency_unit(frequency_unit, version);
+    let bm25 = create_bm25(parts, &statistics, version);
     let mut rankings = Rankings {
         keyword: Vec::with_capacity(window),
         vector: Vec::with_capacity(window),
+        tied_keyword: Vec::new(),
+        tied_vector: Vec::new(),
         exact_matches: &[],
         version,
     };
@@ -79,11 +91,17 @@ pub(super) fn merge_parts(parts: &[Part], window: usize, version: FormatVersion)
             score: candidate.score,
         }));
     }
-    for ranking in [&mut rankings.keyword, &mut rankings.vector] {
-        match parts.first().is_some_and(|part| part.query.has_groups()) {
-            true => keep_best_groups(ranking, window),
+    let query = parts.first().map(|part| &part.query);
+    let fuses_ties = query.is_some_and(|query| query.fuses_ties());
+    for (ranking, tied_hits) in
+        [(&mut rankings.keyword, &mut rankings.tied_keyword), (&mut rankings.vector, &mut rankings.tied_vector)]
+    {
+        match query.is_some_and(|query| query.has_groups()) {
+            true => keep_best_groups(ranking, window, if fuses_ties { MAX_RESULT_WINDOW } else { 0 }),
+            false if fuses_ties => keep_best_with_ties(ranking, window),
             false => keep_best(ranking, window, Ranked::compare),
         }
+        *tied_hits = ranking.split_off(window.min(ranking.len()));
     }
     let last_index = window.wrapping_sub(1);
     let is_inexact = |&index: &usize| {
@@ -103,6 +121,15 @@ pub(super) fn keep_best<T>(hits: &mut Vec<T>, count: usize, compare: impl Fn(&T,
     hits.sort_unstable_by(compare);
 }
 
+/// Sorts `hits`, and keeps the first `count` and those that have the score of the last of them.
+fn keep_best_with_ties(hits: &mut Vec<Ranked>, count: usize) {
+    if (1..hits.len()).contains(&count) {
+        let last_score = hits.select_nth_unstable_by(count - 1, Ranked::compare).1.score;
+        hits.retain(|hit| hit.score >= last_score);
+    }
+    hits.sort_unstable_by(Ranked::compare);
+}
+
 /// Returns the statistics that the part's node scored with.
 fn get_provisional_statistics(part: &Part) -> &Statistics {
     part.query.keyword.as_ref().and_then(|query| query.statistics.as_ref()).unwrap_or(&part.candidates.statistics)
@@ -116,9 +143,8 @@ fn is_outside_window(cutoff: &Candidate, last_hit: Option<&Ranked>) -> bool {
 }
 
 fn is_vector_exact(part: &Part, last_hit: Option<&Ranked>) -> bool {
-    let candidates = &part.candidates.vector;
-    let is_truncated = part.query.vector.as_ref().is_some_and(|query| candidates.len() >= query.limit);
-    candidates.last().filter(|_| is_truncated).is_none_or(|cutoff| is_outside_window(cutoff, last_hit))
+    let cutoff = part.query.vector.as_ref().and_then(|query| part.candidates.vector.get(query.limit.wrapping_sub(1)));
+    cutoff.is_none_or(|cutoff| is_outside_window(cutoff, last_hit))
 }
 
 /// Whether no document that the part left out belongs in the window.
@@ -133,13 +159,15 @@ fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit:
         return false;
     }
     let candidates = &part.candidates.keyword;
-    let is_truncated = part.query.keyword.as_ref().is_some_and(|query| candidates.len() >= query.limit);
-    let Some(cutoff) = candidates.last().filter(|_| is_truncated).map(|found| &found.candidate) else {
+    let cutoff = part.query.keyword.as_ref().and_then(|query| candidates.get(query.limit.wrapping_sub(1)));
+    let Some(KeywordCandidate { candidate: cutoff, .. }) = cutoff else {
         return true;
     };
     let provisional_statistics = get_provisional_statistics(part);
     if provisional_statistics == statistics {
-        return is_outside_window(cutoff, last_hit);
+        // Only a collapsed ranking continues with the groups that tie with its last one.
+        let lacks_ties = part.query.fuses_ties() && part.query.has_groups() && !part.query.collapses_keyword_ranking();
+        return is_outside_window(cutoff, last_hit.filter(|last_hit| !lacks_ties || last_hit.score > cutoff.score));
     }
     let provisional = Bm25::new(provisional_statistics);
     let local_frequencies = part.candidates.statistics.document_frequencies.iter().enumerate();

@@ -9,7 +9,7 @@ use compact_str::CompactString;
 use raftsearch_model::{Cursor, ID_PREFIXES};
 
 use crate::search::StatisticsJoin;
-use crate::{Candidates, Query, RankingOptions, Result, Statistics};
+use crate::{Candidate, Candidates, Query, RankingOptions, Result, Statistics, find_tie_end};
 
 impl Query {
     /// Returns the query of each tenant, if this one has a [`RankingOptions::shared_tenant`].
@@ -71,16 +71,22 @@ fn qualify_ids(candidates: &mut Candidates, prefix: &str) {
     }
 }
 
+fn count_kept_hits(query: &Query, hits: &[impl AsRef<Candidate>], limit: usize) -> usize {
+    if query.fuses_ties() { find_tie_end(hits, limit, |hit| hit.as_ref().score) } else { limit }
+}
+
 fn merge_candidates(query: &Query, mut tenants: [Candidates; 2]) -> Candidates {
     tenants.iter_mut().zip(ID_PREFIXES).for_each(|(candidates, prefix)| qualify_ids(candidates, prefix));
     let [mut all, shared] = tenants;
     all.statistics.add(&shared.statistics);
     all.keyword.extend(shared.keyword);
     all.keyword.sort_by(|left, right| left.candidate.compare_rank(&right.candidate));
-    all.keyword.truncate(query.keyword.as_ref().map_or(0, |keyword| keyword.limit));
+    let keyword_limit = query.keyword.as_ref().map_or(0, |keyword| keyword.limit);
+    all.keyword.truncate(count_kept_hits(query, &all.keyword, keyword_limit));
     all.vector.extend(shared.vector);
-    all.vector.sort_by(crate::Candidate::compare_rank);
-    all.vector.truncate(query.vector.as_ref().map_or(0, |vector| vector.limit));
+    all.vector.sort_by(Candidate::compare_rank);
+    let vector_limit = query.vector.as_ref().map_or(0, |vector| vector.limit);
+    all.vector.truncate(count_kept_hits(query, &all.vector, vector_limit));
     if let (Some(summary), Some(shared)) = (&mut all.summary, shared.summary) {
         summary.match_count += shared.match_count;
         summary.facets.iter_mut().zip(&shared.facets).for_each(|(counts, shared)| counts.add_counts(shared));

@@ -17,6 +17,7 @@ use super::lists::{TermLists, Unit};
 use super::options::RowBoosts;
 use super::prefetching::UnitPrefetcher;
 use super::scanner::{BoundedRow, Scanner, ScoredList, count_essential_postings, prefetch_lists};
+use super::ties::Ranking;
 use super::{Bm25, Candidate, KeywordCandidate};
 use crate::bitmap::{count_bits, get_bit, iterate_bits};
 use crate::posting::{CHUNK_ROWS, find_posting};
@@ -62,7 +63,7 @@ struct Ranker<'a, 'p, 'b> {
     limit: usize,
     pending_rows: Vec<PendingRow>,
     /// The best rows that have been scored exactly, in order.
-    candidates: Vec<KeywordCandidate>,
+    ranking: Ranking<KeywordCandidate>,
 }
 
 /// Returns the best `limit` of the `rows` that are in `lists`, by descending score and ascending id. `patterns` are
@@ -75,9 +76,9 @@ pub(super) fn rank_documents(
     bm25: &Bm25,
     boosts: Option<&RowBoosts<'_>>,
     limit: usize,
-) -> Result<Vec<KeywordCandidate>, Corruption> {
+) -> Result<Ranking<KeywordCandidate>, Corruption> {
     if limit == 0 || lists.units.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Ranking::new(Vec::new()));
     }
     let term_count = lists.term_hashes.len();
     let idfs: SmallVec<[f32; 8]> = (0..term_count).map(|term| bm25.get_idf(term) as f32).collect();
@@ -94,7 +95,7 @@ pub(super) fn rank_documents(
         idfs,
         limit,
         pending_rows: Vec::with_capacity(512),
-        candidates: Vec::new(),
+        ranking: Ranking::new(Vec::new()),
     };
     let max_pending_rows =
         MAX_PENDING_ROWS.max(ranker.get_weighted_batch_length()).saturating_add(limit.saturating_mul(4));
@@ -111,7 +112,7 @@ pub(super) fn rank_documents(
         }
     }
     SCANNER.set(Some(scanner));
-    Ok(ranker.candidates)
+    Ok(ranker.ranking)
 }
 
 /// Returns for each scope the score of each of its rows in `masks`, and 0 for its other rows.
@@ -350,11 +351,11 @@ impl<'a> Ranker<'a, '_, '_> {
         scores.sort_unstable_by_key(|&(score, _)| Reverse(score));
         let batch_cutoff = scores.get(self.limit - 1).map_or(0, |&(score, _)| score);
         let cutoff =
-            batch_cutoff.max(self.candidates.get(self.limit - 1).map_or(0, |last| last.candidate.score.to_bits()));
+            batch_cutoff.max(self.ranking.hits.get(self.limit - 1).map_or(0, |last| last.candidate.score.to_bits()));
         let best_scores = &scores[..scores.partition_point(|&(score, _)| score >= cutoff)];
 
-        let earlier_count = self.candidates.len();
-        self.candidates.reserve(best_scores.len());
+        let earlier_count = self.ranking.hits.len();
+        self.ranking.hits.reserve(best_scores.len());
         for &(score, index) in best_scores.iter().take_while(|_| !should_stop(100)) {
             let (unit, row) = locate_row(&batch[index]);
             let (id, mut length) = unit.scope.snapshot.read_id_and_length(row)?;
@@ -364,17 +365,17 @@ impl<'a> Ranker<'a, '_, '_> {
             let (view, row) = (unit.scope.view, unit.scope.get_address(row));
             let candidate = Candidate { view, row, id: id.into(), score: f64::from_bits(score), details: None };
             let term_frequencies = SmallVec::from_slice(&frequencies[index * term_count..][..term_count]);
-            self.candidates.push(KeywordCandidate { candidate, length, term_frequencies });
+            self.ranking.hits.push(KeywordCandidate { candidate, length, term_frequencies });
         }
         let compare = |left: &KeywordCandidate, right: &KeywordCandidate| left.candidate.compare_rank(&right.candidate);
         if earlier_count == 0 {
-            let ties = self.candidates.chunk_by_mut(|left, right| left.candidate.score == right.candidate.score);
+            let ties = self.ranking.hits.chunk_by_mut(|left, right| left.candidate.score == right.candidate.score);
             ties.for_each(|ties| ties.sort_unstable_by(compare));
         } else {
-            self.candidates.sort_by(compare);
+            self.ranking.hits.sort_by(compare);
         }
-        self.candidates.truncate(self.limit);
-        if let Some(last) = self.candidates.get(self.limit - 1) {
+        self.ranking.truncate(self.limit);
+        if let Some(last) = self.ranking.hits.get(self.limit - 1) {
             self.threshold.raise_to(last.candidate.score as f32);
         }
         Ok(())

@@ -16,6 +16,7 @@ mod prefetching;
 mod query;
 mod scanner;
 mod scope;
+mod ties;
 
 use std::sync::LazyLock;
 
@@ -33,6 +34,7 @@ pub use options::{HitDetails, HitIdentity, RankingOptions};
 pub use query::{
     Candidate, Candidates, KeywordCandidate, KeywordQuery, Query, Statistics, VectorQuery, compute_node_limit,
 };
+pub use ties::find_tie_end;
 
 use crate::hashing::hash_term;
 use crate::length_sum::LengthSum;
@@ -44,6 +46,7 @@ use extended::Matches;
 use lists::TermLists;
 use options::OptionRanker;
 use scope::Scopes;
+use ties::Ranking;
 
 static INSTRUCTION_SET: LazyLock<InstructionSet> = LazyLock::new(InstructionSet::detect);
 
@@ -155,10 +158,21 @@ impl<'a> SearchPlan<'a> {
             _ => None,
         };
         let matches = matches.as_ref();
-        let options = query.options.as_ref().map(|options| OptionRanker::new(&scopes, options, query.version));
+        let options = query.options.as_ref().map(|options| OptionRanker::new(&scopes, options, query));
         let options = options.transpose()?;
         if should_stop(0) {
             return Ok(candidates);
+        }
+        let mut neighbors = Ranking::new(Vec::new());
+        if let (Some(vector_query), Some(space)) = (&query.vector, space) {
+            let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
+            neighbors = match &options {
+                Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
+                    let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
+                    Ok(nearest::rank_documents(rows, vector_copy, space, &query)?)
+                })?,
+                None => nearest::rank_documents(rows, vector_copy, space, vector_query)?,
+            };
         }
         let mut all_scores = Vec::new();
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
@@ -189,22 +203,18 @@ impl<'a> SearchPlan<'a> {
                     }
                     Ok(hits)
                 };
-                candidates.keyword = match &options {
-                    Some(options) => options.rank_by_keyword(rows, *limit, rank)?,
-                    None => rank(rows, *limit)?,
+                let rank_with_options = |rows: CandidateRows<'_>, limit| match &options {
+                    Some(options) => options.rank_by_keyword(rows, limit, rank),
+                    None => rank(rows, limit),
                 };
+                let mut ranking = rank_with_options(rows, *limit)?;
+                if let Some(vector) = query.vector.as_ref().filter(|_| query.fuses_ties() && !query.has_groups()) {
+                    ties::add_shared_ties(&scopes, &mut ranking, &mut neighbors, vector.window, rank_with_options)?;
+                }
+                candidates.keyword = ranking.hits;
             }
         }
-        if let (Some(vector_query), Some(space)) = (&query.vector, space) {
-            let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
-            candidates.vector = match &options {
-                Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
-                    let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, vector_copy, space, &query)?)
-                })?,
-                None => nearest::rank_documents(rows, vector_copy, space, vector_query)?,
-            };
-        }
+        candidates.vector = neighbors.hits;
         if let Some(matches) = matches {
             candidates.summary =
                 Some(Box::new(matches.collect_summary(query.version, &all_scores, &candidates.vector)?));

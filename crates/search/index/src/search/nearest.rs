@@ -7,6 +7,7 @@ use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
 use super::candidate_rows::CandidateRows;
 use super::copied_rows::CopiedRows;
 use super::scope::{Scope, TenantRows};
+use super::ties::Ranking;
 use super::{Candidate, VectorQuery};
 use crate::vector_copy::TenantCopy;
 
@@ -22,7 +23,7 @@ pub(super) fn rank_documents(
     copy: Option<&TenantCopy>,
     space: VectorSpace,
     query: &VectorQuery,
-) -> Result<Vec<Candidate>, Corruption> {
+) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
     let copied = copy.and_then(|copy| CopiedRows::find(copy, rows));
@@ -55,13 +56,13 @@ pub(super) fn rank_documents(
 
     let prefetched_hits = hits.iter().take(query.limit).map(|hit| find_origin(hit.source, hit.row));
     prefetched_hits.for_each(|(scope, row)| scope.snapshot.prefetch_id(row));
-    let mut candidates = Vec::with_capacity(hits.len().min(query.limit));
+    let mut ranking = Ranking::new(Vec::with_capacity(hits.len().min(query.limit)));
     // Any number of hits may tie with the last, so they are sorted in batches.
     for batch in hits.chunks(query.limit.max(MIN_BATCH_HITS)).take_while(|batch| !should_stop(batch.len() * 100)) {
         for hit in batch {
             let (scope, row) = find_origin(hit.source, hit.row);
             let id = scope.snapshot.read_id_and_length(row)?.0.into();
-            candidates.push(Candidate {
+            ranking.hits.push(Candidate {
                 view: scope.view,
                 row: scope.get_address(row),
                 id,
@@ -69,10 +70,10 @@ pub(super) fn rank_documents(
                 details: None,
             });
         }
-        candidates.sort_unstable_by(Candidate::compare_rank);
-        candidates.truncate(query.limit);
+        ranking.hits.sort_unstable_by(Candidate::compare_rank);
+        ranking.truncate(query.limit);
     }
-    Ok(candidates)
+    Ok(ranking)
 }
 
 /// Adds the scopes that `get_scope` returns for consecutive indexes.

@@ -49,6 +49,14 @@ impl Query {
         self.keyword.is_some() && self.extension.as_ref().is_some_and(|extension| extension.sort.is_some())
     }
 
+    /// Returns whether the rankings are fused with the documents past their limits that tie with their last hits.
+    pub fn fuses_ties(&self) -> bool {
+        self.keyword.is_some()
+            && self.vector.is_some()
+            && !self.sorts_by_keyword_score()
+            && self.version >= FormatVersion::V4
+    }
+
     /// Returns the term frequency that stands for one occurrence. See [`crate::Bm25::with_frequency_unit`].
     pub fn get_frequency_unit(&self) -> u32 {
         self.extension.as_ref().and_then(|extension| extension.text.as_ref()).map_or(1, TextQuery::get_frequency_unit)
@@ -149,7 +157,22 @@ pub struct KeywordCandidate {
     pub term_frequencies: SmallVec<[u32; 6]>,
 }
 
+impl AsRef<Self> for Candidate {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
+impl AsRef<Candidate> for KeywordCandidate {
+    fn as_ref(&self) -> &Candidate {
+        &self.candidate
+    }
+}
+
 /// The answer to a [`Query`]. Each ranking is sorted by [`Candidate::compare_rank`].
+///
+/// If [`Query::fuses_ties`], a ranking continues past its limit with documents that have the last score: those that
+/// the other ranking has too, or with groups, one of each such group.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Candidates {
     /// The statistics of the searched views. They are zero unless the query has a keyword ranking.

@@ -341,8 +341,12 @@ impl<'a> Scopes<'a> {
 
     /// Returns the scope that `candidate` was found in.
     pub fn find_scope(&self, candidate: &Candidate) -> &Scope<'a> {
-        let is_earlier = |scope: &Scope<'_>| (scope.view, scope.source) < (candidate.view, candidate.row.source);
-        &self.scopes[self.scopes.partition_point(is_earlier)]
+        self.find_source_scope(candidate.view, candidate.row.source)
+    }
+
+    /// Returns the scope of the source with the index `source` in the view with the index `view`.
+    pub fn find_source_scope(&self, view: u32, source: u32) -> &Scope<'a> {
+        &self.scopes[self.scopes.partition_point(|scope| (scope.view, scope.source) < (view, source))]
     }
 
     pub fn has_filter(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What an index must contain and return, computed by brute force.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_index::{
@@ -72,12 +72,13 @@ impl Model {
                 .as_ref()
                 .is_none_or(|filter| matches_filter(filter, &document.key.id, &document.content.metadata.to_tree()))
         };
-        let check_ranking = |actual: Vec<&Candidate>, mut expected: Vec<(f64, &Document)>, limit: usize| {
+        let sort_matches = |expected: &mut Vec<(f64, &Document)>| {
             expected.retain(|(_, document)| is_matching(document));
             expected.sort_by(|left, right| {
                 right.0.partial_cmp(&left.0).unwrap().then_with(|| left.1.key.cmp(&right.1.key))
             });
-            expected.truncate(limit);
+        };
+        let check_ranking = |actual: Vec<&Candidate>, expected: Vec<(f64, &Document)>| {
             let actual_ranking: Vec<_> =
                 actual.iter().map(|candidate| (candidate.score, candidate.id.as_str())).collect();
             let expected_ranking: Vec<_> =
@@ -93,6 +94,7 @@ impl Model {
             }
         };
 
+        let (mut keyword_ranking, mut vector_ranking) = (Vec::new(), Vec::new());
         if let Some(keyword) = &query.keyword {
             let counts: Vec<_> = documents.iter().map(|document| count_terms(document, &keyword.terms)).collect();
             let count_documents =
@@ -108,8 +110,7 @@ impl Model {
             assert_eq!(actual.statistics, statistics, "{query:?}");
             let bm25 = Bm25::new(keyword.statistics.as_ref().unwrap_or(&statistics));
             let scores = counts.iter().map(|(frequencies, length)| bm25.score(frequencies, *length));
-            let expected = scores.zip(documents.iter().copied()).filter(|&(score, _)| score > 0.0).collect();
-            check_ranking(actual.keyword.iter().map(|hit| &hit.candidate).collect(), expected, keyword.limit);
+            keyword_ranking = scores.zip(documents.iter().copied()).filter(|&(score, _)| score > 0.0).collect();
             for hit in &actual.keyword {
                 let document = &self.documents[&DocumentKey::new(&query.tenant, hit.candidate.id.as_str())];
                 assert_eq!((hit.term_frequencies.to_vec(), hit.length), count_terms(document, &keyword.terms));
@@ -120,9 +121,31 @@ impl Model {
             let expected = (documents.iter()).filter_map(|&document| {
                 Some((space.compute_score(&vector.vector, document.content.vector.as_ref()?), document))
             });
-            check_ranking(actual.vector.iter().collect(), expected.collect(), vector.limit);
+            vector_ranking = expected.collect();
         }
+        sort_matches(&mut keyword_ranking);
+        sort_matches(&mut vector_ranking);
+        truncate_rankings(query, &mut keyword_ranking, &mut vector_ranking);
+        check_ranking(actual.keyword.iter().map(|hit| &hit.candidate).collect(), keyword_ranking);
+        check_ranking(actual.vector.iter().collect(), vector_ranking);
     }
+}
+
+/// Keeps the hits up to each limit, and those past it that [`Candidates`] describes.
+fn truncate_rankings<'a>(query: &Query, keyword: &mut Vec<(f64, &'a Document)>, vector: &mut Vec<(f64, &'a Document)>) {
+    let list_keys = |ranking: &[(f64, &'a Document)], limit: usize| {
+        let (hits, later_hits) = ranking.split_at(limit.min(ranking.len()));
+        let is_tied = |score| query.fuses_ties() && hits.last().is_some_and(|last| last.0 == score);
+        let tied_hits = &later_hits[..later_hits.partition_point(|hit| is_tied(hit.0))];
+        [hits, tied_hits].map(|hits| BTreeSet::from_iter(hits.iter().map(|hit| &hit.1.key)))
+    };
+    let (vector_limit, window) = query.vector.as_ref().map_or((0, 0), |vector| (vector.limit, vector.window));
+    let [keyword_keys, keyword_ties] = list_keys(keyword, query.keyword.as_ref().map_or(0, |keyword| keyword.limit));
+    let [vector_keys, vector_ties] = list_keys(vector, vector_limit);
+    let mut shared_keys = BTreeSet::from_iter(keyword_ties.intersection(&vector_ties).take(window));
+    shared_keys.extend(keyword_ties.intersection(&vector_keys).chain(vector_ties.intersection(&keyword_keys)));
+    keyword.retain(|hit| keyword_keys.contains(&hit.1.key) || shared_keys.contains(&&hit.1.key));
+    vector.retain(|hit| vector_keys.contains(&hit.1.key) || shared_keys.contains(&&hit.1.key));
 }
 
 /// Returns the frequency of each of `terms` in `document`, and its length.

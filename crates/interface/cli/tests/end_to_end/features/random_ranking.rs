@@ -194,8 +194,8 @@ impl Fixture {
             ]);
         }
         let response = self.nodes[node].search(body.clone()).expect_success();
-        let (matches, mut neighbors) = self.score_tickets(&search);
-        neighbors.truncate(RANK_WINDOW);
+        let (matches, all_neighbors) = self.score_tickets(&search);
+        let neighbors = all_neighbors[..RANK_WINDOW.min(all_neighbors.len())].to_vec();
         if has_facets {
             let keys: BTreeSet<_> = matches.iter().chain(&neighbors).map(|hit| hit.key).collect();
             let tickets: Vec<_> = keys.iter().map(|&key| &self.tickets[key]).collect();
@@ -204,8 +204,8 @@ impl Fixture {
         }
         let mut expected = rank_hits(matches);
         if search.vector.is_some() {
-            expected.truncate(RANK_WINDOW);
-            expected = if search.text.is_some() { fuse_rankings(&expected, &neighbors) } else { neighbors };
+            expected =
+                if search.text.is_some() { fuse_rankings(&expected, &all_neighbors, RANK_WINDOW) } else { neighbors };
         }
         let mut hits = response["hits"].as_array().unwrap().clone();
         if !response["cursor"].is_null() {

@@ -107,17 +107,20 @@ pub fn rank_hits(mut hits: Vec<Hit>) -> Vec<Hit> {
     hits
 }
 
-/// Fuses by reciprocal rank. A group's document is that with the better rank, or else that of `keyword`.
-pub fn fuse_rankings<'a>(keyword: &[Hit<'a>], vector: &[Hit<'a>]) -> Vec<Hit<'a>> {
+/// Fuses the ranks up to `window` by reciprocal rank. A group's document is that with the better position inside the
+/// windows, or else that of `keyword`.
+pub fn fuse_rankings<'a>(keyword: &[Hit<'a>], vector: &[Hit<'a>], window: usize) -> Vec<Hit<'a>> {
     let mut ranked: Vec<_> =
         [keyword, vector].into_iter().flat_map(|hits| (0..hits.len()).map(move |index| (hits, index))).collect();
-    ranked.sort_by_key(|&(_, index)| index);
+    ranked.sort_by_key(|&(_, index)| index.min(window));
     let mut fused = BTreeMap::new();
     for (hits, index) in ranked {
         let hit = &hits[index];
-        let rank = 1 + hits.iter().filter(|other| other.score > hit.score).count() as u32;
-        fused.entry(&hit.group).or_insert_with(|| Hit { score: 0.0, ..hit.clone() }).score +=
-            1.0 / f64::from(60 + rank);
+        let rank = 1 + hits.partition_point(|other| other.score > hit.score);
+        if rank <= window {
+            fused.entry(&hit.group).or_insert_with(|| Hit { score: 0.0, ..hit.clone() }).score +=
+                1.0 / (60 + rank) as f64;
+        }
     }
     rank_hits(fused.into_values().collect())
 }

@@ -29,6 +29,7 @@ pub(super) use tenants::list_tenants;
 
 use super::lists::TermLists;
 use super::scope::{Scope, Scopes};
+use super::ties::Ranking;
 use super::{Candidate, KeywordCandidate, Query};
 use crate::bitmap::{count_bits, get_bit, iterate_bits};
 use crate::hashing::HashedKey;
@@ -108,30 +109,34 @@ impl<'a> Matches<'a> {
         self.iterate_masks(masks).map(|(_, mask)| u64::from(count_bits(mask))).sum()
     }
 
-    /// Fills the scorer's `ranking` up to `limit` with the rows of `masks` that have no scored pattern, as exclusions select
+    /// Fills the scorer's ranking up to `limit` with the rows of `masks` that have no scored pattern, as exclusions select
     /// them.
     pub fn append_unscored_rows(
         &self,
         masks: &[Vec<u64>],
-        ranking: &mut Vec<KeywordCandidate>,
+        Ranking { hits, tied_rows, .. }: &mut Ranking<KeywordCandidate>,
         term_count: usize,
         limit: usize,
     ) -> Result<()> {
-        if ranking.len() >= limit || ranking.len() as u64 >= self.count_rows(masks) {
+        if hits.len() >= limit || hits.len() as u64 >= self.count_rows(masks) {
             return Ok(());
         }
-        let scored_ids: HashSet<_> = ranking.iter().map(|hit| hit.candidate.id.clone()).collect();
-        let mut first_rows = Selection::new(limit - ranking.len());
+        let scored_ids: HashSet<_> = hits.iter().map(|hit| hit.candidate.id.clone()).collect();
+        let mut first_rows = Selection::new(limit - hits.len());
         for (scope, mask) in self.iterate_masks(masks) {
             for row in iterate_bits(mask).map(|offset| scope.rows.start + offset).take_while(|_| !should_stop(100)) {
                 let (id, length) = scope.snapshot.read_id_and_length(row)?;
                 if !scored_ids.contains(&*id) {
                     first_rows.push_item((id, scope.view, scope.get_address(row), length));
+                    tied_rows.push((scope.view, scope.source, row));
                 }
             }
         }
-        let rows = first_rows.into_sorted_items().into_iter().take_while(|_| !should_stop(50 + term_count));
-        ranking.extend(rows.map(|(id, view, row, length)| KeywordCandidate {
+        let first_rows = first_rows.into_sorted_items();
+        let hit_rows: HashSet<_> = first_rows.iter().map(|(_, view, row, _)| (*view, row.source, row.row)).collect();
+        tied_rows.retain(|row| !hit_rows.contains(row));
+        let rows = first_rows.into_iter().take_while(|_| !should_stop(50 + term_count));
+        hits.extend(rows.map(|(id, view, row, length)| KeywordCandidate {
             candidate: Candidate { view, row, id: id.into(), score: 0.0, details: None },
             length,
             term_frequencies: smallvec![0; term_count],

@@ -7,7 +7,8 @@ mod boosts;
 mod groups;
 mod query;
 
-use raftsearch_model::{FormatVersion, apply_boost};
+use raftsearch_model::apply_boost;
+use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_runtime::{HashSet, should_stop};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -17,7 +18,8 @@ pub use query::{HitDetails, HitIdentity, RankingOptions};
 use super::candidate_rows::CandidateRows;
 use super::extended::compute_filter_mask;
 use super::scope::Scopes;
-use super::{Candidate, KeywordCandidate};
+use super::ties::Ranking;
+use super::{Candidate, KeywordCandidate, Query};
 use crate::Result;
 use crate::bitmap::count_bits;
 use groups::GroupReader;
@@ -47,6 +49,8 @@ pub(super) struct OptionRanker<'a> {
     options: &'a RankingOptions,
     pub boosts: Option<RowBoosts<'a>>,
     groups: Option<GroupReader<'a>>,
+    /// A ranking of groups continues past its limit up to this length, while their scores are equal.
+    max_tied_groups: usize,
 }
 
 /// The rows that earlier rounds of a ranking have left.
@@ -85,10 +89,11 @@ fn double_length(length: usize) -> usize {
 }
 
 impl<'a> OptionRanker<'a> {
-    pub fn new(scopes: &'a Scopes<'a>, options: &'a RankingOptions, version: FormatVersion) -> Result<Self> {
-        let boosts = (!options.boosts.is_empty()).then(|| RowBoosts::new(scopes, &options.boosts, version));
+    pub fn new(scopes: &'a Scopes<'a>, options: &'a RankingOptions, query: &Query) -> Result<Self> {
+        let boosts = (!options.boosts.is_empty()).then(|| RowBoosts::new(scopes, &options.boosts, query.version));
         let groups = options.group_key.as_ref().map(|path| GroupReader::new(scopes, path));
-        Ok(Self { scopes, options, boosts: boosts.transpose()?, groups })
+        let max_tied_groups = if query.fuses_ties() { MAX_RESULT_WINDOW } else { 0 };
+        Ok(Self { scopes, options, boosts: boosts.transpose()?, groups, max_tied_groups })
     }
 
     /// Returns the keyword ranking. The scores of `rank` include the boosts.
@@ -96,8 +101,8 @@ impl<'a> OptionRanker<'a> {
         &self,
         rows: CandidateRows<'_>,
         limit: usize,
-        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<KeywordCandidate>>,
-    ) -> Result<Vec<KeywordCandidate>> {
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Ranking<KeywordCandidate>>,
+    ) -> Result<Ranking<KeywordCandidate>> {
         self.rank_groups(self.groups.as_ref().filter(|_| self.options.collapses_keyword_ranking), rows, limit, rank)
     }
 
@@ -106,40 +111,45 @@ impl<'a> OptionRanker<'a> {
         &self,
         rows: CandidateRows<'_>,
         limit: usize,
-        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<Candidate>>,
-    ) -> Result<Vec<Candidate>> {
-        let mut hits = self.rank_groups(self.groups.as_ref(), rows, limit, |rows, limit| match &self.boosts {
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Ranking<Candidate>>,
+    ) -> Result<Ranking<Candidate>> {
+        let mut ranking = self.rank_groups(self.groups.as_ref(), rows, limit, |rows, limit| match &self.boosts {
             Some(boosts) => self.rank_boosted_neighbors(boosts, rows, limit, &rank),
             None => rank(rows, limit),
         })?;
         // An approximate round may find a document that the previous one has missed.
-        hits.sort_by(Candidate::compare_rank);
-        Ok(hits)
+        ranking.hits.sort_by(Candidate::compare_rank);
+        Ok(ranking)
     }
 
     /// Returns the best document of each of the best `limit` groups, or without `groups` the best documents. A round
     /// that finds too few groups is followed by one without their rows.
-    fn rank_groups<T: AsMut<Candidate>>(
+    fn rank_groups<T: AsRef<Candidate> + AsMut<Candidate>>(
         &self,
         groups: Option<&GroupReader<'a>>,
         rows: CandidateRows<'_>,
         limit: usize,
-        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<T>>,
-    ) -> Result<Vec<T>> {
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Ranking<T>>,
+    ) -> Result<Ranking<T>> {
         let Some(groups) = groups else { return self.add_details(rank(rows, limit)?) };
         let (mut remaining, mut best_hits) = (RemainingRows { all_rows: rows, masks: None }, Vec::new());
         let mut length = limit.saturating_mul(FIRST_ROUND_FACTOR).max(MIN_ROUND_LENGTH);
-        while limit > 0 && !should_stop(0) {
-            let hits = rank(remaining.get_rows(), length)?;
+        let mut last_score = f64::NAN;
+        'rounds: while limit > 0 && !should_stop(0) {
+            let hits = rank(remaining.get_rows(), length)?.hits;
             let (is_last, mut found_groups) = (hits.len() < length, HashSet::default());
             for mut hit in hits.into_iter().take_while(|_| !should_stop(200)) {
                 let candidate = hit.as_mut();
+                if best_hits.len() >= limit && candidate.score != last_score {
+                    break 'rounds;
+                }
                 let group = groups.read_group(self.scopes.find_scope(candidate), candidate.row.row)?;
                 if group.is_none_or(|group| found_groups.insert(group)) {
+                    last_score = candidate.score;
                     best_hits.push(hit);
                 }
-                if best_hits.len() == limit {
-                    return self.add_details(best_hits);
+                if best_hits.len() == limit.max(self.max_tied_groups) {
+                    break 'rounds;
                 }
             }
             if is_last {
@@ -149,7 +159,7 @@ impl<'a> OptionRanker<'a> {
             groups.remove_groups(self.scopes, &found_groups, masks)?;
             length = double_length(length);
         }
-        self.add_details(best_hits)
+        self.add_details(Ranking::new(best_hits))
     }
 
     /// No row that a round has left is nearer than the round's last neighbor. So the next round searches only the rows
@@ -159,22 +169,22 @@ impl<'a> OptionRanker<'a> {
         boosts: &RowBoosts<'_>,
         rows: CandidateRows<'_>,
         limit: usize,
-        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Vec<Candidate>>,
-    ) -> Result<Vec<Candidate>> {
-        let (mut remaining, mut best_hits) = (RemainingRows { all_rows: rows, masks: None }, Vec::new());
+        rank: impl Fn(CandidateRows<'_>, usize) -> Result<Ranking<Candidate>>,
+    ) -> Result<Ranking<Candidate>> {
+        let (mut remaining, mut best) = (RemainingRows { all_rows: rows, masks: None }, Ranking::new(Vec::new()));
         let min_similarity = self.options.min_vector_score.unwrap_or(f64::NEG_INFINITY);
         let factor = if boosts.is_continuous() { FIRST_ROUND_FACTOR } else { 1 };
         let (mut length, mut last_row_count) = (limit.saturating_mul(factor).saturating_add(1), u64::MAX);
         while limit > 0 && !should_stop(0) {
-            let mut hits = rank(remaining.get_rows(), length)?;
+            let mut hits = rank(remaining.get_rows(), length)?.hits;
             hits.retain(|hit| hit.score >= min_similarity);
             for hit in hits.iter().take_while(|_| !should_stop(200)) {
                 let factor = boosts.compute_factor(self.scopes.find_scope(hit), hit.row.row)?;
-                best_hits.push(Candidate { score: apply_boost(hit.score, factor), ..hit.clone() });
+                best.hits.push(Candidate { score: apply_boost(hit.score, factor), ..hit.clone() });
             }
-            best_hits.sort_unstable_by(Candidate::compare_rank);
-            best_hits.truncate(limit);
-            let (Some(farthest), Some(cutoff)) = (hits.get(length - 1), best_hits.last()) else { break };
+            best.hits.sort_unstable_by(Candidate::compare_rank);
+            best.truncate(limit);
+            let (Some(farthest), Some(cutoff)) = (hits.get(length - 1), best.hits.last()) else { break };
             let min_factor = match (farthest.score, cutoff.score) {
                 (similarity, cutoff) if similarity < 0.0 && cutoff < 0.0 => similarity / cutoff,
                 (similarity, cutoff) if similarity > 0.0 => cutoff / similarity,
@@ -195,17 +205,17 @@ impl<'a> OptionRanker<'a> {
             }
             last_row_count = row_count;
         }
-        Ok(best_hits)
+        Ok(best)
     }
 
-    fn add_details<T: AsMut<Candidate>>(&self, mut hits: Vec<T>) -> Result<Vec<T>> {
-        for hit in hits.iter_mut().map(T::as_mut).take_while(|_| !should_stop(200)) {
+    fn add_details<T: AsMut<Candidate>>(&self, mut ranking: Ranking<T>) -> Result<Ranking<T>> {
+        for hit in ranking.hits.iter_mut().map(T::as_mut).take_while(|_| !should_stop(200)) {
             let (scope, row) = (self.scopes.find_scope(hit), hit.row.row);
             let boost = self.boosts.as_ref().map_or(Ok(1.0), |boosts| boosts.compute_factor(scope, row))?;
             let group = self.groups.as_ref().map_or(Ok(None), |groups| groups.read_group(scope, row))?;
             let group = group.map(|group| xxh3_128_with_seed(group, self.scopes.tenant.hash));
             hit.details = Some(Box::new(HitDetails { boost, group }));
         }
-        Ok(hits)
+        Ok(ranking)
     }
 }
