@@ -50,6 +50,37 @@ def test_key_whose_revocation_a_recovery_lost_reads_nothing():
         assert count_documents(cluster, revoked).status == 401
 
 
+@pytest.mark.parametrize("is_held", [False, True])
+def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
+    with Cluster(binary=get_release_binary(3), use_tls=True) as cluster:
+        revoked, valid = (create_key(cluster, actions=["monitor"]) for _ in range(2))
+        cluster.stop_node(1)
+        wait_until(lambda: cluster.send(2, "DELETE", f"/v1/keys/{revoked['id']}").status in (200, 404))
+        cluster.stop_all_nodes()
+        cluster.binaries[1] = BINARY
+        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "3"} if is_held else {}
+        cluster.start_node(1)
+        cluster.force_recovery(1, [2, 3])
+        response = cluster.send(1, "GET", "/v1/collections", api_key=revoked["secret"])
+        assert response.status == 403 and "forced recovery" in response.body["error"]["message"]
+        cluster.send_checked(1, "POST", f"/v1/keys/{valid['id']}/confirm")
+        keys = [revoked, valid, create_key(cluster, actions=["monitor"])]
+
+        def check_keys():
+            statuses = [cluster.send(1, "GET", "/v1/collections", api_key=key["secret"]).status for key in keys]
+            assert statuses == [403, 200, 200]
+            causes = {key["id"]: key.get("unconfirmed") for key in cluster.send_checked(1, "GET", "/v1/keys")["keys"]}
+            assert causes == {key["id"]: ["forced_recovery"] if key is revoked else None for key in keys}
+
+        check_keys()
+        for node in (2, 3):
+            cluster.send_checked(1, "DELETE", f"/v1/cluster/nodes/{node}")
+        cluster.environments[1] = {}
+        cluster.restart_node(1)
+        cluster.wait_until_upgraded()
+        check_keys()
+
+
 @pytest.mark.parametrize("releases", [(1, 2), (1, 2, 3), (1, 3), (2,)], ids=str)
 def test_api_key_gains_no_document_through_upgrades(releases):
     with Cluster(1, binary=get_release_binary(releases[0]), use_tls=True) as cluster:

@@ -38,6 +38,17 @@ On the two paths through both releases, 34 were refused.
 
 - **Fixed, found by reading.** An open request checked only that its key still existed, so after a recovery it could continue, or confirm its own key. On processes, such
   requests failed for lack of a majority before the recovery had ended. The simulator scenario now has one.
-- **Open.** A revoked key works again if the kept metadata is at version 3, also after the version has risen. That happens during an upgrade too, not only in a held cluster.
-  A recovery could raise the version itself, but that would end the rollback and refuse the lost nodes' old binaries. The expected failure is
-  `test_revoked_key_is_refused_after_a_recovery_during_an_upgrade`.
+- **Fixed later.** A revoked key worked again if the kept metadata was at version 3, also after the version had risen. See the next section.
+
+## At version 3
+
+The encoding of version 3 has no field for confirmations, and nodes of 0.3.0 must apply every entry with the same result. So the recovery stores a marker, as an API key that no secret can name,
+before its last entry. Until that entry, the unfinished epoch refuses the keys. Each later creation or confirmation stores one more marker, and the raise converts them.
+
+| Alternative, none of which was built | Why not |
+|---|---|
+| Let the recovery raise the version | It would end the rollback, and refuse survivors with the old binary |
+| Refuse all keys at version 3 after any recovery | A cluster that 0.3.0 had recovered long ago would stop all tenants during its rolling upgrade, with no way to confirm a key |
+| A file beside the metadata | A node that joins later would lack it |
+
+`test_revoked_key_is_refused_after_a_recovery_during_an_upgrade` was the expected failure. It now also confirms and creates keys while the version is held, and checks them after the raise.

@@ -73,6 +73,11 @@ async fn execute_plan(
         if !plan.report.deleted_collections.is_empty() {
             store_plan(service, &plan, deadline).await?;
         }
+        if plan.is_unfinished || plan.report.groups.iter().any(|group| group.collection.is_none()) {
+            for command in Command::create_recovery_markers() {
+                propose_with_retries(service, command, deadline).await?;
+            }
+        }
         propose_with_retries(service, Command::FinishRecovery, deadline).await?;
     }
     if let Some(stored_plan) = &mut plan.stored_plan {

@@ -11,7 +11,7 @@ use raftsearch_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterState;
+use crate::{ClusterState, is_key_marker};
 
 /// What the cluster knows of its keys' grants, from version 4 on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ impl ClusterState {
         // The kept metadata may have missed the raise to version 4, which its recovery repeats before it finishes.
         let proven_epoch = match self.version >= FormatVersion::V4 {
             true => epochs.get(id).copied().unwrap_or(0),
-            false => self.get_finished_epoch(),
+            false => self.get_marked_epoch(id),
         };
         let is_recovered = proven_epoch < get_epoch(self.index);
         let ambiguity = ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter);
@@ -73,13 +73,13 @@ impl ClusterState {
         Arc::make_mut(&mut self.key_confirmations).epochs.remove(id);
     }
 
-    /// Begins the confirmations when the version rises to 4. The keys that have worked since an earlier recovery stay valid.
+    /// Begins the confirmations when the version rises to 4, and removes the markers that held them.
     pub(crate) fn initialize_key_confirmations(&mut self) {
-        let finished_epoch = self.get_finished_epoch();
         let began_at_version_1 = self.first_version_2_group > 0;
         let mut confirmations = KeyConfirmations::default();
-        for (id, key) in self.api_keys.iter() {
-            confirmations.epochs.extend((finished_epoch > 0).then(|| (id.clone(), finished_epoch)));
+        for (id, key) in self.api_keys.iter().filter(|(id, _)| !is_key_marker(id)) {
+            let epoch = self.get_marked_epoch(id);
+            confirmations.epochs.extend((epoch > 0).then(|| (id.clone(), epoch)));
             // Version 2 did not record which of its keys came from version 1.
             if began_at_version_1
                 && key.grant.earlier_version == Some(FormatVersion::V2)
@@ -89,5 +89,7 @@ impl ClusterState {
             }
         }
         self.key_confirmations = Arc::new(confirmations);
+        Arc::make_mut(&mut self.api_keys).retain(|id, _| !is_key_marker(id));
+        Arc::make_mut(&mut self.earlier_key_versions).retain(|id, _| !is_key_marker(id));
     }
 }

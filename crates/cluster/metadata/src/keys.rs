@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use raftsearch_model::limits::{MAX_KEYS, check_limit};
-use raftsearch_model::{ApiKey, Error, ErrorCode, LogIndex, Result};
+use raftsearch_model::{ApiKey, Error, ErrorCode, FormatVersion, LogIndex, Result};
 
-use crate::{ClusterState, Outcome};
+use crate::{ClusterState, Outcome, is_key_marker};
 
 impl ClusterState {
     /// Stores `key`. A proposal from before the last revocation is outdated: it might bring a revoked key back.
@@ -13,7 +13,7 @@ impl ClusterState {
         if self.api_keys.contains_key(&key.id) {
             return Ok(Outcome::Done);
         }
-        if base_index < self.last_revocation_index {
+        if base_index < self.last_revocation_index || self.version >= FormatVersion::V4 && is_key_marker(&key.id) {
             return Ok(Outcome::Outdated);
         }
         check_limit("the number of API keys", self.api_keys.len() + 1, MAX_KEYS)?;
@@ -52,7 +52,7 @@ impl ClusterState {
     /// Fails unless the key `id` exists.
     pub fn check_key_exists(&self, id: &str) -> Result<()> {
         let create_error = || Error::new(ErrorCode::NotFound, format!("the API key \"{id:.64}\" does not exist"));
-        self.api_keys.contains_key(id).then_some(()).ok_or_else(create_error)
+        (self.api_keys.contains_key(id) && !is_key_marker(id)).then_some(()).ok_or_else(create_error)
     }
 }
 
@@ -60,7 +60,6 @@ impl ClusterState {
 mod tests {
     use super::*;
     use crate::Command;
-    use raftsearch_model::FormatVersion;
 
     #[test]
     fn a_grant_extension_survives_the_log_and_a_checkpoint() {

@@ -18,6 +18,7 @@ mod command;
 mod creation;
 mod job;
 mod key_confirmation;
+mod key_markers;
 mod keys;
 pub mod legacy;
 mod placement;
@@ -35,6 +36,7 @@ mod voters;
 
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
 pub use creation::{check_equal_settings, compute_index_offset, plan_collection};
+pub use key_markers::is_key_marker;
 pub use rebalance::{Liveness, plan_moves};
 pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,

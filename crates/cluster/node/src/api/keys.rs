@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_columns::DocumentFilter;
-use raftsearch_metadata::{ClusterState, Command};
+use raftsearch_metadata::{ClusterState, Command, is_key_marker};
 use raftsearch_model::{ApiKey, Error, ErrorCode, Filter, FormatVersion, Result, UnconfirmedCause};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, RequestProgress};
@@ -21,6 +21,12 @@ impl Node {
             context.member.coordinator.resolve_filter(filter)?;
         }
         super::capacity::check_key_memory(&context.member.runtime.memory, &context.member.catalog.get_state())?;
+        if context.member.catalog.get_state().version < FormatVersion::V4 {
+            context.sync_catalog().await?;
+            if let Some(marker) = context.member.catalog.get_state().plan_key_marker(&key.id) {
+                context.member.propose_command(marker, context.deadline).await?;
+            }
+        }
         let plan = |state: &ClusterState| {
             Ok((!state.api_keys.contains_key(&key.id)).then(|| Command::create_key(key, state.index)))
         };
@@ -84,7 +90,8 @@ impl Node {
         let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
         let state = context.member.catalog.get_state();
-        Ok(state.api_keys.iter().map(|(id, key)| (key.clone(), state.list_unconfirmed_causes(id))).collect())
+        let keys = state.api_keys.iter().filter(|(id, _)| !is_key_marker(id));
+        Ok(keys.map(|(id, key)| (key.clone(), state.list_unconfirmed_causes(id))).collect())
     }
 
     /// Lets the key `id` work again. It changes nothing if the key is not unconfirmed.
@@ -92,7 +99,7 @@ impl Node {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let plan = |state: &ClusterState| {
             state.check_key_exists(id)?;
-            Ok(state.is_key_unconfirmed(id).then(|| Command::ConfirmKey(id.to_owned())))
+            Ok(state.is_key_unconfirmed(id).then(|| state.plan_key_confirmation(id)))
         };
         context.commit_request(plan).await
     }
@@ -104,6 +111,10 @@ impl Node {
         let result = context.commit_request(plan).await;
         // A key that does not exist may be one whose revocation has not returned.
         if result.as_ref().err().is_none_or(|error| error.code == ErrorCode::NotFound) {
+            if let Some(removal) = context.member.catalog.get_state().plan_key_marker_removal(id) {
+                // A marker that remains only counts toward the limit of keys.
+                context.member.propose_command(removal, context.deadline).await.ok();
+            }
             context.member.key_lease.wait_until_revocations_hold(context.deadline).await?;
         }
         result
