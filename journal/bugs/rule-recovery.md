@@ -30,6 +30,10 @@ could otherwise never regain its redundancy. That path has no test. A purge fail
 Every running node stores the steps before they run, by their group and the epoch that they end. A step has run if its group has a later epoch, so no write follows a step,
 and none can be lost. A last write marks the plan as finished. Later reports name it in `previous_groups`, because the last response can be lost too.
 
+A new plan at first replaced the finished one. In seed 57030196 (`--reindex --upgrade`), a recovery finished and lost its response, a power loss then made one more shard need
+a recovery, and the first attempt at that one stored its plan and failed. The repetition's report lacked the shards that the first recovery had emptied. Carrying only the last
+finished plan would fail in the same way after two lost responses, so a plan now carries the steps of all its predecessors, for the groups that still exist.
+
 Replaying the stored steps was rejected: after an abandoned attempt, the lost nodes can return and accept writes, and the stored choice would then be an outdated replica.
 The remaining steps are planned again instead. A repetition can therefore choose another node while the first one is still verifying its files, and by reading, both could
 begin the same epoch. An epoch is now above those reserved for any other disk, not only for a lost one.

@@ -68,10 +68,10 @@ pub struct RecoveryReport {
     /// The collections that are deleted with all their documents, because the kept metadata does not know them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub deleted_collections: Vec<String>,
-    /// The `groups` of the last recovery, if it had finished before this request. Its response may have been lost.
+    /// The `groups` of all earlier, finished recoveries, whose responses may have been lost. Dropped shards are left out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub previous_groups: Vec<GroupRecovery>,
-    /// The `deleted_collections` of that recovery.
+    /// The `deleted_collections` of those recoveries.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub previous_deleted_collections: Vec<String>,
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{GroupRecovery, NodeId, get_epoch};
+use raftsearch_model::{NodeId, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::recovery::{Inventory, Participant, StoredPlan};
 
@@ -36,18 +36,17 @@ pub(crate) fn continue_stored_plan(
 ) {
     let mut stored = StoredPlan::default();
     participants.values().for_each(|participant| stored.merge(&participant.plan));
-    stored.steps.retain(|&(group, epoch), _| epoch < find_current_epoch(group, state, inventories));
-    let executed_groups: Vec<GroupRecovery> = stored.steps.values().cloned().collect();
-    if stored.is_finished {
-        plan.report.previous_groups = executed_groups;
-        plan.report.previous_deleted_collections = stored.deleted_collections.iter().cloned().collect();
-    } else {
-        plan.report.groups = executed_groups;
+    for steps in [&mut stored.steps, &mut stored.previous_steps] {
+        steps.retain(|&(group, epoch), _| epoch < find_current_epoch(group, state, inventories));
+    }
+    let unfinished = if stored.is_finished { stored.create_successor() } else { stored.clone() };
+    plan.report.groups = unfinished.steps.values().cloned().collect();
+    plan.report.previous_groups = unfinished.previous_steps.values().cloned().collect();
+    plan.report.previous_deleted_collections = unfinished.previous_deleted_collections.iter().cloned().collect();
+    if plan.iter_steps().next().is_some() {
+        stored = unfinished;
     }
     for step in plan.iter_steps() {
-        if stored.is_finished {
-            stored = StoredPlan { number: stored.number + 1, ..StoredPlan::default() };
-        }
         let node = step.description.node;
         stored.steps.insert((step.group, find_current_epoch(step.group, state, inventories)), step.description.clone());
         stored.leaving_nodes.extend(is_leaving(state, node).then_some(node));

@@ -93,9 +93,23 @@ pub struct StoredPlan {
     pub deleted_collections: BTreeSet<String>,
     /// The draining or removed nodes that have a step, and so must not exit before the plan is finished.
     pub leaving_nodes: BTreeSet<NodeId>,
+    /// The `steps` of all earlier recoveries. No node can know that the report of one has reached its client.
+    pub previous_steps: BTreeMap<(GroupId, u64), GroupRecovery>,
+    /// The `deleted_collections` of all earlier recoveries.
+    pub previous_deleted_collections: BTreeSet<String>,
 }
 
 impl StoredPlan {
+    /// Returns the empty plan of the recovery that follows this finished one.
+    pub fn create_successor(&self) -> Self {
+        Self {
+            number: self.number + 1,
+            previous_steps: self.previous_steps.clone().into_iter().chain(self.steps.clone()).collect(),
+            previous_deleted_collections: &self.previous_deleted_collections | &self.deleted_collections,
+            ..Self::default()
+        }
+    }
+
     /// Adds the content of `other` if it has the same number. Otherwise keeps the later plan.
     pub fn merge(&mut self, other: &Self) {
         if other.number > self.number {
@@ -104,6 +118,8 @@ impl StoredPlan {
             self.is_finished |= other.is_finished;
             self.deleted_collections.extend(other.deleted_collections.iter().cloned());
             self.leaving_nodes.extend(&other.leaving_nodes);
+            self.previous_steps.extend(other.previous_steps.clone());
+            self.previous_deleted_collections.extend(other.previous_deleted_collections.iter().cloned());
             for (key, step) in &other.steps {
                 if self.steps.get(key).is_none_or(|own| own.epoch <= step.epoch) {
                     self.steps.insert(*key, step.clone());

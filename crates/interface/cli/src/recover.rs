@@ -38,10 +38,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     if !report.previous_groups.is_empty() {
         let table = format_table(HEADER, report.previous_groups.iter().map(format_row));
-        print_line(format_args!("The previous recovery has finished, and recovered these groups:\n{table}\n"))?;
+        print_line(format_args!("Earlier recoveries have finished, and recovered these groups:\n{table}\n"))?;
     }
     for name in &report.previous_deleted_collections {
-        print_line(format_args!("The previous recovery deleted the collection {name}."))?;
+        print_line(format_args!("An earlier recovery deleted the collection {name}."))?;
     }
     for name in &report.deleted_collections {
         print_line(format_args!("The recovery deletes the collection {name}, which the kept metadata does not know."))?;

@@ -46,10 +46,3 @@ fn two_runs_of_a_seed_are_identical() {
     assert_eq!(reports, repeated);
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
-
-/// A seed names the same run only on the same code, so a change of timing can also end this failure.
-#[test]
-#[should_panic(expected = "[recovery] the documents are")]
-fn known_issue_last_recovery_report_lists_every_emptied_shard() {
-    check_seeds(57_030_196..57_030_197, run_upgrade_and_reindex_seed);
-}

@@ -80,6 +80,50 @@ fn repetition_on_another_node_reports_the_groups_of_the_interrupted_attempt() {
 }
 
 #[test]
+fn report_lists_the_shards_that_all_earlier_recoveries_have_emptied() {
+    for is_interrupted in [false, true] {
+        run_scenario(0..1, (3, 1), async |harness| {
+            let [coordinator, first, second] = [1, 2, 3].map(|id| harness.cluster.get_member(id));
+            let wipe_disk = async |member: &SimulatedNode| {
+                member.host.cut_power();
+                member.host.get_disk().wipe();
+                harness.sleep_millis(5_000).await;
+                recover_groups(&coordinator, &[], false).await.unwrap().groups.remove(0)
+            };
+            let first_group = wipe_disk(&first).await;
+            recover_groups(&coordinator, &[], true).await.unwrap();
+            harness.converge().await;
+
+            let second_group = wipe_disk(&second).await;
+            let request = RecoveryRequest { accept_data_loss: true, ..Default::default() };
+            let attempt = coordinator.call(TIMEOUT, |node: Node| async move { node.force_recovery(&request).await });
+            let cut_power = async {
+                let group = GroupId(1 + u64::from(second_group.shard.unwrap()));
+                while second.get_node().unwrap().get_multiraft().unwrap().get_replica(group).is_none() {
+                    harness.cluster.simulation.sleep(Duration::from_micros(50)).await;
+                }
+                if is_interrupted {
+                    coordinator.host.cut_power();
+                }
+            };
+            let (response, ()) = join(attempt, cut_power).await;
+            assert_eq!(response.is_none(), is_interrupted);
+            harness.sleep_millis(5_000).await;
+
+            for accept_data_loss in [false, true, true] {
+                let report = recover_groups(&coordinator, &[], accept_data_loss).await.unwrap();
+                let groups = [report.previous_groups, report.groups].concat();
+                assert!(
+                    groups.len() == 2 && groups.contains(&first_group) && groups.contains(&second_group),
+                    "{groups:?}"
+                );
+                assert!(groups.iter().all(|group| group.cause == RecoveryCause::AllReplicasLost));
+            }
+        });
+    }
+}
+
+#[test]
 fn key_is_refused_from_the_first_state_of_the_recovered_metadata_until_it_is_confirmed() {
     run_scenario(0..1, (1, 3), async |harness| {
         let [source, lost @ ..] = [1, 2, 3].map(|id| harness.cluster.get_member(id));
