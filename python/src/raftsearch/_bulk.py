@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from ._encoding import encode_json
 from ._errors import ApiError, ProxyError
-from ._retries import Call, Outcome
+from ._retries import Call, Cluster, Outcome
 from ._types import BulkLine, BulkResult, WriteResult
 
 _REQUEST_BYTES = 4 << 20
@@ -17,13 +17,16 @@ class _EncodedLine(NamedTuple):
 
 
 def write_lines(
-    lines: Iterable[BulkLine], send_request: Callable[[list[bytes]], Call[list[Outcome]]], result: BulkResult
+    lines: Iterable[BulkLine],
+    send_request: Callable[[list[bytes]], Call[list[Outcome]]],
+    result: BulkResult,
+    cluster: Cluster,
 ) -> Call[None]:
     """Send `lines` in order, and append the outcomes of each request to `result`."""
     max_bytes = _REQUEST_BYTES
     # For each document, the index of its first line that may still apply, or that the caller may send again.
     unsettled_indexes: dict[bytes, int] = {}
-    for pending_lines in _split_batches(map(_encode_line, lines), _REQUEST_BYTES):
+    for pending_lines in _split_batches((_encode_line(line, cluster.accepts_base64) for line in lines), _REQUEST_BYTES):
         while batch := next(_split_batches(pending_lines, max_bytes), None):
             blocking_indexes = [unsettled_indexes.get(line.document_key) for line in batch]
             contents = [line.content for line, index in zip(batch, blocking_indexes, strict=True) if index is None]
@@ -42,8 +45,10 @@ def write_lines(
                 result.items.append(item)
 
 
-def _encode_line(line: BulkLine) -> _EncodedLine:
-    return _EncodedLine(encode_json({"tenant": line.get("tenant"), "id": line.get("id")}), encode_json(line))
+def _encode_line(line: BulkLine, uses_base64: bool) -> _EncodedLine:
+    return _EncodedLine(
+        encode_json({"tenant": line.get("tenant"), "id": line.get("id")}), encode_json(line, uses_base64)
+    )
 
 
 def _require_response(outcome: Outcome) -> WriteResult | ApiError:

@@ -36,6 +36,7 @@ from ._types import (
     SynonymRule,
     Text,
     Vector,
+    VectorType,
     WriteOptions,
     WriteResult,
     parse_result,
@@ -109,6 +110,7 @@ class ClusterCalls:
         dimensions: int,
         *,
         metric: Literal["cosine", "dot", "l2"] = "cosine",
+        vector_type: VectorType = "f32",
         shards: int | None = None,
         replicas: int | None = None,
         multi_tenant: bool = False,
@@ -116,7 +118,9 @@ class ClusterCalls:
         field_weights: Mapping[str, float] | None = None,
     ) -> Call[CollectionInfo]:
         """Create a collection. Repeating it with equal settings succeeds."""
-        settings = {"dimensions": dimensions, "metric": metric, "shards": shards, "replicas": replicas}
+        settings: Json = {"dimensions": dimensions, "metric": metric, "shards": shards, "replicas": replicas}
+        # Release 0.3.0 refuses the field.
+        settings |= {} if vector_type == "f32" else {"vector_type": vector_type}
         body = encode_json(
             settings | {"multi_tenant": multi_tenant, "analyzer": analyzer, "field_weights": field_weights or {}}
         )
@@ -132,10 +136,11 @@ class ClusterCalls:
         *,
         shards: int | None = None,
         analyzer: str | None = None,
+        vector_type: VectorType | None = None,
         max_documents_per_second: int | None = None,
         wait: bool = True,
     ) -> Call[CollectionInfo]:
-        """Change the shard count or the analyzer while the collection serves.
+        """Change the shard count, the analyzer or the vector type while the collection serves.
 
         With `wait`, returns once the collection has the new settings. Otherwise `get_collection` shows the progress.
 
@@ -146,6 +151,7 @@ class ClusterCalls:
         """
         body = encode_json(
             {"shards": shards, "analyzer": analyzer, "max_documents_per_second": max_documents_per_second}
+            | ({"vector_type": vector_type} if vector_type else {})
         )
         # An alias may move during the wait.
         path = _format_collection_path((yield from self._resolve_alias(name)) if wait else name)
@@ -155,7 +161,7 @@ class ClusterCalls:
         info = _parse_collection((yield from self._cluster.send_mutation(start_request)))
         while wait and (status := info.reindex):
             yield _REINDEX_POLL_INTERVAL
-            expected = (status.shards, status.analyzer)
+            expected = (status.shards, status.analyzer, status.vector_type)
             try:
                 info = _parse_collection((yield from self._cluster.send_idempotent(poll_request)))
             except (ApiError, UnavailableError) as error:
@@ -163,9 +169,12 @@ class ClusterCalls:
                     raise
                 message = f"the reindex of collection {name!r} has begun, but its status is unknown: {error}"
                 raise OutcomeUnknownError("outcome_unknown", message) from error
-            if info.reindex and (info.reindex.shards, info.reindex.analyzer) == expected:
+            if info.reindex and (info.reindex.shards, info.reindex.analyzer, info.reindex.vector_type) == expected:
                 continue
-            if (info.shards, info.analyzer) != expected or status.analyzer_version not in (None, info.analyzer_version):
+            if (info.shards, info.analyzer, info.vector_type) != expected or status.analyzer_version not in (
+                None,
+                info.analyzer_version,
+            ):
                 cause = f": {info.reindex_error}" if info.reindex_error else ""
                 raise RaftsearchError(f"the reindex of collection {name!r} was cancelled{cause}")
             break
@@ -312,7 +321,7 @@ class CollectionCalls:
             if include_token:
                 raise ValueError(f"`include_token` needs an `id` that fits into a URL's path, but `id` is {id!r}")
             return (yield from self._get_many([id], tenant=tenant))[0]
-        parameters: Json = {"tenant": tenant, "include_token": include_token or None}
+        parameters: Json = {"tenant": tenant, "include_token": include_token or None, **self._request_base64()}
         request = Request("GET", self._format_path(id), _DEFAULT_TIMEOUT_MS / 1000, parameters=parameters)
         try:
             return parse_result(Document, (yield from self._cluster.send_idempotent(request)))
@@ -343,7 +352,10 @@ class CollectionCalls:
         result = BulkResult([])
         try:
             yield from write_lines(
-                lines, lambda batch: self._send_bulk(batch, timeout_ms, uuid.uuid4().hex, allow_dot_segments), result
+                lines,
+                lambda batch: self._send_bulk(batch, timeout_ms, uuid.uuid4().hex, allow_dot_segments),
+                result,
+                self._cluster,
             )
         except Exception as cause:
             if not result.items:
@@ -368,7 +380,9 @@ class CollectionCalls:
         check_list("ids", ids)
         all_ids, documents = [format_identifier("id", id) for id in ids], []
         for start in range(0, len(all_ids), _MAX_IDS_PER_REQUEST):
-            body = encode_json({"tenant": tenant, "ids": all_ids[start : start + _MAX_IDS_PER_REQUEST]})
+            body = encode_json(
+                {"tenant": tenant, "ids": all_ids[start : start + _MAX_IDS_PER_REQUEST], **self._request_base64()}
+            )
             documents += (yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, body))["documents"]
         return [document and parse_result(Document, document) for document in documents]
 
@@ -400,7 +414,9 @@ class CollectionCalls:
             CursorExpiredError: If the feed cannot continue without omitting a change.
         """
         options = {"limit": limit, "include_vector": include_vector, "include_deletions": include_deletions}
-        request = encode_json({"cursor": cursor, "tenant": tenant, "timeout_ms": timeout_ms, **options})
+        request = encode_json(
+            {"cursor": cursor, "tenant": tenant, "timeout_ms": timeout_ms, **options, **self._request_base64()}
+        )
         body = yield from self._send("POST", "changes", timeout_ms, request)
         changes = [parse_result(DocumentChange, change) for change in body["changes"]]
         return ChangesPage(changes, body["cursor"], body["has_more"])
@@ -458,7 +474,10 @@ class CollectionCalls:
     def _send_copies(self, lines: list[BulkLine], parameters: Json) -> Call[BulkResult]:
         result = BulkResult([])
         yield from write_lines(
-            lines, lambda batch: self._send_bulk(batch, _BULK_TIMEOUT_MS, uuid.uuid4().hex, True, parameters), result
+            lines,
+            lambda batch: self._send_bulk(batch, _BULK_TIMEOUT_MS, uuid.uuid4().hex, True, parameters),
+            result,
+            self._cluster,
         )
         return result
 
@@ -513,7 +532,9 @@ class CollectionCalls:
                 # Any shard may have the copy of a write whose token is gone.
                 if body.get("allow_partial"):
                     overrides["allow_partial"] = False
-            content = encode_json(body | overrides)
+            if body.get("include_vector"):
+                overrides |= self._request_base64()
+            content = encode_json(body | overrides, self._cluster.accepts_base64)
             return self._send(
                 "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation
             )
@@ -572,12 +593,14 @@ class CollectionCalls:
         key = parameters.pop("idempotency_key", None) or uuid.uuid4().hex
         timeout_ms = options.get("timeout_ms", _DEFAULT_TIMEOUT_MS)
         if is_path_safe(id):
-            body, resource = (b"", "document") if method == "DELETE" else (encode_json(content), None)
+            body, resource = (
+                (b"", "document") if method == "DELETE" else (encode_json(content, self._cluster.accepts_base64), None)
+            )
             request = Request(method, self._format_path(id), timeout_ms / 1000, body, parameters, key, resource)
             [outcome] = yield from self._cluster.send_write(request, 1, lambda body: [parse_result(WriteResult, body)])
         else:
             parameters.pop("timeout_ms", None)
-            line = encode_json({**parameters, "op": method.lower(), "id": id, **content})
+            line = encode_json({**parameters, "op": method.lower(), "id": id, **content}, self._cluster.accepts_base64)
             # A bulk request's key is scoped to the shard, and a single write's to the document.
             key = hashlib.sha256(encode_json({"tenant": tenant, "id": id, "key": key})).hexdigest()
             [outcome] = yield from self._send_bulk([line], timeout_ms, key)
@@ -585,6 +608,9 @@ class CollectionCalls:
             raise outcome
         self._record_outcome(outcome)
         return outcome
+
+    def _request_base64(self) -> Json:
+        return {"vector_encoding": "typed_base64"} if self._cluster.accepts_base64 else {}
 
     def _record_outcome(self, outcome: Outcome) -> None:
         if self._session and isinstance(outcome, WriteResult):

@@ -10,6 +10,7 @@ from uuid import UUID
 import orjson
 
 from ._types import Identifier
+from ._vectors import encode_vector
 
 _IDENTIFIER_FIELDS = ("id", "tenant", "similar_to")
 # Maps digits to 0, and the bytes that can precede an integer's digits to a colon.
@@ -75,7 +76,7 @@ def _convert_value(value: Any) -> object:
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_convert_value)
 
 
-def encode_json(body: Mapping[str, Any]) -> bytes:
+def encode_json(body: Mapping[str, Any], uses_base64: bool = False) -> bytes:
     """Encode `body`, which may hold NumPy values, mappings, dates and UUIDs.
 
     orjson encodes a vector many times faster than `json`. It gets nothing else, because it writes NaN as null, which in
@@ -86,8 +87,9 @@ def encode_json(body: Mapping[str, Any]) -> bytes:
     encoded_fields = _ENCODER.encode(fields).encode()
     if vector is None:
         return encoded_fields
-    encoded_vector = orjson.dumps(vector, _convert_value, orjson.OPT_SERIALIZE_NUMPY)
-    if b"null" in encoded_vector:
+    encoded_vector = encode_vector(vector) if uses_base64 else None
+    encoded_vector = encoded_vector or orjson.dumps(vector, _convert_value, orjson.OPT_SERIALIZE_NUMPY)
+    if not encoded_vector.startswith(b'"') and b"null" in encoded_vector:
         raise ValueError(f"`vector` is {vector!r:.64}, but it must hold only finite numbers")
     return b'{"vector":' + encoded_vector + (b"," if fields else b"") + encoded_fields[1:]
 

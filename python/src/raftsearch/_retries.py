@@ -44,6 +44,7 @@ _KEY_RETENTION = 600.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 # Another attempt of a write with this rejection may fit another collection of its alias.
 _ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)"
+_FIRST_BASE64_VERSION = 4
 _DIRECT_EXTENSION = "raftsearch_is_direct"
 _PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
@@ -139,6 +140,8 @@ class Cluster:
         if not self._urls:
             raise ValueError("`urls` is empty, but it must name a node")
         self._retry_timeout = retry_timeout
+        # Whether the last successful response has shown that every node accepts base64 vectors.
+        self.accepts_base64 = False
         self._counter = itertools.count()
         self._skipped_until = dict.fromkeys(self._urls, 0.0)
 
@@ -208,6 +211,9 @@ class Cluster:
         response = yield attempt
         url = attempt.get_url()
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
+        if isinstance(response, httpx.Response) and response.is_success:
+            version = response.headers.get("Raftsearch-Cluster-Version", "")
+            self.accepts_base64 = version.isdecimal() and int(version) >= _FIRST_BASE64_VERSION
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
         return (reply if request.idempotency_key is None else _convert_indirect_refusal(reply, response)), response
 

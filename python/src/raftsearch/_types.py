@@ -6,6 +6,7 @@ from typing import Any, Literal, Protocol, Required, SupportsIndex, TypeAlias, T
 from uuid import UUID
 
 from ._errors import ApiError, OutcomeUnknownError, RaftsearchError
+from ._vectors import decode_vector
 
 
 class Array(Protocol):
@@ -16,6 +17,7 @@ class Array(Protocol):
 
 
 Vector: TypeAlias = Sequence[float] | Array
+VectorType: TypeAlias = Literal["f32", "f16", "int8"]
 Text: TypeAlias = str | Mapping[str, str | None]
 # An id or a tenant. It is stored, and returned, as a string.
 Identifier: TypeAlias = str | SupportsIndex | UUID
@@ -129,6 +131,7 @@ class ReindexStatus:
     aborted_switches: int
     max_documents_per_second: int | None = None
     analyzer_version: int | None = None
+    vector_type: str = "f32"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -147,6 +150,7 @@ class CollectionInfo:
     analyzer: str
     field_weights: dict[str, float]
     analyzer_version: int = 1
+    vector_type: str = "f32"
     document_count: int | None = None
     reindex: ReindexStatus | None = None
     reindex_error: str | None = None
@@ -280,5 +284,7 @@ _Result = TypeVar("_Result", DocumentChange, CollectionInfo, ReindexStatus, Writ
 
 def parse_result(result_type: type[_Result], body: Json) -> _Result:
     """Convert a response object, and ignore the fields that a newer server has added."""
+    if isinstance(vector := body.get("vector"), str):
+        body = body | {"vector": decode_vector(vector)}
     names = result_type.__dataclass_fields__
     return result_type(**(body if body.keys() <= names.keys() else {name: body[name] for name in body.keys() & names}))

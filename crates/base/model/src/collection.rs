@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CollectionId, FieldWeights, ReindexStatus};
+use crate::{CollectionId, FieldWeights, ReindexStatus, VectorType};
 
 /// How vectors are compared. A higher score is always better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,6 +24,9 @@ pub enum Metric {
 pub struct CollectionRequest {
     /// The length of every vector.
     pub dimensions: u32,
+    /// The type in which vectors are stored; by default `f32`.
+    #[serde(default, with = "crate::tagged", skip_serializing_if = "VectorType::is_f32")]
+    pub vector_type: VectorType,
     /// How vectors are compared.
     #[serde(default)]
     pub metric: Metric,
@@ -74,6 +77,7 @@ impl CollectionRequest {
     pub fn new(dimensions: u32) -> Self {
         Self {
             dimensions,
+            vector_type: VectorType::default(),
             metric: Metric::default(),
             shards: None,
             replicas: None,
@@ -95,6 +99,9 @@ fn get_default_analyzer() -> String {
 pub struct CollectionSettings {
     /// The length of every vector.
     pub dimensions: u32,
+    /// The type in which vectors are stored.
+    #[serde(default, with = "crate::tagged")]
+    pub vector_type: VectorType,
     /// How vectors are compared.
     pub metric: Metric,
     /// The shard count.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{LogIndex, MetadataEditor, ShardId};
+use crate::{LogIndex, MetadataEditor, ShardId, Vector};
 
 /// The metadata key that names a document's language in a collection with the analyzer `multilingual`.
 pub const LANGUAGE_KEY: &str = "language";
@@ -132,8 +132,9 @@ impl Metadata {
 pub struct Content {
     /// The text, if any.
     pub text: Option<Text>,
-    /// The embedding as it was written, if any.
-    pub vector: Option<Vec<f32>>,
+    /// The embedding, if any.
+    #[serde(with = "crate::vector_encoding::positional")]
+    pub vector: Option<Vector>,
     /// The metadata.
     pub metadata: Metadata,
 }
@@ -141,7 +142,7 @@ pub struct Content {
 impl Content {
     /// Returns the size of the text, the vector and the metadata.
     pub fn get_byte_count(&self) -> usize {
-        let vector_bytes = self.vector.as_deref().map_or(0, size_of_val);
+        let vector_bytes = self.vector.as_ref().map_or(0, |vector| vector.as_bytes().len());
         self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes + self.metadata.as_json().len()
     }
 }

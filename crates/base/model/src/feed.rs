@@ -9,7 +9,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_SHARDS;
-use crate::{CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId};
+use crate::{
+    CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId, VectorEncoding,
+};
 
 const CURSOR_FORMAT: u8 = 1;
 
@@ -269,6 +271,8 @@ pub struct ChangesRequest {
     pub limit: usize,
     /// Whether documents carry their vectors.
     pub include_vector: bool,
+    /// The JSON form of those vectors.
+    pub vector_encoding: VectorEncoding,
     /// Whether deletions are returned.
     pub include_deletions: bool,
     /// The deadline.
@@ -284,6 +288,7 @@ impl Default for ChangesRequest {
             hidden_fields: HiddenFields::default(),
             limit: 1000,
             include_vector: false,
+            vector_encoding: VectorEncoding::Array,
             include_deletions: true,
             timeout: Duration::from_secs(10),
         }

@@ -41,6 +41,8 @@ mod token;
 mod upgrade;
 mod validation;
 mod validation_options;
+mod vector;
+mod vector_encoding;
 mod write;
 
 pub use access::*;
@@ -75,6 +77,8 @@ pub use timestamp::Timestamp;
 pub use token::*;
 pub use upgrade::*;
 pub use validation::check_collection_name;
+pub use vector::*;
+pub use vector_encoding::{EncodedVector, VectorEncoding};
 pub use write::*;
 
 /// A node's id, as the operator gave it.

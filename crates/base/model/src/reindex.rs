@@ -9,6 +9,7 @@ use crate::limits::{MAX_SHARDS, check_limit};
 use crate::validation_options::check_field_weights;
 use crate::{
     CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FieldWeights, History, LogIndex, Result, ShardId, Token,
+    VectorType,
 };
 
 /// A request to copy a collection into new shards. An omitted setting keeps its value.
@@ -19,6 +20,9 @@ pub struct ReindexRequest {
     pub shards: Option<u32>,
     /// The new analyzer's name. It selects the analyzer's latest version.
     pub analyzer: Option<String>,
+    /// The new type of the vectors. The reindex fails if a stored value is outside its range.
+    #[serde(default, with = "crate::tagged", skip_serializing_if = "Option::is_none")]
+    pub vector_type: Option<VectorType>,
     /// Limits the copy of the existing documents. With or without it, the copy yields to searches.
     pub max_documents_per_second: Option<u32>,
 }
@@ -46,6 +50,9 @@ pub struct ReindexStatus {
     pub analyzer: String,
     /// The analyzer's version after the switch.
     pub analyzer_version: Option<u32>,
+    /// The type of the vectors after the switch.
+    #[serde(default, with = "crate::tagged")]
+    pub vector_type: VectorType,
     /// The limit of the request.
     pub max_documents_per_second: Option<u32>,
     /// How many of `total_documents` are copied.
@@ -121,8 +128,8 @@ pub(crate) fn check_positive_counts(counts: &[(&str, Option<u32>)]) -> Result<()
 impl ReindexRequest {
     /// Checks everything but the analyzer's name.
     pub fn check(&self) -> Result<()> {
-        if self.shards.is_none() && self.analyzer.is_none() {
-            return Err(Error::invalid_request("a reindex needs `shards` or `analyzer`"));
+        if self.shards.is_none() && self.analyzer.is_none() && self.vector_type.is_none() {
+            return Err(Error::invalid_request("a reindex needs `vector_type`, `shards` or `analyzer`"));
         }
         check_positive_counts(&[("shards", self.shards), ("max_documents_per_second", self.max_documents_per_second)])?;
         check_limit("`shards`", self.shards.unwrap_or(1) as usize, MAX_SHARDS)

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Boost, Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HiddenFields, HighlightOptions, Highlights,
-    LogIndex, ShardId, SortField, TextOptions, Token,
+    LogIndex, ShardId, SortField, TextOptions, Token, Vector, VectorEncoding,
 };
 
 /// What a search guarantees beyond its tokens and a prefix of each shard's log.
@@ -43,7 +43,8 @@ pub struct SearchRequest {
     /// The query of the keyword ranking.
     pub text: Option<String>,
     /// The query of the vector ranking.
-    pub vector: Option<Vec<f32>>,
+    #[serde(with = "crate::vector_encoding::positional")]
+    pub vector: Option<Vector>,
     /// Restricts both rankings.
     pub filter: Option<Filter>,
     /// The most hits to return.
@@ -66,6 +67,9 @@ pub struct SearchRequest {
     pub consistency: Consistency,
     /// Whether hits carry their vectors.
     pub include_vector: bool,
+    /// The JSON form of the vectors of the request and its response. Only the receiving node knows it.
+    #[serde(skip)]
+    pub vector_encoding: VectorEncoding,
     /// Whether the response carries the log index of each shard.
     pub include_positions: bool,
     /// How `text` is matched.
@@ -119,6 +123,7 @@ impl Default for SearchRequest {
             allow_partial: false,
             consistency: Consistency::default(),
             include_vector: false,
+            vector_encoding: VectorEncoding::Array,
             include_positions: false,
             text_options: TextOptions::default(),
             language: None,

@@ -1,12 +1,14 @@
 //! Checks that a request fits the limits and its collection. A request that fails them never reaches a log.
 
+use std::borrow::Cow;
+
 use crate::limits::*;
 use crate::reindex::check_positive_counts;
 use crate::restore::{MAX_BACKUP_ID_BYTES, MAX_EXCLUSIONS};
 use crate::validation_options::{check_field_weights, check_search_options};
 use crate::{
-    Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, Fusion, Metric, Operation, Result,
-    SearchRequest, Text,
+    Change, CollectionRequest, CollectionSettings, Content, DocumentKey, Error, FormatVersion, Fusion, Metric,
+    Operation, Result, SearchRequest, Text, Vector, VectorType,
 };
 
 /// Checks that `name` can name a collection: ASCII letters, digits, `_`, `-` and `.`, not starting with `-` or `.`.
@@ -54,6 +56,12 @@ impl CollectionRequest {
 }
 
 impl CollectionSettings {
+    /// Checks that a cluster at `cluster_version` can store the collection's vectors.
+    pub fn check_vector_type(&self, cluster_version: FormatVersion) -> Result<()> {
+        let required = if self.vector_type.is_f32() { FormatVersion::V1 } else { FormatVersion::V4 };
+        cluster_version.check_feature(required, format_args!("`vector_type` {}", self.vector_type))
+    }
+
     /// Checks that `tenant` is given exactly if the collection is multi-tenant.
     pub fn check_tenant(&self, tenant: &str) -> Result<()> {
         match (self.multi_tenant, tenant.is_empty()) {
@@ -100,7 +108,7 @@ impl CollectionSettings {
             check_limit("the byte length of `text`", text.len(), MAX_TEXT_BYTES)?;
         }
         if let Some(vector) = &request.vector {
-            self.check_vector(vector)?;
+            self.convert_vector(vector, VectorType::F32)?;
         }
         check_limit("the length of `tokens`", request.tokens.len(), MAX_TOKENS)?;
         check_fusion(request.fusion)?;
@@ -112,29 +120,58 @@ impl CollectionSettings {
             check_text(text)?;
         }
         if let Some(vector) = &content.vector {
-            self.check_vector(vector)?;
+            self.convert_vector(vector, self.vector_type)?;
         }
         check_limit("the byte length of `metadata`", content.metadata.as_json().len(), MAX_METADATA_BYTES)
     }
 
-    fn check_vector(&self, vector: &[f32]) -> Result<()> {
-        if vector.len() != self.dimensions as usize {
+    /// Returns `operation` with its vector in the collection's type, as a log entry must have it.
+    pub fn convert_operation<'a>(&self, operation: &'a Operation) -> Result<Cow<'a, Operation>> {
+        let mut converted = Cow::Borrowed(operation);
+        if let Some(Content { vector: Some(vector), .. }) = operation.change.get_content()
+            && let Cow::Owned(vector) = vector.convert_type(self.vector_type)?
+            && let Some(content) = converted.to_mut().change.get_content_mut()
+        {
+            content.vector = Some(vector);
+        }
+        Ok(converted)
+    }
+
+    /// Returns `request` with its vector as 32-bit floats, or `None` if that changes nothing. A query is never rounded to the collection's type.
+    pub fn convert_search(&self, request: &SearchRequest) -> Result<Option<Box<SearchRequest>>> {
+        let Some(vector) = request.vector.as_ref().filter(|it| !matches!(it, Vector::F32(_))) else { return Ok(None) };
+        let vector = Some(self.convert_vector(vector, VectorType::F32)?.into_owned());
+        Ok(Some(Box::new(SearchRequest { vector, ..request.clone() })))
+    }
+
+    /// Returns `vector` in `target_type`, or fails if it does not fit that type and the collection.
+    pub fn convert_vector<'a>(&self, vector: &'a Vector, target_type: VectorType) -> Result<Cow<'a, Vector>> {
+        let Self { dimensions, vector_type, .. } = *self;
+        let expected_bytes = dimensions as usize * vector_type.get_component_bytes();
+        if let Vector::Untyped(bytes) = vector
+            && bytes.len() != expected_bytes
+        {
             return Err(Error::invalid_request(format!(
-                "`vector` has {} dimensions, but the collection has {}",
-                vector.len(),
-                self.dimensions
+                "the base64 `vector` has {} bytes, but the collection's {dimensions} dimensions of {vector_type} take \
+                 {expected_bytes}",
+                bytes.len()
             )));
         }
-        if let Some(index) = vector.iter().position(|component| !component.is_finite()) {
-            return Err(Error::invalid_request(format!(
-                "`vector[{index}]` is {}, but it must be finite",
-                vector[index]
-            )));
+        let converted = match vector.resolve_type(vector_type)? {
+            Cow::Borrowed(vector) => vector.convert_type(target_type)?,
+            Cow::Owned(vector) => Cow::Owned(vector.convert_type(target_type)?.into_owned()),
+        };
+        let actual_dimensions = converted.as_slice().get_dimensions();
+        if actual_dimensions != dimensions as usize {
+            let message = format!("`vector` has {actual_dimensions} dimensions, but the collection has {dimensions}");
+            return Err(Error::invalid_request(message));
         }
-        if self.metric == Metric::Cosine && vector.iter().all(|&component| component == 0.0) {
-            return Err(Error::invalid_request("`vector` is the zero vector, which has no cosine similarity"));
+        if self.metric == Metric::Cosine && converted.as_slice().is_zero() {
+            let condition = if target_type == VectorType::F16 { " in f16" } else { "" };
+            let message = format!("`vector` is the zero vector{condition}, which has no cosine similarity");
+            return Err(Error::invalid_request(message));
         }
-        Ok(())
+        Ok(converted)
     }
 }
 

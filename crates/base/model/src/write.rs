@@ -55,6 +55,16 @@ impl Change {
         }
     }
 
+    /// Like [`Self::get_content`], for changing it.
+    pub fn get_content_mut(&mut self) -> Option<&mut Content> {
+        match self {
+            Self::Put(content) | Self::Patch(content) => Some(content),
+            Self::Edit(edit) => Some(&mut edit.content),
+            Self::Versioned { content, .. } | Self::Copied { content, .. } => content.as_deref_mut(),
+            Self::Delete => None,
+        }
+    }
+
     /// Returns the external version of a put or a delete that has one.
     pub fn get_external_version(&self) -> Option<u64> {
         if let Self::Versioned { external_version, .. } = self { Some(*external_version) } else { None }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 fn create_content() -> Content {
     Content {
         text: Some(Text::Fields(vec![("body".into(), "a \"b\"\n\u{1}é\\".into()), ("subject".into(), "返金".into())])),
-        vector: Some(vec![0.1, -7.038531e-26, f32::MAX]),
+        vector: Some(vec![0.1, -7.038531e-26, f32::MAX].into()),
         metadata: decode_metadata(r#"{ "z": [1, 2.5, null], "a": {"b": 18446744073709551615} }"#).unwrap(),
     }
 }
@@ -47,7 +47,7 @@ fn searches_round_trip() {
     let request = SearchRequest {
         tenant: "acme".into(),
         text: Some("refund \"now\"".into()),
-        vector: Some(vec![1.0, 0.25]),
+        vector: Some(vec![1.0, 0.25].into()),
         filter: Some(decode_filter(r#"{"a": 1, "$or": [{"b": {"$nin": ["x", null]}}, {"c": {"$lt": 2.5}}]}"#).unwrap()),
         limit: 3,
         offset: 4,
@@ -59,6 +59,7 @@ fn searches_round_trip() {
         allow_partial: true,
         consistency: Consistency::Local,
         include_vector: true,
+        vector_encoding: raftsearch_model::VectorEncoding::TypedBase64,
         include_positions: true,
         language: Some("de".into()),
         use_synonyms: false,

@@ -9,6 +9,7 @@ fn create_settings(metric: Metric, multi_tenant: bool) -> CollectionSettings {
     let analyzer = "standard".to_owned();
     CollectionSettings {
         dimensions: 2,
+        vector_type: Default::default(),
         metric,
         shards: 1,
         replicas: 1,
@@ -70,7 +71,7 @@ fn searches_must_fit_their_windows() {
         let request = decode_search_request(body.to_string().as_bytes()).unwrap();
         assert_eq!(get_code(settings.check_search(&request)), expected, "{body}");
     }
-    let request = SearchRequest { vector: Some(vec![1.0, f32::NAN]), ..SearchRequest::default() };
+    let request = SearchRequest { vector: Some(vec![1.0, f32::NAN].into()), ..SearchRequest::default() };
     assert_eq!(get_code(settings.check_search(&request)), Some(InvalidRequest));
 }
 

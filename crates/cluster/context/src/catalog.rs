@@ -10,9 +10,7 @@ use event_listener::Event;
 use raftsearch_coordinator::{CollectionRoutes, ViewSet};
 use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{
-    CollectionId, FormatVersion, LogIndex, ShardId, decode_with_extensions, encode_with_extensions,
-};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, ShardId};
 use raftsearch_multiraft::{GroupMember, ReplicaHandle};
 use raftsearch_shard::{ShardDescriptor, ShardReader};
 
@@ -22,12 +20,12 @@ pub fn create_descriptor(state: &ClusterState, collection: &Collection, shard: S
     let initial_version = state.get_initial_version(collection);
     let settings = state.get_founding_settings(collection).clone();
     let descriptor = ShardDescriptor { collection: collection.id, shard, settings, initial_version };
-    encode_with_extensions(initial_version, &descriptor, &(), &(&collection.name, collection.first_epoch)).into()
+    descriptor.encode_extended(&(&collection.name, collection.first_epoch))
 }
 
 /// Decodes the result of [`create_descriptor`]. Below version 3, the name is empty.
 pub fn decode_descriptor(bytes: &[u8]) -> Option<(ShardDescriptor, (String, u64))> {
-    decode_with_extensions(bytes).ok().map(|(_, descriptor, (), generation)| (descriptor, generation))
+    ShardDescriptor::decode_extended(bytes).ok()
 }
 
 /// Returns the read side of a shard's replica, once its state machine is open.

@@ -4,6 +4,7 @@
 //! committed in parts, one after another, because applying a large entry takes a core of each replica for too long.
 //! A shard also ends an entry at a bound on its work, and the next part begins there.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -87,15 +88,15 @@ impl Coordinator {
         let start = self.runtime.now();
         let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
         let mut results = Vec::with_capacity(line_numbers.len());
-        let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<&Operation>)>::new();
+        let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<Cow<Operation>>)>::new();
         for &line in line_numbers {
             let operation = &operations[line];
             let check = match routes.generation.is_retired {
                 true => routes.settings.check_operation(operation).map_err(|_| routes.create_dropped_error()),
                 false => check_operation(operation),
             };
-            match check {
-                Ok(()) => {
+            match check.and_then(|()| routes.settings.convert_operation(operation)) {
+                Ok(operation) => {
                     let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
                     batch.0.push(line);
                     batch.1.push(operation);
@@ -104,6 +105,7 @@ impl Coordinator {
             }
         }
         let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
+            let operations = Vec::from_iter(operations.iter().map(AsRef::as_ref));
             let results = write.write_batch(shard, &operations, &lines).await;
             lines.into_iter().zip(results)
         });

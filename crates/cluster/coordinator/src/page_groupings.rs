@@ -79,7 +79,7 @@ pub(crate) fn hash_paged_search(routes: &CollectionRoutes, request: &SearchReque
             request.tenant.as_bytes(),
             request.text.as_deref().unwrap_or_default().as_bytes(),
             request.similar_to.as_deref().unwrap_or_default().as_bytes(),
-            bytemuck::cast_slice(request.vector.as_deref().unwrap_or_default()),
+            request.vector.as_ref().map_or(&[], |vector| vector.as_bytes()),
         ];
         let hash = inputs.into_iter().fold(routes.first_group, |seed, bytes| xxh3_64_with_seed(bytes, seed));
         // A forwarded page has resolved weights and synonyms, and must have the hash of one that is not forwarded.

@@ -51,6 +51,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
         let shard = operation.key.compute_shard(routes.settings.shards);
+        let operation = &*routes.settings.convert_operation(operation)?;
         let identity = idempotency_key.map(|key| {
             (Idempotency { key: key.text.to_owned(), scope: IdempotencyScope::Document }, key.origin.clone())
         });

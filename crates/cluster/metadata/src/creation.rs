@@ -24,6 +24,7 @@ pub fn plan_collection(
 ) -> Result<Collection> {
     let CollectionRequest {
         dimensions,
+        vector_type,
         metric,
         shards,
         replicas,
@@ -43,6 +44,7 @@ pub fn plan_collection(
     state.check_replica_count(replicas)?;
     let settings = CollectionSettings {
         dimensions,
+        vector_type,
         metric,
         shards,
         replicas,
@@ -51,6 +53,7 @@ pub fn plan_collection(
         analyzer_version,
         field_weights,
     };
+    settings.check_vector_type(state.version)?;
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
@@ -78,6 +81,7 @@ pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) 
     let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
     let fields = [
         ("dimensions", describe(&settings.dimensions), describe(&request.dimensions)),
+        ("vector_type", describe(&settings.vector_type), describe(&request.vector_type)),
         ("metric", describe(&settings.metric), describe(&request.metric)),
         ("shards", describe(&settings.shards), describe(&request.shards.unwrap_or(settings.shards))),
         ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),

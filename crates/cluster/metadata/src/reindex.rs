@@ -166,6 +166,7 @@ pub fn resolve_reindex_settings(
     analyzer_version: u32,
 ) -> CollectionSettings {
     let mut settings = CollectionSettings { shards: request.shards.unwrap_or(source.shards), ..source.clone() };
+    settings.vector_type = request.vector_type.unwrap_or(source.vector_type);
     if let Some(analyzer) = &request.analyzer {
         (settings.analyzer, settings.analyzer_version) = (analyzer.clone(), analyzer_version);
     }
@@ -234,6 +235,7 @@ impl ClusterState {
             shards: settings.shards,
             analyzer: settings.analyzer.clone(),
             analyzer_version: Some(settings.analyzer_version),
+            vector_type: settings.vector_type,
             max_documents_per_second: reindex.max_documents_per_second,
             copied_documents,
             total_documents,

@@ -25,6 +25,7 @@ fn load_fixtures() -> Fixtures {
 fn create_collection() -> Collection {
     let settings = CollectionSettings {
         dimensions: 384,
+        vector_type: Default::default(),
         metric: Metric::L2,
         shards: 1,
         replicas: 3,

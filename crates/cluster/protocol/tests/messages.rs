@@ -139,7 +139,7 @@ fn create_documents() -> [Document; 3] {
     let metadata = Metadata::from_stored_json(r#"{"status":"open"}"#.into());
     let fields = Text::Fields(vec![("body".into(), "paper jam".into()), ("title".into(), "Printer".into())]);
     let contents = [
-        Content { text: Some(Text::Plain("paper jam".into())), vector: Some(vec![0.25, -8.0]), metadata },
+        Content { text: Some(Text::Plain("paper jam".into())), vector: Some(vec![0.25, -8.0].into()), metadata },
         Content { text: Some(fields), ..Content::default() },
         Content::default(),
     ];

@@ -35,6 +35,7 @@ fn create_configuration() -> Arc<Configuration> {
 fn create_collection(name: &str, metric: Metric) -> (String, Arc<Collection>) {
     let settings = CollectionSettings {
         dimensions: 384,
+        vector_type: Default::default(),
         metric,
         shards: 5,
         replicas: 3,

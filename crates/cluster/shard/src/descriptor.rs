@@ -2,7 +2,10 @@
 
 use anyhow::Context;
 use bytes::Bytes;
-use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, ShardId, decode_versioned, encode_versioned};
+use raftsearch_model::tagged::{decode_tagged, encode_tagged};
+use raftsearch_model::{
+    CollectionId, CollectionSettings, FormatError, FormatVersion, ShardId, encode_with_extensions, split_version,
+};
 use serde::{Deserialize, Serialize};
 
 /// The immutable identity and settings of a shard. All of its replicas have the same one.
@@ -19,15 +22,37 @@ pub struct ShardDescriptor {
     pub initial_version: FormatVersion,
 }
 
+/// The end of a descriptor, by which a forced recovery rebuilds a generation that the metadata has lost.
+type DescriptorExtension = (String, u64);
+
 impl ShardDescriptor {
-    /// Returns the descriptor of the shard's Raft group.
+    /// Returns a descriptor without an extension.
     pub fn encode(&self) -> Bytes {
-        encode_versioned(self.initial_version, self).into()
+        self.encode_extended(&())
     }
 
-    /// Decodes the result of [`ShardDescriptor::encode`].
+    /// Returns the descriptor of the shard's Raft group. `extension` is the collection's name and first epoch.
+    pub fn encode_extended(&self, extension: &impl Serialize) -> Bytes {
+        match self.initial_version >= FormatVersion::V4 {
+            true => encode_tagged(&[self.initial_version.into()], &(self, extension)).into(),
+            false => encode_with_extensions(self.initial_version, self, &(), extension).into(),
+        }
+    }
+
+    /// Decodes a descriptor, and ignores its extension.
     pub fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
-        let (initial_version, descriptor) = decode_versioned(bytes).context("cannot decode the shard descriptor")?;
-        Ok(Self { initial_version, ..descriptor })
+        Ok(Self::decode_extended(bytes).context("cannot decode the shard descriptor")?.0)
+    }
+
+    /// Decodes a descriptor. A missing extension has its default value.
+    pub fn decode_extended(bytes: &[u8]) -> Result<(Self, DescriptorExtension), FormatError> {
+        let (initial_version, body) = split_version(bytes)?;
+        let (descriptor, extension): (Self, Option<_>) = if initial_version >= FormatVersion::V4 {
+            decode_tagged(body)?
+        } else {
+            let (descriptor, remainder) = postcard::take_from_bytes(body).map_err(FormatError::Malformed)?;
+            (descriptor, postcard::from_bytes(remainder).ok())
+        };
+        Ok((Self { initial_version, ..descriptor }, extension.unwrap_or_default()))
     }
 }

@@ -7,7 +7,7 @@ use raftsearch_index::{Index, Result};
 use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
     Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata, MetadataEditor,
-    Scalar, Text, WriteEffect, resolve_list_edits,
+    Scalar, Text, Vector, WriteEffect, resolve_list_edits,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,7 +19,7 @@ pub(crate) struct Draft {
     /// Whether `text` and `vector` are loaded. A patch of the metadata alone needs neither.
     has_row: bool,
     text: Option<Text>,
-    vector: Option<Vec<f32>>,
+    vector: Option<Vector>,
     is_changed: bool,
     is_row_changed: bool,
     loaded_bytes: usize,
@@ -58,7 +58,7 @@ impl Draft {
 
     /// Returns the size of the loaded parts.
     pub(crate) fn get_byte_count(&self) -> usize {
-        let vector_bytes = size_of_val(self.vector.as_deref().unwrap_or_default());
+        let vector_bytes = self.vector.as_ref().map_or(0, |vector| vector.as_bytes().len());
         self.metadata.get_byte_count() + self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes
     }
 
@@ -198,7 +198,7 @@ impl Draft {
         let metadata = self.metadata.to_metadata();
         let mut hash = xxh3_64_with_seed(metadata.as_json().as_bytes(), seed);
         if self.is_row_changed {
-            hash = xxh3_64_with_seed(bytemuck::cast_slice(self.vector.as_deref().unwrap_or_default()), hash);
+            hash = xxh3_64_with_seed(self.vector.as_ref().map_or(&[], Vector::as_bytes), hash);
             hash = match &self.text {
                 None => hash,
                 Some(Text::Plain(text)) => xxh3_64_with_seed(text.as_bytes(), hash),

@@ -453,9 +453,9 @@ impl ShardStateMachine {
     }
 
     fn apply_import(&mut self, log_index: LogIndex, entry: &EncodedWrite<'_>) -> anyhow::Result<Bytes> {
-        let dimensions = self.reader.descriptor.settings.dimensions as usize;
+        let settings = &self.reader.descriptor.settings;
         let is_valid = |change: &DocumentChange| match change {
-            DocumentChange::Written(document) => has_valid_vector(Some(&document.content), dimensions),
+            DocumentChange::Written(document) => has_valid_vector(Some(&document.content), settings),
             DocumentChange::Deleted { .. } => true,
         };
         let import = entry.decode_import().ok();
@@ -507,8 +507,7 @@ impl ShardStateMachine {
     ) -> anyhow::Result<Output> {
         let descriptor = &self.reader.descriptor;
         // Coordinators check operations too. One that the index rejects would otherwise stop every replica.
-        let dimensions = descriptor.settings.dimensions as usize;
-        if !operations.iter().all(|operation| has_valid_vector(operation.change.get_content(), dimensions)) {
+        if !operations.iter().all(|operation| has_valid_vector(operation.change.get_content(), &descriptor.settings)) {
             return Ok(Output::Malformed);
         }
         self.reader.deleted_versions.lock().0.advance_time(entry.stamp);
@@ -597,9 +596,11 @@ impl ShardStateMachine {
     }
 }
 
-fn has_valid_vector(content: Option<&Content>, dimensions: usize) -> bool {
+fn has_valid_vector(content: Option<&Content>, settings: &CollectionSettings) -> bool {
     let vector = content.and_then(|content| content.vector.as_ref());
-    vector.is_none_or(|vector| vector.len() == dimensions)
+    vector.map(|vector| vector.as_slice()).is_none_or(|vector| {
+        vector.get_type() == settings.vector_type && vector.get_dimensions() == settings.dimensions as usize
+    })
 }
 
 impl StateMachine for ShardStateMachine {

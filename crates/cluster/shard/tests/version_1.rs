@@ -31,6 +31,7 @@ fn load_fixtures() -> Fixtures {
 fn create_descriptor(metric: Metric) -> ShardDescriptor {
     let settings = CollectionSettings {
         dimensions: 2,
+        vector_type: Default::default(),
         metric,
         shards: 4,
         replicas: 5,
@@ -106,7 +107,7 @@ impl Replica {
 
 fn create_content(text: Option<Text>, vector: Option<f32>, metadata: &str) -> Content {
     let metadata = Metadata::from_stored_json(metadata.into());
-    Content { text, vector: vector.map(|value| vec![value, -0.5]), metadata }
+    Content { text, vector: vector.map(|value| vec![value, -0.5]).map(Into::into), metadata }
 }
 
 fn create_fields(fields: &[(&str, &str)]) -> Option<Text> {
@@ -153,7 +154,7 @@ fn operations_keep_their_bytes_and_effects() {
     ];
     replica.check_write("patch", None, &patches, Ok((2, &[Ok(Updated); 3])));
     let (version, patched) = replica.get_document("plain").unwrap();
-    assert_eq!((version, patched.text, patched.vector), (2, plain.text.clone(), Some(vec![2.5, -0.5])));
+    assert_eq!((version, patched.text, patched.vector), (2, plain.text.clone(), Some(vec![2.5, -0.5].into())));
     replica.fixtures.check_bytes("patch.metadata", patched.metadata.as_json().as_bytes());
     // A patch of version 1 replaces all text fields.
     let replaced = create_content(create_fields(&[("comments", "c")]), Some(3.5), r#"{"g":true}"#);
@@ -179,7 +180,7 @@ fn operations_keep_their_bytes_and_effects() {
     let expected = Ok((5, &[Ok(Updated), Err(ErrorCode::TooLarge)][..]));
     replica.check_output("too_large", &replica.create_write(None, &patches), expected);
 
-    let content = Content { vector: Some(vec![1.0]), ..Content::default() };
+    let content = Content { vector: Some(vec![1.0].into()), ..Content::default() };
     replica.check_write("malformed", None, &[create_operation("a", Change::Put(content), None)], Err(invalid));
 }
 

@@ -6,22 +6,25 @@ use anyhow::Result;
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
-use raftsearch_client::model::{Document, Fingerprint, compute_fingerprint, json};
+use raftsearch_client::model::{Document, Fingerprint, VectorEncoding, compute_fingerprint, json};
 
 use crate::manifest::ObjectReference;
 use crate::repository::compute_checksum;
 
 /// A chunk is closed at this size before compression.
 const CHUNK_BYTES: usize = 8 << 20;
-/// Level 1 has no entropy coding, which the digits of vectors need.
+/// Level 1 has no entropy coding, which vectors need.
 const COMPRESSION_LEVEL: u32 = 2;
 
 pub(crate) fn get_fingerprint(document: &Document) -> Fingerprint {
     compute_fingerprint(&document.key.tenant, &document.key.id, document.version)
 }
 
+/// Returns a hash that depends on the values of the vector, but not on their type.
 pub(crate) fn compute_content_hash(document: &Document) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&json::encode_document(document))
+    let mut document = document.clone();
+    document.content.vector = document.content.vector.map(|vector| vector.to_f32().into_owned().into());
+    xxhash_rust::xxh3::xxh3_64(&json::encode_document_as(&document, VectorEncoding::Base64))
 }
 
 /// An object that is ready to be stored.
@@ -44,13 +47,15 @@ impl EncodedObject {
 pub(crate) struct ChunkBuilder {
     lines: Vec<u8>,
     pub document_count: u64,
+    pub has_base64: bool,
     /// The lowest and the highest tenant, once there is a document.
     pub tenants: Option<(String, String)>,
 }
 
 impl ChunkBuilder {
-    pub fn push_document(&mut self, document: &Document) {
-        self.lines.extend(json::encode_document(document));
+    pub fn push_document(&mut self, document: &Document, encoding: VectorEncoding) {
+        self.has_base64 |= encoding != VectorEncoding::Array && document.content.vector.is_some();
+        self.lines.extend(json::encode_document_as(document, encoding));
         self.lines.push(b'\n');
         self.document_count += 1;
         let tenant = &document.key.tenant;

@@ -9,8 +9,9 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-/// Version 2 differs only in having no versions of deleted documents, and version 1 also has no aliases and no synonyms.
-const FORMAT_VERSION: u32 = 3;
+/// Version 3 has no base64 vectors, and is written if it suffices, so that release 0.3.0 reads a backup of its cluster.
+/// Version 2 also has no versions of deleted documents, and version 1 also has no aliases and no synonyms.
+const FORMAT_VERSION: u32 = 4;
 
 /// A stored object, whose name is the SHA-256 of its content.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +27,9 @@ pub(crate) struct Chunk {
     pub document_count: u64,
     /// The lowest and the highest tenant, which earlier releases read.
     pub tenants: (String, String),
+    /// Whether a vector is stored as base64.
+    #[serde(default)]
+    pub has_base64: bool,
 }
 
 /// One shard at one log position.
@@ -111,7 +115,11 @@ impl Manifest {
     pub(crate) fn encode(&self) -> Result<Vec<u8>> {
         let backup = serde_json::value::to_raw_value(self)?;
         let checksum = compute_checksum(backup.get().as_bytes());
-        Ok(serde_json::to_vec(&ManifestFile { format_version: FORMAT_VERSION, checksum, backup })?)
+        let mut chunks = self.collections.values().flat_map(|backup| &backup.shards).flat_map(|shard| &shard.chunks);
+        let needs_version_4 = chunks.any(|chunk| chunk.has_base64)
+            || self.collections.values().any(|backup| !backup.settings.vector_type.is_f32());
+        let format_version = if needs_version_4 { 4 } else { 3 };
+        Ok(serde_json::to_vec(&ManifestFile { format_version, checksum, backup })?)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {

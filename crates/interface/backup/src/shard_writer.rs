@@ -99,13 +99,14 @@ impl Writer<'_> {
             let (documents, cursor, base) = (page.documents.changed, page.next, base.clone());
             (self.progress)(documents.len() as u64);
             fingerprints.extend(documents.iter().map(get_fingerprint));
+            let encoding = self.client.open_collection(name).get_vector_encoding();
             let add_documents = move || {
                 let mut full_builders = Vec::new();
                 for document in &documents {
                     match base.content_hashes.get(&get_fingerprint(document)) {
                         Some(&hash) if hash == compute_content_hash(document) => {}
                         Some(_) => return Ok(None),
-                        None => builder.push_document(document),
+                        None => builder.push_document(document, encoding),
                     }
                     full_builders.extend(builder.is_full().then(|| std::mem::take(&mut builder)));
                 }
@@ -167,8 +168,9 @@ impl Writer<'_> {
     async fn write_chunks(&self, builders: Vec<ChunkBuilder>, chunks: &mut Vec<Chunk>) -> Result<()> {
         for mut builder in builders {
             let (Some(tenants), document_count) = (builder.tenants.take(), builder.document_count) else { continue };
+            let has_base64 = builder.has_base64;
             let object = self.write_object(run_blocking(move || builder.encode()).await?).await?;
-            chunks.push(Chunk { object, document_count, tenants });
+            chunks.push(Chunk { object, document_count, tenants, has_base64 });
         }
         Ok(())
     }

@@ -60,7 +60,8 @@ async fn load_tickets(session: &Collection) -> Result<usize> {
     let mut operations = json::decode_bulk_request(SAMPLE_TICKETS)?.into_iter().collect::<Result<Vec<_>, _>>()?;
     for operation in &mut operations {
         if let Change::Put(content) = &mut operation.change {
-            content.vector = content.text.as_ref().map(|text| embed_text(&join_fields(text), DIMENSIONS));
+            content.vector =
+                content.text.as_ref().map(|text| embed_text(&join_fields(text), DIMENSIONS)).map(Into::into);
         }
     }
     let outcomes = session.write_bulk(&operations, &WriteOptions::default()).await?;
@@ -72,7 +73,7 @@ async fn search_open_tickets(collection: &Collection, tokens: Vec<Token>) -> Res
     let request = SearchRequest {
         tenant: TENANT.to_owned(),
         text: Some(QUERY.to_owned()),
-        vector: Some(embed_text(QUERY, DIMENSIONS)),
+        vector: Some(embed_text(QUERY, DIMENSIONS).into()),
         filter: Some(json::decode_filter(r#"{"status": "open"}"#)?),
         limit: 5,
         tokens,

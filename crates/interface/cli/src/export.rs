@@ -14,7 +14,9 @@ use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::{Client, Collection};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
-use raftsearch_model::{Change, ChangesRequest, ErrorCode, FeedStart, Operation, SearchRequest, Token, json};
+use raftsearch_model::{
+    Change, ChangesRequest, ErrorCode, FeedStart, Operation, SearchRequest, Token, VectorEncoding, json,
+};
 
 use crate::connection::{ConnectionArguments, fetch_initial_token, resolve_alias};
 
@@ -46,6 +48,9 @@ pub struct Arguments {
     /// Export only the documents that match this metadata filter.
     #[arg(long, value_name = "JSON")]
     filter: Option<String>,
+    /// The form of the vectors in the file: array, or the smaller typed_base64.
+    #[arg(long, value_name = "ENCODING", default_value = "array", value_parser = ["array", "typed_base64"])]
+    vector_encoding: String,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -53,6 +58,7 @@ pub struct Arguments {
 struct Export {
     collection: Collection,
     selection: SearchRequest,
+    vector_encoding: VectorEncoding,
     /// The empty string stands for a collection without tenants.
     tenants: Vec<String>,
     progress_bar: ProgressBar,
@@ -60,7 +66,7 @@ struct Export {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let filter = arguments.filter.as_deref().map(json::decode_filter).transpose()?;
-    let name = &arguments.collection;
+    let (name, vector_encoding) = (&arguments.collection, arguments.vector_encoding.parse()?);
     let pin = async |client: &Client| pin_collection(client, name, &arguments.tenants).await;
     let (name, tokens) = arguments.connection.send_first_request(RETRY_TIMEOUT, pin).await?;
     let client = arguments.connection.create_client(RETRY_TIMEOUT)?.pin_collection(tokens.first().copied());
@@ -78,6 +84,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ensure!(!is_refused && !resolved?.is_empty(), COLLECTION_CHANGED);
     }
     let export = Export {
+        vector_encoding,
         collection: client.open_collection(&name),
         selection: SearchRequest {
             filter,
@@ -223,7 +230,7 @@ impl Export {
         let (mut lines, document_count) = (Vec::new(), page.documents.len());
         for document in page.documents {
             let operation = Operation { key: document.key, change: Change::Put(document.content), if_version: None };
-            json::encode_bulk_line(&operation, &mut lines);
+            json::encode_bulk_line_as(&operation, self.vector_encoding, &mut lines);
         }
         Ok(Page { lines, document_count, cursor: page.cursor, duration: start.elapsed() })
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::Client;
-use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus};
+use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus, VectorType};
 
 use crate::connection::{ConnectionArguments, fetch_initial_token, resolve_alias};
 use crate::output::print_line;
@@ -25,6 +25,9 @@ pub struct Arguments {
     /// The new analyzer.
     #[arg(long, group = "change")]
     analyzer: Option<String>,
+    /// The new type of the vectors: f32, f16 or int8.
+    #[arg(long, group = "change")]
+    vector_type: Option<VectorType>,
     /// Limit the copy, which yields to searches in any case.
     #[arg(long, requires = "change")]
     max_documents_per_second: Option<u32>,
@@ -39,8 +42,16 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { collection: name, shards, analyzer, max_documents_per_second, no_wait, cancel, connection } =
-        arguments;
+    let Arguments {
+        collection: name,
+        shards,
+        vector_type,
+        analyzer,
+        max_documents_per_second,
+        no_wait,
+        cancel,
+        connection,
+    } = arguments;
     let client = connection.create_client(RETRY_TIMEOUT)?;
     if cancel {
         client.cancel_reindex(&name).await?;
@@ -49,8 +60,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     // An alias may move during the wait.
     let own_name = resolve_alias(&client, &name).await?;
     let client = client.pin_collection(fetch_initial_token(&client, &own_name).await?);
-    let status = match shards.is_some() || analyzer.is_some() {
-        true => client.begin_reindex(&own_name, &ReindexRequest { shards, analyzer, max_documents_per_second }).await?,
+    let status = match shards.is_some() || analyzer.is_some() || vector_type.is_some() {
+        true => {
+            client
+                .begin_reindex(&own_name, &ReindexRequest { shards, vector_type, analyzer, max_documents_per_second })
+                .await?
+        }
         false => client.get_collection(&own_name).await?.reindex,
     };
     let CollectionSettings { shards, analyzer, .. } = match status {
@@ -76,12 +91,15 @@ async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -
         tokio::time::sleep(POLL_INTERVAL).await;
         let collection =
             client.get_collection(name).await.context("the reindex has begun, but its status is unknown")?;
-        let is_same = |next: &ReindexStatus| (next.shards, &next.analyzer) == (status.shards, &status.analyzer);
+        let is_same = |next: &ReindexStatus| {
+            (next.shards, &next.analyzer) == (status.shards, &status.analyzer) && next.vector_type == status.vector_type
+        };
         let Some(next_status) = collection.reindex.filter(is_same) else {
             progress_bar.finish_and_clear();
             let settings = collection.settings;
             ensure!(
                 (settings.shards, &settings.analyzer) == (status.shards, &status.analyzer)
+                    && settings.vector_type == status.vector_type
                     && status.analyzer_version.is_none_or(|version| version == settings.analyzer_version),
                 "the reindex was cancelled{}",
                 collection.reindex_error.map(|cause| format!(": {cause}")).unwrap_or_default()

@@ -8,7 +8,7 @@ use hyper::Method;
 use parking_lot::Mutex;
 use raftsearch_model::{
     Change, Content, Document, DocumentKey, Edit, ErrorCode, ExportPage, Operation, SearchRequest, SearchResponse,
-    ShardId, Token, WriteOptions, WriteResult, json,
+    ShardId, Token, VectorEncoding, WriteOptions, WriteResult, json,
 };
 
 use crate::client::escape;
@@ -45,6 +45,12 @@ impl Collection {
     /// Returns a handle whose bulk writes may put ids and tenants that have the path segment `.` or `..`.
     pub fn allow_dot_segments(&self) -> Self {
         Self { allows_dot_segments: true, ..self.clone() }
+    }
+
+    /// Returns the form in which vectors are sent and requested: arrays, until a response has shown that the cluster
+    /// accepts base64. Each vector names its own type, so it stays right if an alias moves to a collection of another.
+    pub fn get_vector_encoding(&self) -> VectorEncoding {
+        self.transport.get_vector_encoding()
     }
 
     /// Creates or replaces a document.
@@ -86,7 +92,7 @@ impl Collection {
             change if change.is_delete() => Method::DELETE,
             _ => Method::PUT,
         };
-        let body = json::encode_change(&operation.change);
+        let body = json::encode_change_as(&operation.change, self.get_vector_encoding());
         let mut target = self.format_document_target(&operation.key, options.timeout);
         if let Some(version) = operation.if_version {
             target += &format!("&if_version={version}");
@@ -105,7 +111,9 @@ impl Collection {
         options: &WriteOptions,
     ) -> Result<Vec<raftsearch_model::Result<WriteResult>>> {
         let mut body = Vec::new();
-        operations.iter().for_each(|operation| json::encode_bulk_line(operation, &mut body));
+        operations
+            .iter()
+            .for_each(|operation| json::encode_bulk_line_as(operation, self.get_vector_encoding(), &mut body));
         self.write_bulk_lines(body.into(), options).await
     }
 
@@ -126,7 +134,7 @@ impl Collection {
         if !is_path_safe(&key.id) {
             return Ok(self.get_many(&key.tenant, &[&key.id]).await?.pop().flatten());
         }
-        let target = self.format_document_target(key, READ_TIMEOUT);
+        let target = self.format_read_target(key);
         let request = Request::new(Method::GET, target, Bytes::new(), READ_TIMEOUT);
         match send_idempotent(&self.transport, &request, json::decode_document).await {
             Err(crate::ClientError::Api(error))
@@ -146,13 +154,14 @@ impl Collection {
                 format!("`include_token` needs an `id` that fits into a URL's path, but `id` is {:?}", key.id);
             return Err(crate::ClientError::Api(raftsearch_model::Error::invalid_request(message)));
         }
-        let target = self.format_document_target(key, READ_TIMEOUT) + "&include_token=true";
+        let target = self.format_read_target(key) + "&include_token=true";
         let request = Request::new(Method::GET, target, Bytes::new(), READ_TIMEOUT);
         send_idempotent(&self.transport, &request, json::decode_document_and_token).await
     }
 
     /// Runs a search. A session adds its tokens to those of `search`.
-    pub async fn search(&self, search: SearchRequest) -> Result<SearchResponse> {
+    pub async fn search(&self, mut search: SearchRequest) -> Result<SearchResponse> {
+        search.vector_encoding = self.get_vector_encoding();
         let send = |search: &SearchRequest| {
             let body = json::encode_search_request(search);
             let request = Request::new(Method::POST, format!("{}/search", self.path), body, search.timeout);
@@ -164,8 +173,11 @@ impl Collection {
     /// Returns the page at `cursor` of a shard's documents, or else the first page of a new export. Documents that have
     /// not changed since the export at position `since` are only fingerprinted. An expired cursor gives `not_found`.
     pub async fn export_shard(&self, shard: ShardId, since: Option<Token>, cursor: Option<&str>) -> Result<ExportPage> {
-        let parameters =
-            [since.map(|token| format!("since={token}")), cursor.map(|cursor| format!("cursor={}", escape(cursor)))];
+        let parameters = [
+            since.map(|token| format!("since={token}")),
+            cursor.map(|cursor| format!("cursor={}", escape(cursor))),
+            self.format_encoding_parameter(),
+        ];
         let query = parameters.into_iter().flatten().collect::<Vec<_>>().join("&");
         let target = format!("{}/shards/{shard}/export?{query}", self.path);
         let request = Request::new(Method::GET, target, Bytes::new(), EXPORT_TIMEOUT);
@@ -186,6 +198,15 @@ impl Collection {
         let outcomes = send_write(&self.transport, &request, decode_body).await?;
         self.add_tokens(outcomes.iter().flatten().map(|result| result.token));
         Ok(outcomes)
+    }
+
+    fn format_encoding_parameter(&self) -> Option<String> {
+        self.get_vector_encoding().to_request_field().map(|_| "vector_encoding=typed_base64".to_owned())
+    }
+
+    fn format_read_target(&self, key: &DocumentKey) -> String {
+        let parameters = self.format_encoding_parameter().into_iter();
+        parameters.fold(self.format_document_target(key, READ_TIMEOUT), |target, parameter| target + "&" + &parameter)
     }
 
     fn format_document_target(&self, key: &DocumentKey, timeout: Duration) -> String {

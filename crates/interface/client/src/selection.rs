@@ -34,7 +34,11 @@ pub struct ScrollPage {
 impl Collection {
     /// Returns the document of each of `ids`, in order. `tenant` is empty unless the collection is multi-tenant.
     pub async fn get_many(&self, tenant: &str, ids: &[&str]) -> Result<Vec<Option<Document>>> {
-        let body = json::encode(&json!({"tenant": (!tenant.is_empty()).then_some(tenant), "ids": ids}));
+        let mut body = json!({"tenant": (!tenant.is_empty()).then_some(tenant), "ids": ids});
+        if let Some(encoding) = self.get_vector_encoding().to_request_field() {
+            body["vector_encoding"] = json!(encoding);
+        }
+        let body = json::encode(&body);
         self.call(Method::POST, "mget", body, DEFAULT_SCAN_TIMEOUT, json::decode_multi_get_response).await
     }
 
@@ -47,6 +51,7 @@ impl Collection {
 
     /// Returns up to `limit` documents of `selection` after `cursor`, with their vectors if it has `include_vector`.
     pub async fn scroll(&self, selection: SearchRequest, limit: usize, cursor: Option<&str>) -> Result<ScrollPage> {
+        let selection = SearchRequest { vector_encoding: self.get_vector_encoding(), ..selection };
         let fields = [("limit", limit.into()), ("search_after", cursor.into())];
         let page = self.post_selection("scroll", selection, DEFAULT_SCAN_TIMEOUT, &fields, json::decode_scroll_page);
         page.await.map(|(documents, cursor)| ScrollPage { documents, cursor })
@@ -54,7 +59,10 @@ impl Collection {
 
     /// Returns a page of the change feed. A cursor that cannot be continued gives `cursor_expired`.
     pub async fn read_changes(&self, request: &ChangesRequest) -> Result<ChangesPage> {
-        let body = json::encode_changes_request(request);
+        let body = json::encode_changes_request(&ChangesRequest {
+            vector_encoding: self.get_vector_encoding(),
+            ..request.clone()
+        });
         self.call(Method::POST, "changes", body, request.timeout, json::decode_changes_page).await
     }
 

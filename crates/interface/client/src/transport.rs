@@ -1,6 +1,6 @@
 //! Single HTTP attempts, and the choice of the node that gets the next one.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
-use raftsearch_model::{Error, ErrorCode, Token, get_resource_kind};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, Token, VectorEncoding, get_resource_kind};
 
 use crate::connector::{Connector, create_connector};
 use crate::path::check_target;
@@ -70,6 +70,8 @@ pub(crate) struct Transport {
     authorization: Option<HeaderValue>,
     endpoints: Vec<Endpoint>,
     next_endpoint: AtomicUsize,
+    /// Whether the last successful response has shown that every node accepts base64 vectors.
+    accepts_base64: AtomicBool,
     pub options: ClientOptions,
 }
 
@@ -85,7 +87,14 @@ impl Transport {
         let connector = create_connector(uses_tls, options.ca_file.as_deref(), Some(options.connect_timeout))?;
         let authorization = options.api_key.as_deref().map(format_authorization).transpose()?;
         let http = HttpClient::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
-        Ok(Self { http, authorization, endpoints, next_endpoint: AtomicUsize::new(0), options })
+        Ok(Self {
+            http,
+            authorization,
+            endpoints,
+            next_endpoint: AtomicUsize::new(0),
+            accepts_base64: false.into(),
+            options,
+        })
     }
 
     /// Returns a transport without retries for each node, on the same connections.
@@ -95,8 +104,13 @@ impl Transport {
             authorization: self.authorization.clone(),
             endpoints: vec![Endpoint { url: endpoint.url.clone(), failed_at: Mutex::new(None) }],
             next_endpoint: AtomicUsize::new(0),
+            accepts_base64: self.accepts_base64.load(Ordering::Relaxed).into(),
             options: ClientOptions { retry_timeout: Duration::ZERO, ..self.options.clone() },
         })
+    }
+
+    pub fn get_vector_encoding(&self) -> VectorEncoding {
+        if self.accepts_base64.load(Ordering::Relaxed) { VectorEncoding::TypedBase64 } else { VectorEncoding::Array }
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -150,6 +164,9 @@ impl Transport {
         inspect_head(&head);
         let Parts { status, headers, .. } = head;
         if status.is_success() {
+            let version =
+                headers.get(VectorEncoding::CLUSTER_VERSION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+            self.accepts_base64.store(version >= Some(u8::from(FormatVersion::V4)), Ordering::Relaxed);
             return decode_body(&body).map_err(|error| describe(error.message).into());
         }
         let retry_after = headers.get(RETRY_AFTER).and_then(parse_retry_after).unwrap_or_default();

@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail};
+use raftsearch_model::Vector;
 use regex::{Captures, Regex};
 use serde::Serialize;
 use serde::de::IgnoredAny;
@@ -32,7 +33,7 @@ pub enum ColumnType {
     Date(FieldOrder),
     /// A date or time in this `strptime` format.
     FormattedDate(String),
-    /// Numbers in optional brackets, separated by commas or spaces.
+    /// Numbers in optional brackets, separated by commas or spaces, or else base64.
     Vector,
 }
 
@@ -113,6 +114,9 @@ impl ColumnType {
             }
             Self::FormattedDate(format) => {
                 (parse_formatted_date(format, cell).and_then(|text| append_json(&text, json)), format.as_str())
+            }
+            Self::Vector if cell.parse::<f64>().is_err() && cell.parse::<Vector>().is_ok() => {
+                (append_json(&cell, json), "base64")
             }
             Self::Vector => (parse_vector(cell).and_then(|vector| append_json(&vector, json)), "a list of numbers"),
         };

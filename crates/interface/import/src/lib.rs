@@ -23,6 +23,7 @@ mod report;
 mod source;
 mod table;
 mod upload;
+mod vectors;
 
 use std::io::Write;
 use std::ops::ControlFlow;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use memchr::{memchr, memchr_iter, memrchr};
 use parking_lot::Mutex;
 use raftsearch_client::{ClientError, Collection};
-use raftsearch_model::{Error, ErrorCode, TokenSet, WriteOptions, WriteResult};
+use raftsearch_model::{Error, ErrorCode, TokenSet, VectorEncoding, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::batch::Batch;
 use super::checkpoint::{KEY_RETENTION, PartState};
 use super::report::Report;
+use super::vectors::encode_vectors;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A slower batch lowers the concurrency, so that requests which share a slow link stay within their timeout.
@@ -90,10 +91,17 @@ async fn write_lines(
         if earlier_state.map_or(may_fit, |state| state == PartState::Sent) {
             report.lock().record_part(first_row_index, &key, PartState::Sent)?;
             let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key.clone()) };
+            // The parts and their keys do not depend on the encoding, which an upgrade may change before a retry.
+            let body = match (collection.get_vector_encoding(), part.clone()) {
+                (VectorEncoding::Array, lines) => lines,
+                (encoding, lines) => {
+                    tokio::task::spawn_blocking(move || encode_vectors(&lines, encoding)).await?.into()
+                }
+            };
             // The client counts a key's age only from its own first attempt.
             let key_age = earlier_state.and(first_send_time).and_then(|time| time.elapsed().ok());
             let timeout = key_age.map_or(Duration::MAX, |age| KEY_RETENTION.saturating_sub(age));
-            let write = tokio::time::timeout(timeout, collection.write_bulk_lines(part.clone(), &options));
+            let write = tokio::time::timeout(timeout, collection.write_bulk_lines(body, &options));
             match write.await.ok().context("the idempotency key of the interrupted request has expired")? {
                 Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
                     max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);

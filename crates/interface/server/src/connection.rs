@@ -66,6 +66,7 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_millis(50);
 /// The header of a response that may contain a refusal. A client that finds its own address there has sent the request
 /// itself, so no proxy has sent it to another node before.
 const CLIENT_ADDRESS: HeaderName = HeaderName::from_static("raftsearch-client-address");
+const CLUSTER_VERSION: HeaderName = HeaderName::from_static(raftsearch_model::VectorEncoding::CLUSTER_VERSION_HEADER);
 
 /// Serves the routes of `node` until `stop` resolves, then lets the requests in progress finish and returns the
 /// output of `stop`.
@@ -316,6 +317,10 @@ impl HttpServer {
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
         self.log.record(&id, &method, &uri, &response, elapsed);
         response.headers_mut().insert(REQUEST_ID, id);
+        if let Some(version) = self.state.node.get_cluster_version() {
+            let digit = &"0123456789"[version as usize..][..1];
+            response.headers_mut().insert(CLUSTER_VERSION, HeaderValue::from_static(digit));
+        }
         if !response.status().is_success() || uri.path().ends_with("/bulk") {
             response.headers_mut().insert(CLIENT_ADDRESS, connection.client_address.clone());
         }

@@ -49,7 +49,10 @@ impl View {
                     + content.text.as_ref().map_or(0, count_name_bytes)
                     + content.metadata.as_json().len()
                     + content.text.as_ref().map_or(0, |text| text.get_byte_count())
-                    + content.vector.as_ref().map_or(0, |vector| vector.len() * JSON_BYTES_PER_DIMENSION);
+                    + content
+                        .vector
+                        .as_ref()
+                        .map_or(0, |vector| vector.as_slice().get_dimensions() * JSON_BYTES_PER_DIMENSION);
                 documents.changed.push(document);
             }
         }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, ReadScope, prefetch, prefetch_lines};
 use raftsearch_columns::ParsedRow;
-use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata, ShardId};
+use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata, ShardId, Vector, VectorSlice};
 use serde::{Deserialize, Serialize};
 
 use crate::changes::{Changes, Patch};
@@ -310,7 +310,7 @@ impl Snapshot {
         }
     }
 
-    pub fn read_vector(&self, row: u32) -> Result<Option<&[f32]>, Corruption> {
+    pub fn read_vector(&self, row: u32) -> Result<Option<VectorSlice<'_>>, Corruption> {
         match &self.source {
             Source::Memtable(memtable) => Ok(memtable.rows.vectors.get_vector(row)),
             Source::Segment(segment) => segment.rows.vectors.get_vector(row),
@@ -349,7 +349,7 @@ impl Snapshot {
         let vector = if include_vector { self.read_vector(row)? } else { None };
         let content = Content {
             text: stored.layout.join_text(stored.text.into_owned()),
-            vector: vector.map(<[f32]>::to_vec),
+            vector: vector.map(Vector::from),
             metadata: stored.metadata.into_owned(),
         };
         Ok(Document { key: DocumentKey::new(tenant, stored.id), version: stored.version, content })

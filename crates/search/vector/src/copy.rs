@@ -3,7 +3,7 @@
 use std::io;
 
 use raftsearch_blockfile::{Corruption, Section};
-use raftsearch_model::FormatVersion;
+use raftsearch_model::{FormatVersion, VectorSlice};
 
 use crate::{SegmentVectors, SegmentVectorsWriter, VectorSpace};
 
@@ -43,15 +43,15 @@ impl QuantizedCopyWriter {
     /// Reserves memory for `row_count` rows.
     pub fn new(space: VectorSpace, row_count: usize) -> Self {
         let bytes = Vec::with_capacity(row_count * QuantizedCopy::estimate_row_bytes(space).unwrap_or(0));
-        let space = VectorSpace { stored_dimensions: 0, ..space };
+        let space = VectorSpace { stores_vectors: false, ..space };
         Self { space, writer: SegmentVectorsWriter::new(space, FormatVersion::LATEST), bytes }
     }
 
     /// See [`SegmentVectorsWriter::push_tenant_with`].
-    pub fn push_tenant_with<'a, E: From<io::Error> + 'static>(
+    pub fn push_tenant_with<'a, V: Into<VectorSlice<'a>>, E: From<io::Error> + 'static>(
         &mut self,
         row_count: usize,
-        read_vector: impl Fn(usize) -> Result<Option<&'a [f32]>, E>,
+        read_vector: impl Fn(usize) -> Result<Option<V>, E>,
     ) -> Result<(), E> {
         self.writer.push_tenant_with(row_count, read_vector, &mut self.bytes)
     }

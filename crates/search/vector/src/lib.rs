@@ -7,7 +7,7 @@
 //! |---|---|---|---|
 //! | code | 2 bits, and again 1 bit, per dimension | the rotated residual | every matching row of a dense range |
 //! | byte row | 8 bits per dimension | the rotated residual | a few times k rows, and every scattered row |
-//! | vector | 32 bits per dimension | the vector as written | about k rows |
+//! | vector | 32, 16 or 8 bits per dimension | the vector as written | about k rows |
 //!
 //! A tenant with thousands of vectors in a segment has inverted lists instead of codes: its rows are clustered, and
 //! each is stored as the signs of its offset from its centroid. A search scans the most promising blocks of
@@ -35,6 +35,7 @@ mod rotation;
 mod search;
 mod segment;
 mod space;
+mod stored;
 
 pub use copy::{QuantizedCopy, QuantizedCopyWriter};
 pub use kernels::InstructionSet;

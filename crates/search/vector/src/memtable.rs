@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
-use raftsearch_model::Metric;
+use raftsearch_model::{Metric, VectorSlice};
 
 use crate::append_buffer::{AppendBuffer, FIRST_CHUNK_ROWS};
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line, MAX_SCAN_BLOCKS};
-use crate::space::{ABSENT_COMPONENT, VectorSpace, filter_present};
+use crate::space::{ABSENT_COMPONENT, VectorSpace};
 
 // The blocks of one scan must be contiguous.
 const _: () = assert!(FIRST_CHUNK_ROWS.is_multiple_of(MAX_SCAN_BLOCKS));
@@ -35,7 +35,7 @@ pub struct MemtableVectors {
     byte_rows: AppendBuffer<u8>,
     /// Empty under cosine, where every norm is 1.
     norms: AppendBuffer<f32>,
-    vectors: AppendBuffer<f32>,
+    vectors: AppendBuffer<u8>,
     /// One row for each complete block.
     block_norms: AppendBuffer<f32>,
     one_bit_codes: AppendBuffer<Line>,
@@ -47,6 +47,8 @@ pub struct MemtableVectors {
 
 #[derive(Default)]
 struct Scratch {
+    widened: Vec<f32>,
+    stored: Vec<u8>,
     residual: Vec<f32>,
     byte_row: Vec<u8>,
     block: Vec<Line>,
@@ -61,7 +63,7 @@ impl MemtableVectors {
             is_bounded: AtomicBool::new(space.is_quantized()),
             byte_rows: AppendBuffer::new(space.padded_dimensions),
             norms: AppendBuffer::new(1),
-            vectors: AppendBuffer::new(space.dimensions),
+            vectors: AppendBuffer::new(space.get_stored_bytes()),
             dense_row_count: AtomicU32::new(u32::MAX),
             sparse_slots: AppendBuffer::new(1),
             scratch: Mutex::default(),
@@ -74,40 +76,44 @@ impl MemtableVectors {
     /// Appends a row and returns its number, counted from 0. The components of `vector` must be finite.
     ///
     /// # Panics
-    /// If the length of `vector` differs from the space's dimensions.
-    pub fn push_row(&self, vector: Option<&[f32]>) -> u32 {
+    /// If the type or length of `vector` differs from the space's.
+    pub fn push_row(&self, vector: Option<VectorSlice<'_>>) -> u32 {
         let space = &self.space;
-        vector.inspect(|vector| space.check_length(vector));
-        let Scratch { residual, byte_row, block, absent_count } = &mut *self.scratch.lock();
+        vector.inspect(|&vector| space.check_shape(vector));
+        let Scratch { widened, stored, residual, byte_row, block, absent_count } = &mut *self.scratch.lock();
+        let stored =
+            vector.map(VectorSlice::as_bytes).filter(|it| it.len() == space.get_stored_bytes()).unwrap_or_else(|| {
+                stored.clear();
+                space.append_stored_vector(vector, stored);
+                stored
+            });
         let dense_row_count = self.dense_row_count.load(Ordering::Relaxed);
         if dense_row_count != u32::MAX {
             // The last dense row has no vector.
-            let slot = vector.map_or(dense_row_count - 1, |vector| self.vectors.push_row(vector));
+            let slot = vector.map_or(dense_row_count - 1, |_| self.vectors.push_row(stored));
             return dense_row_count + self.sparse_slots.push_row(&[slot]);
         }
         residual.clear();
         byte_row.clear();
         byte_row.resize(space.padded_dimensions, ABSENT_BYTE);
         let mut norm = ABSENT_COMPONENT;
-        match vector {
-            Some(vector) if space.is_quantized() => space.instruction_set.vectorize(
+        if let Some(vector) = vector.filter(|_| space.is_quantized()) {
+            space.instruction_set.vectorize(
                 #[inline(always)]
                 || {
                     residual.resize(space.padded_dimensions, 0.0);
-                    if !prepare_vector(space.metric, vector, residual) {
+                    if !prepare_vector(space.metric, space.widen_vector(vector, widened), residual) {
                         self.is_bounded.store(false, Ordering::Relaxed);
                     }
                     norm = encode_byte_row(space, residual, byte_row);
                 },
-            ),
-            Some(_) => {}
-            None => residual.resize(space.dimensions, ABSENT_COMPONENT),
+            );
         }
         self.byte_rows.push_row(byte_row);
         if space.metric != Metric::Cosine {
             self.norms.push_row(&[norm]);
         }
-        let row = self.vectors.push_row(vector.unwrap_or(residual));
+        let row = self.vectors.push_row(stored);
         if space.is_quantized() && row as usize % BLOCK_ROWS == BLOCK_ROWS - 1 {
             space.instruction_set.vectorize(
                 #[inline(always)]
@@ -116,7 +122,7 @@ impl MemtableVectors {
         }
         if vector.is_none() {
             *absent_count += 1;
-            if *absent_count * size_of_val(&residual[..]) >= MAX_PADDING_BYTES && *absent_count * 4 > row as usize * 3 {
+            if *absent_count * stored.len() >= MAX_PADDING_BYTES && *absent_count * 4 > row as usize * 3 {
                 self.is_bounded.store(false, Ordering::Relaxed);
                 self.dense_row_count.store(row + 1, Ordering::Relaxed);
             }
@@ -144,12 +150,12 @@ impl MemtableVectors {
     }
 
     /// Returns the vector of `row` as it was written, or `None` if the row has none or does not exist.
-    pub fn get_vector(&self, row: u32) -> Option<&[f32]> {
-        self.get_stored_vector(row).and_then(filter_present)
+    pub fn get_vector(&self, row: u32) -> Option<VectorSlice<'_>> {
+        self.get_stored_vector(row).and_then(|stored| self.space.decode_stored_vector(stored))
     }
 
     #[inline(always)]
-    fn get_stored_vector(&self, row: u32) -> Option<&[f32]> {
+    fn get_stored_vector(&self, row: u32) -> Option<&[u8]> {
         match row.checked_sub(self.dense_row_count.load(Ordering::Relaxed)) {
             None => self.vectors.get_row(row),
             Some(index) => self.vectors.get_row(self.sparse_slots.get_row(index)?[0]),
@@ -176,7 +182,7 @@ impl MemtableVectors {
 
     /// Returns the vector of `row` or the marker of its absence.
     #[inline(always)]
-    pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
+    pub(crate) fn read_stored_vector(&self, row: u32) -> Result<&[u8], Corruption> {
         self.get_stored_vector(row).ok_or_else(|| create_row_error(row as usize))
     }
 

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use raftsearch_model::Metric;
+use raftsearch_model::{Metric, VectorSlice, VectorType};
 
 use crate::kernels::{InstructionSet, SLICE_DIMENSIONS};
 
@@ -12,20 +12,21 @@ pub const MAX_DIMENSIONS: usize = 4096;
 /// Up to this many dimensions, a vector is no larger than its byte row, so only the vector is stored.
 const MAX_UNQUANTIZED_DIMENSIONS: usize = SLICE_DIMENSIONS / size_of::<f32>();
 
-/// The dimensions and metric that all vectors of a collection share.
+/// The dimensions, type and metric that all vectors of a collection share.
 #[derive(Clone, Copy, Debug)]
 pub struct VectorSpace {
     pub(crate) dimensions: usize,
     /// The length of a byte row: `dimensions` rounded up to whole slices, or 0 if vectors are not quantized.
     pub(crate) padded_dimensions: usize,
-    /// The components that a section stores of each vector: all, or none in a [`crate::QuantizedCopy`].
-    pub(crate) stored_dimensions: usize,
+    /// Whether a section has the vectors themselves. A [`crate::QuantizedCopy`] does not.
+    pub(crate) stores_vectors: bool,
+    pub(crate) vector_type: VectorType,
     pub(crate) metric: Metric,
     pub(crate) instruction_set: InstructionSet,
 }
 
 impl VectorSpace {
-    /// Creates a space that uses the fastest instruction set of this CPU.
+    /// Creates a space of `f32` vectors that uses the fastest instruction set of this CPU.
     ///
     /// # Panics
     /// If `dimensions` is not in 1..=[`MAX_DIMENSIONS`].
@@ -36,10 +37,25 @@ impl VectorSpace {
         Self {
             dimensions,
             padded_dimensions,
-            stored_dimensions: dimensions,
+            stores_vectors: true,
+            vector_type: VectorType::F32,
             metric,
             instruction_set: InstructionSet::detect(),
         }
+    }
+
+    /// Selects the type of the stored vectors. Queries are `f32` in every space.
+    pub fn with_vector_type(self, vector_type: VectorType) -> Self {
+        Self { vector_type, ..self }
+    }
+
+    /// Returns whether `vector` has the space's type and dimensions.
+    pub fn has_shape_of(&self, vector: VectorSlice<'_>) -> bool {
+        vector.get_type() == self.vector_type && vector.get_dimensions() == self.dimensions
+    }
+
+    pub(crate) fn check_shape(&self, vector: VectorSlice<'_>) {
+        assert!(self.has_shape_of(vector), "the vector's type or length differs from that of {self:?}");
     }
 
     /// Selects other kernels, which changes only the speed.
@@ -75,14 +91,8 @@ impl VectorSpace {
     }
 }
 
-/// The first component of the stored vector of a row that has none.
+/// The norm, and each `f32` component, of a row without a vector.
 pub(crate) const ABSENT_COMPONENT: f32 = f32::NAN;
-
-/// Returns `stored` unless it marks a row without a vector.
-#[inline(always)]
-pub(crate) fn filter_present(stored: &[f32]) -> Option<&[f32]> {
-    (!stored[0].is_nan()).then_some(stored)
-}
 
 #[inline(always)]
 pub(crate) fn compute_score(metric: Metric, query: &[f32], query_squared_norm: f64, vector: &[f32]) -> f64 {

@@ -39,12 +39,15 @@ impl Driver {
 
     pub async fn create_collection(&self) -> Result<()> {
         // Only fields that every version knows, so that `--node-binary` can name an older one.
-        let request = serde_json::json!({
+        let mut request = serde_json::json!({
             "dimensions": self.options.corpus.dimensions,
             "shards": self.options.collection.shards,
             "replicas": self.options.collection.replicas,
             "multi_tenant": true,
         });
+        if !self.options.corpus.vector_type.is_f32() {
+            request["vector_type"] = self.options.corpus.vector_type.as_str().into();
+        }
         self.send_administrative::<CollectionJson>(Method::PUT, "", json::encode(&request)).await.map(drop)
     }
 

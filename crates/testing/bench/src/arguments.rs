@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, ValueEnum, value_parser};
+use raftsearch_model::{VectorEncoding, VectorType};
 use raftsearch_workload::{CorpusKind, CorpusSpec};
 
 use crate::event::Event;
@@ -108,6 +109,12 @@ pub(crate) struct CorpusOptions {
     /// The length of every vector.
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(1..=4096))]
     pub dimensions: u32,
+    /// The type in which vectors are stored: f32, f16 or int8.
+    #[arg(long, default_value = "f32")]
+    pub vector_type: VectorType,
+    /// The form in which vectors are sent: array, base64 or typed_base64.
+    #[arg(long, default_value = "array")]
+    pub vector_encoding: VectorEncoding,
     /// The seed of all documents, searches and writes.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -117,7 +124,13 @@ impl CorpusOptions {
     pub fn to_spec(&self) -> CorpusSpec {
         let standard = CorpusSpec::new(self.workload, self.documents);
         let tenant_count = self.tenants.unwrap_or(standard.tenant_count);
-        CorpusSpec { tenant_count, dimensions: self.dimensions as usize, seed: self.seed, ..standard }
+        CorpusSpec {
+            tenant_count,
+            dimensions: self.dimensions as usize,
+            vector_type: self.vector_type,
+            seed: self.seed,
+            ..standard
+        }
     }
 }
 

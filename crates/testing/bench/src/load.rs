@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
-use raftsearch_model::json::{decode_bulk_response, encode_bulk_line};
+use raftsearch_model::json::{decode_bulk_response, encode_bulk_line_as};
 use raftsearch_model::limits::MAX_BODY_BYTES;
 use raftsearch_model::{Change, DocumentKey, ErrorCode, Operation};
 use raftsearch_workload::Corpus;
@@ -97,7 +97,11 @@ impl Driver {
         let mut body = Vec::with_capacity(count as usize * self.estimate_line_bytes());
         let turn = if source.is_paced { Some(IMPORT_GENERATOR.lock().await) } else { None };
         for position in positions.clone() {
-            encode_bulk_line(&(source.generate_operation)(&self.corpus, position), &mut body);
+            encode_bulk_line_as(
+                &(source.generate_operation)(&self.corpus, position),
+                self.options.corpus.vector_encoding,
+                &mut body,
+            );
             if turn.is_some() {
                 tokio::task::yield_now().await;
             }

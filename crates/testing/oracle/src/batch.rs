@@ -231,6 +231,7 @@ impl<'a, 'b> Batch<'a, 'b> {
             }
         }
         let vector_score = request.vector.as_ref().zip(document.content.vector.as_ref()).map(|(query, vector)| {
+            let (query, vector) = (&*query.to_f32(), &*vector.to_f32());
             let score = compute_vector_score(self.oracle.metric, query, vector);
             evaluation.vector.offer(id, score, || hash_vector_inputs(self.oracle.metric, query, vector));
             score

@@ -20,7 +20,7 @@ fn create_key(id: &str) -> DocumentKey {
 fn create_content(number: usize) -> Content {
     Content {
         text: Some(Text::Plain("refund ".repeat(number))),
-        vector: Some(vec![1.0, number as f32]),
+        vector: Some(vec![1.0, number as f32].into()),
         metadata: Metadata::from_stored_json(format!(r#"{{"write":{number}}}"#)),
     }
 }
@@ -71,6 +71,7 @@ impl Builder {
     fn new() -> Self {
         let settings = CollectionSettings {
             dimensions: 2,
+            vector_type: Default::default(),
             metric: Metric::Cosine,
             shards: 1,
             replicas: 3,

@@ -9,6 +9,7 @@ fn create_oracle() -> Oracle {
     let metric = Metric::Cosine;
     let settings = CollectionSettings {
         dimensions: 2,
+        vector_type: Default::default(),
         metric,
         shards: 1,
         replicas: 1,
@@ -26,7 +27,7 @@ fn create_documents() -> Vec<Document> {
         version: 7,
         content: Content {
             text: text.map(|text| Text::Plain(text.to_owned())),
-            vector: Some(vector.to_vec()),
+            vector: Some(vector.to_vec().into()),
             metadata: decode_metadata(metadata).unwrap(),
         },
     };
@@ -41,7 +42,13 @@ fn create_documents() -> Vec<Document> {
 
 fn create_request(text: Option<&str>, vector: Option<[f32; 2]>) -> SearchRequest {
     let (text, vector) = (text.map(str::to_owned), vector.map(Vec::from));
-    SearchRequest { tenant: "acme".to_owned(), text, vector, exact: true, ..SearchRequest::default() }
+    SearchRequest {
+        tenant: "acme".to_owned(),
+        text,
+        vector: vector.map(Into::into),
+        exact: true,
+        ..SearchRequest::default()
+    }
 }
 
 fn compute_hits(request: &SearchRequest, documents: &[Document]) -> Vec<Hit> {
@@ -106,7 +113,7 @@ fn fusion_counts_only_ranks_inside_the_window() {
 fn rounding_may_move_a_document_into_a_window_and_onto_an_earlier_page() {
     let mut documents = create_documents();
     for (document, length) in documents.iter_mut().zip([1.0, 1.0, 1.0, 2.0]) {
-        document.content.vector = Some(vec![length, 0.0]);
+        document.content.vector = Some(vec![length, 0.0].into());
     }
     let request = SearchRequest { rank_window: 3, limit: 2, ..create_request(Some("absent"), Some([1.0, 0.0])) };
     let mut hits = compute_hits(&request, &documents);
@@ -171,7 +178,7 @@ fn create_tied_documents(tied_indexes: &[usize]) -> Vec<Document> {
     let create = |index: usize| {
         let is_tied = tied_indexes.iter().any(|tied_index| tied_index + 1 == index);
         let vector = if is_tied { vec![3.0, 3.0 * (index - 1) as f32] } else { vec![1.0, index as f32] };
-        let content = Content { vector: Some(vector), ..Content::default() };
+        let content = Content { vector: Some(vector.into()), ..Content::default() };
         Document { key: DocumentKey::new("acme", format!("{index:02}")), version: 7, content }
     };
     (0..20).map(create).collect()
@@ -215,7 +222,7 @@ fn wrong_scores_of_a_widened_page_are_rejected() {
 #[test]
 fn equal_integer_sums_tie_by_id() {
     let mut documents = create_documents();
-    documents[0].content.vector = Some(vec![1.0, -1.0]);
+    documents[0].content.vector = Some(vec![1.0, -1.0].into());
     let pages = [2, 3].map(|offset| SearchRequest { offset, limit: 1, ..create_request(None, Some([1.0, 0.0])) });
     let is_accepted = |page| create_oracle().check(&pages[0], &documents, &compute_hits(page, &documents)).is_ok();
     assert_eq!(pages.each_ref().map(is_accepted), [true, false]);

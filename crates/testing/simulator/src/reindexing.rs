@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{CollectionSettings, ErrorCode, FormatVersion, ReindexRequest, SettingsUpdate};
+use raftsearch_model::{CollectionSettings, ErrorCode, FormatVersion, ReindexRequest, SettingsUpdate, VectorType};
 use raftsearch_node::Node;
 
 use crate::Client;
@@ -22,6 +22,7 @@ impl Client<'_> {
     pub async fn begin_reindex(&self, request: &ReindexRequest) -> Result<(), String> {
         let mut settings = self.get_settings();
         settings.shards = request.shards.unwrap_or(settings.shards);
+        settings.vector_type = request.vector_type.unwrap_or(settings.vector_type);
         if let Some(analyzer) = &request.analyzer {
             settings.analyzer.clone_from(analyzer);
             let is_upgraded = self.cluster.has_latest_version();
@@ -74,6 +75,8 @@ impl Client<'_> {
             let analyzer = if settings.analyzer == "standard" { "english" } else { "standard" };
             let request = ReindexRequest {
                 shards: Some(shards),
+                // Every type holds the small integers of the workload exactly.
+                vector_type: cluster.has_latest_version().then_some(VectorType::ALL[shards as usize % 3]),
                 analyzer: (shards == settings.shards || cluster.sample_event(0.3)).then(|| analyzer.to_owned()),
                 max_documents_per_second: choose(&mut generator, &[None, None, Some(20)]),
             };

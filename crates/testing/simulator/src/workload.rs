@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use raftsearch_model::{
     Change, ChangesRequest, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata, Operation,
-    Predicate, Result, Scalar, SearchRequest, Text, Token, WriteEffect, WriteOptions, WriteResult,
+    Predicate, Result, Scalar, SearchRequest, Text, Token, Vector, WriteEffect, WriteOptions, WriteResult,
 };
 use raftsearch_oracle::FeedReader;
 use raftsearch_simulation::Generator;
@@ -57,7 +57,7 @@ fn sample_text(generator: &mut Generator, max_word_count: usize) -> String {
 }
 
 /// Returns a vector of small non-zero integers, so that scores often tie.
-fn sample_vector(generator: &mut Generator, dimensions: u32) -> Vec<f32> {
+fn sample_vector(generator: &mut Generator, dimensions: u32) -> Vector {
     (0..dimensions).map(|_| choose(generator, &[-2.0, -1.0, 1.0, 2.0, 3.0])).collect()
 }
 

@@ -1,7 +1,7 @@
 //! Random documents, writes and searches.
 
 use raftsearch_model::{
-    Change, Consistency, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, SearchRequest, Text,
+    Change, Consistency, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, SearchRequest, Text, Vector,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -76,7 +76,7 @@ impl Generator {
     }
 
     /// Returns a vector of small non-zero integers, so that some scores tie.
-    pub fn sample_vector(&mut self) -> Vec<f32> {
+    pub fn sample_vector(&mut self) -> Vector {
         (0..DIMENSIONS).map(|_| self.choose(&[-2.0, -1.0, 1.0, 2.0, 3.0])).collect()
     }
 

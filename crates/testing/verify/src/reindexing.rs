@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use hyper::Method;
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::ReindexRequest;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson};
+use raftsearch_model::{ReindexRequest, VectorType};
 use rand::Rng;
 use tokio::time::sleep;
 
@@ -38,10 +38,13 @@ pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Opt
         let is_analyzer_new = settings.analyzer != recorder.get_last_settings().analyzer;
         let request = last_request.insert(ReindexRequest {
             shards: Some(shards),
+            // Every type holds the small integers of the workload exactly.
+            vector_type: Some(VectorType::ALL[(settings.vector_type as usize + 1) % 3]),
             analyzer: is_analyzer_new.then(|| settings.analyzer.clone()),
             max_documents_per_second: generator.choose(&[None, Some(500)]),
         });
         settings.shards = shards;
+        settings.vector_type = request.vector_type.unwrap_or_default();
         if is_analyzer_new {
             settings.analyzer_version = Analyzer::CURRENT_VERSION;
         }

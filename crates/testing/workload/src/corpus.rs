@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use raftsearch_model::{Content, DocumentKey, Metadata, Text};
+use raftsearch_model::{Content, DocumentKey, Metadata, Text, VectorType};
 
 use crate::embedding::normalize_vector;
 use crate::random::{Random, Stream, compute_harmonic_number};
@@ -62,6 +62,8 @@ pub struct CorpusSpec {
     pub tenant_count: u32,
     /// The length of every vector.
     pub dimensions: usize,
+    /// The type of the documents' vectors.
+    pub vector_type: VectorType,
     /// The seed.
     pub seed: u64,
 }
@@ -70,7 +72,7 @@ impl CorpusSpec {
     /// Returns the standard corpus of `kind`: 64 dimensions, seed 1, and 9,000 tenants or one.
     pub fn new(kind: CorpusKind, document_count: u64) -> Self {
         let tenant_count = if kind == CorpusKind::SingleTenant { 1 } else { DEFAULT_TENANT_COUNT };
-        Self { kind, document_count, tenant_count, dimensions: 64, seed: 1 }
+        Self { kind, document_count, tenant_count, dimensions: 64, vector_type: VectorType::F32, seed: 1 }
     }
 }
 
@@ -164,7 +166,10 @@ impl Corpus {
         let metadata = format!(r#"{{"created_at":{created_at},{}}}"#, draw_mutable_fields(&mut random));
         Content {
             text: Some(Text::Plain(self.vocabulary.join_words(&words))),
-            vector: Some(self.generate_vector(index, revision, &words)),
+            vector: Some(crate::embedding::quantize_vector(
+                self.generate_vector(index, revision, &words),
+                self.spec.vector_type,
+            )),
             metadata: Metadata::from_stored_json(metadata),
         }
     }

@@ -1,5 +1,7 @@
 //! Hash embeddings: the normalized, weighted sum of one ±1 vector per word.
 
+use raftsearch_model::{Vector, VectorType, f16};
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Random;
@@ -48,6 +50,18 @@ pub(crate) fn embed_features(features: impl Iterator<Item = Feature> + Clone, di
     }
     vector.truncate(dimensions);
     normalize_vector(vector)
+}
+
+/// Rounds `components` to `vector_type`. For `int8`, it first scales the largest magnitude to 127, which keeps cosines.
+pub(crate) fn quantize_vector(components: Vec<f32>, vector_type: VectorType) -> Vector {
+    match vector_type {
+        VectorType::F32 => components.into(),
+        VectorType::F16 => Vector::F16(components.into_iter().map(f16::from_f32).collect()),
+        VectorType::Int8 => {
+            let scale = 127.0 / components.iter().fold(0.0, |maximum, component| component.abs().max(maximum));
+            Vector::Int8(components.iter().map(|component| (component * scale).round() as i8).collect())
+        }
+    }
 }
 
 /// Scales `vector` to length 1. The zero vector, which a cosine collection refuses, becomes the diagonal.

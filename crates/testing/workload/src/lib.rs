@@ -9,7 +9,7 @@
 //! let index = corpus.get_load_index(0);
 //! let (key, content) = (corpus.get_key(index), corpus.generate_content(index));
 //! let request = corpus.generate_search(0).request;
-//! assert_eq!(content.vector.unwrap().len(), 64);
+//! assert_eq!(content.vector.unwrap().to_f32().len(), 64);
 //! assert!(!key.tenant.is_empty() && request.text.is_some());
 //! ```
 //!

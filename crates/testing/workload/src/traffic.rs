@@ -155,7 +155,7 @@ impl Corpus {
         SearchRequest {
             tenant: self.get_tenant_name(tenant),
             text: Some(self.vocabulary.join_words(terms)),
-            vector: Some(vector),
+            vector: Some(vector.into()),
             ..SearchRequest::default()
         }
     }

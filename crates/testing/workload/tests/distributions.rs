@@ -75,6 +75,7 @@ fn vectors_have_unit_length() {
     for (kind, dimensions) in [(CorpusKind::Helpdesk, 1), (CorpusKind::SingleTenant, 384), (CorpusKind::Uniform, 100)] {
         let corpus = Corpus::new(CorpusSpec { dimensions, ..CorpusSpec::new(kind, 100) });
         let vector = corpus.generate_content(3).vector.unwrap();
+        let vector = vector.to_f32();
         assert_eq!(vector.len(), dimensions);
         assert!((compute_dot(&vector, &vector) - 1.0).abs() < 1e-5);
     }

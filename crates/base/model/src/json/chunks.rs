@@ -7,12 +7,15 @@ use serde::Serialize;
 use super::packed::PackedJson;
 use super::parse::append;
 use super::text::TextFormatter;
+use crate::VectorEncoding;
 
 /// Appends the next part and returns the memory that it has freed, or `None` after the last part.
-type AppendPart = Box<dyn FnMut(&mut Vec<u8>) -> Option<usize> + Send>;
+type AppendPart = Box<dyn FnMut(VectorEncoding, &mut Vec<u8>) -> Option<usize> + Send>;
 
 /// JSON that has yet to be encoded.
+#[derive(Default)]
 pub struct JsonChunks {
+    vector_encoding: VectorEncoding,
     source_bytes: usize,
     append_part: Option<AppendPart>,
     /// The rest of a part that escapes have made much larger than its source.
@@ -22,29 +25,32 @@ pub struct JsonChunks {
 impl JsonChunks {
     /// Creates one chunk of `value`, which takes about `source_bytes` of memory.
     pub fn from_value(value: impl Serialize + Send + 'static, source_bytes: usize) -> Self {
-        Self::from_part(source_bytes, move |output| append(&value, output))
+        Self::from_part(source_bytes, move |_, output| append(&value, output))
     }
 
-    pub(super) fn from_part(source_bytes: usize, append_json: impl Fn(&mut Vec<u8>) + Send + 'static) -> Self {
-        let append_part = move |output: &mut Vec<u8>| {
-            append_json(output);
+    pub(super) fn from_part(
+        source_bytes: usize,
+        append_json: impl Fn(VectorEncoding, &mut Vec<u8>) + Send + 'static,
+    ) -> Self {
+        let append_part = move |encoding, output: &mut Vec<u8>| {
+            append_json(encoding, output);
             None
         };
-        Self { source_bytes, append_part: Some(Box::new(append_part)), packed_rest: PackedJson::default() }
+        Self { source_bytes, append_part: Some(Box::new(append_part)), ..Self::default() }
     }
 
     /// Inserts `items` into the empty array at the first `[` of an envelope, whose source takes `envelope_bytes`.
     pub(super) fn from_list<T: Send + 'static>(
         items: Vec<T>,
         count_bytes: fn(&T) -> usize,
-        append_item: fn(T, &mut Vec<u8>),
+        append_item: fn(T, VectorEncoding, &mut Vec<u8>),
         envelope_bytes: usize,
         encode_envelope: impl FnOnce() -> Vec<u8> + Send + 'static,
     ) -> Self {
         let source_bytes = envelope_bytes + items.iter().map(count_bytes).sum::<usize>();
         let (mut envelope, mut suffix) = (iter::once_with(encode_envelope), Vec::new());
         let mut items = items.into_iter().enumerate();
-        let append_part = move |output: &mut Vec<u8>| {
+        let append_part = move |encoding, output: &mut Vec<u8>| {
             if let Some(json) = envelope.next() {
                 suffix = json;
                 let bracket_index = memchr::memchr(b'[', &suffix).expect("the envelope has an array");
@@ -57,10 +63,15 @@ impl JsonChunks {
             output.extend((index > 0).then_some(b','));
             // The list's own buffer is freed only at the end.
             let item_bytes = count_bytes(&item).saturating_sub(size_of::<T>());
-            append_item(item, output);
+            append_item(item, encoding, output);
             Some(item_bytes)
         };
-        Self { source_bytes, append_part: Some(Box::new(append_part)), packed_rest: PackedJson::default() }
+        Self { source_bytes, append_part: Some(Box::new(append_part)), ..Self::default() }
+    }
+
+    /// Selects the form of the documents' vectors.
+    pub fn with_vector_encoding(self, vector_encoding: VectorEncoding) -> Self {
+        Self { vector_encoding, ..self }
     }
 
     /// Returns about how much memory the source of the remaining chunks takes.
@@ -83,7 +94,7 @@ impl JsonChunks {
         while output.len() < min_bytes
             && let Some(append_part) = &mut self.append_part
         {
-            match append_part(&mut output) {
+            match append_part(self.vector_encoding, &mut output) {
                 Some(freed_bytes) => self.source_bytes -= freed_bytes,
                 None => (self.source_bytes, self.append_part) = (0, None),
             }

@@ -12,7 +12,7 @@ use super::parse::{decode, encode, parse_tenant, parse_timeout};
 use super::search::SearchRequestJson;
 use super::search_options::format_cursor;
 use crate::limits::{MAX_RESULT_WINDOW, check_limit};
-use crate::{Consistency, Document, DocumentKey, Error, Result, SearchRequest, SearchResponse};
+use crate::{Consistency, Document, DocumentKey, Error, Result, SearchRequest, SearchResponse, VectorEncoding};
 
 /// The default deadline of a request that reads many documents.
 pub const DEFAULT_SCAN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,8 +50,16 @@ pub fn decode_count_request(body: &[u8]) -> Result<SearchRequest> {
 
 /// Decodes the body of a scroll, as a search in order of id.
 pub fn decode_scroll_request(body: &[u8]) -> Result<SearchRequest> {
-    let other_fields =
-        ["consistency", "limit", "search_after", "include_vector", "include_fields", "language", "synonyms"];
+    let other_fields = [
+        "consistency",
+        "limit",
+        "search_after",
+        "include_vector",
+        "vector_encoding",
+        "include_fields",
+        "language",
+        "synonyms",
+    ];
     let request = decode_selection(body, &other_fields, DEFAULT_SCROLL_LIMIT, DEFAULT_SCAN_TIMEOUT)?;
     if request.limit == 0 {
         return Err(Error::invalid_request("`limit` is 0, but a scroll needs at least 1"));
@@ -114,18 +122,25 @@ pub struct MultiGetRequestJson {
     /// The ids.
     #[serde(deserialize_with = "super::strings::deserialize_identifiers")]
     ids: Vec<String>,
+    /// The form of the returned vectors; by default `array`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    vector_encoding: Option<VectorEncoding>,
     /// The deadline in milliseconds; by default 5000.
     timeout_ms: Option<u64>,
 }
 
-/// Decodes the body of an `mget` into its keys and its timeout.
-pub fn decode_multi_get_request(body: &[u8]) -> Result<(Vec<DocumentKey>, Duration)> {
+/// Decodes the body of an `mget` into its keys, its timeout and its `vector_encoding`.
+pub fn decode_multi_get_request(body: &[u8]) -> Result<(Vec<DocumentKey>, Duration, VectorEncoding)> {
     let json: MultiGetRequestJson = decode(body)?;
     check_limit("the length of `ids`", json.ids.len(), MAX_RESULT_WINDOW)?;
     let tenant = parse_tenant(json.tenant)?;
     check_limit("the byte length of `tenant`", tenant.len(), crate::limits::MAX_TENANT_BYTES)?;
     let keys = json.ids.into_iter().map(|id| DocumentKey::new(tenant.as_str(), id)).collect();
-    Ok((keys, json.timeout_ms.map_or(Ok(DEFAULT_SCAN_TIMEOUT), parse_timeout)?))
+    Ok((
+        keys,
+        json.timeout_ms.map_or(Ok(DEFAULT_SCAN_TIMEOUT), parse_timeout)?,
+        json.vector_encoding.unwrap_or_default(),
+    ))
 }
 
 /// The answer to an `mget`.
@@ -142,7 +157,9 @@ pub fn split_multi_get_response(documents: Vec<Option<Document>>) -> JsonChunks 
     JsonChunks::from_list(
         documents,
         |document| document.as_ref().map_or(size_of::<Document>(), Document::estimate_byte_count),
-        |document, output| super::parse::append(&document.as_ref().map(DocumentJson::new), output),
+        |document, encoding, output| {
+            super::parse::append(&document.as_ref().map(|it| DocumentJson::new(it, encoding)), output)
+        },
         0,
         || encode(&MultiGetResponseJson { documents: Vec::new() }),
     )

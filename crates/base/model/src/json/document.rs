@@ -10,10 +10,10 @@ use super::JsonChunks;
 use super::parse::{decode, encode, format_tenant};
 use super::text::{TextJson, TextSchema};
 use super::value::decode_bounded_object;
-use super::vector::VectorJson;
+use super::vector::{VectorJson, VectorSchema};
 use crate::json_tree::DuplicateKeys;
 use crate::limits::{MAX_METADATA_BYTES, check_limit};
-use crate::{Content, Document, DocumentKey, Metadata, Result, Token};
+use crate::{Content, Document, DocumentKey, Metadata, Result, Token, VectorEncoding};
 
 /// The text, vector and metadata of a document. Each is optional.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -23,9 +23,9 @@ pub struct ContentJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<TextSchema>)]
     pub(super) text: Option<TextJson<'a>>,
-    /// The embedding, stored as 32-bit floats.
+    /// The embedding, stored in the collection's `vector_type`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<f32>>)]
+    #[schema(value_type = Option<VectorSchema>)]
     pub(super) vector: Option<VectorJson<'a>>,
     /// Any JSON object.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
@@ -34,10 +34,10 @@ pub struct ContentJson<'a> {
 }
 
 impl<'a> ContentJson<'a> {
-    pub(super) fn new(content: &'a Content) -> Self {
+    pub(super) fn new(content: &'a Content, encoding: VectorEncoding) -> Self {
         Self {
             text: content.text.as_ref().map(TextJson::new),
-            vector: content.vector.as_deref().map(|vector| VectorJson(vector.into())),
+            vector: content.vector.as_ref().map(|vector| VectorJson(Cow::Borrowed(vector), encoding)),
             metadata: Some(borrow_metadata(&content.metadata)),
         }
     }
@@ -66,8 +66,8 @@ pub struct DocumentJson<'a> {
     token: Option<String>,
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
-    /// The embedding as it was written.
-    #[schema(value_type = Option<Vec<f32>>)]
+    /// The stored embedding.
+    #[schema(value_type = Option<VectorSchema>)]
     vector: Option<VectorJson<'a>>,
     #[serde(borrow)]
     #[schema(value_type = Object)]
@@ -75,8 +75,8 @@ pub struct DocumentJson<'a> {
 }
 
 impl<'a> DocumentJson<'a> {
-    pub(super) fn new(document: &'a Document) -> Self {
-        let ContentJson { text, vector, metadata } = ContentJson::new(&document.content);
+    pub(super) fn new(document: &'a Document, encoding: VectorEncoding) -> Self {
+        let ContentJson { text, vector, metadata } = ContentJson::new(&document.content, encoding);
         let (id, tenant) = (document.key.id.as_str().into(), format_tenant(&document.key.tenant));
         Self { id, tenant, version: document.version, token: None, text, vector, metadata }
     }
@@ -105,7 +105,7 @@ pub fn decode_metadata(json: &str) -> Result<Metadata> {
 
 /// Encodes the body of a put or patch.
 pub fn encode_content(content: &Content) -> Vec<u8> {
-    encode(&ContentJson::new(content))
+    encode(&ContentJson::new(content, VectorEncoding::Array))
 }
 
 /// Decodes the body of a put.
@@ -115,14 +115,19 @@ pub fn decode_content(body: &[u8]) -> Result<Content> {
 
 /// Encodes the response to a get.
 pub fn encode_document(document: &Document) -> Vec<u8> {
-    encode(&DocumentJson::new(document))
+    encode_document_as(document, VectorEncoding::Array)
+}
+
+/// Like [`encode_document`], with the vector in `encoding`.
+pub fn encode_document_as(document: &Document, encoding: VectorEncoding) -> Vec<u8> {
+    encode(&DocumentJson::new(document, encoding))
 }
 
 /// Returns [`encode_document`] with `token` as one chunk.
 pub fn split_document(document: Document, token: Option<Token>) -> JsonChunks {
-    JsonChunks::from_part(document.estimate_byte_count(), move |output| {
+    JsonChunks::from_part(document.estimate_byte_count(), move |encoding, output| {
         let token = token.map(|token| token.to_string());
-        super::parse::append(&DocumentJson { token, ..DocumentJson::new(&document) }, output)
+        super::parse::append(&DocumentJson { token, ..DocumentJson::new(&document, encoding) }, output)
     })
 }
 
@@ -132,12 +137,9 @@ pub(super) fn split_documents(
     envelope_bytes: usize,
     encode_envelope: impl FnOnce() -> Vec<u8> + Send + 'static,
 ) -> JsonChunks {
-    let append_item = |document, output: &mut _| append_document(&document, output);
+    let append_item =
+        |document, encoding, output: &mut _| super::parse::append(&DocumentJson::new(&document, encoding), output);
     JsonChunks::from_list(documents, Document::estimate_byte_count, append_item, envelope_bytes, encode_envelope)
-}
-
-fn append_document(document: &Document, output: &mut Vec<u8>) {
-    super::parse::append(&DocumentJson::new(document), output);
 }
 
 /// Decodes the response to a get with `include_token`.

@@ -10,9 +10,11 @@ use super::JsonChunks;
 use super::document::ContentJson;
 use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
 use super::text::{TextJson, TextSchema};
-use super::vector::VectorJson;
+use super::vector::{VectorJson, VectorSchema};
 use crate::limits::{MAX_RESULT_WINDOW, check_limit};
-use crate::{ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, FeedStart, Result};
+use crate::{
+    ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, FeedStart, Result, VectorEncoding,
+};
 
 /// The `cursor` that stands for [`FeedStart::Now`].
 const NOW_CURSOR: &str = "now";
@@ -33,6 +35,9 @@ pub struct ChangesRequestJson {
     limit: Option<usize>,
     /// Whether documents carry their vectors; by default false.
     include_vector: Option<bool>,
+    /// The form of the returned vectors; by default `array`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    vector_encoding: Option<VectorEncoding>,
     /// Whether deletions are returned; by default true. An API key with a filter must pass false.
     include_deletions: Option<bool>,
     /// The deadline in milliseconds; by default 10000.
@@ -69,6 +74,7 @@ impl TryFrom<ChangesRequestJson> for ChangesRequest {
             filter: None,
             hidden_fields: default.hidden_fields,
             limit,
+            vector_encoding: json.vector_encoding.unwrap_or_default(),
             include_vector: json.include_vector.unwrap_or(default.include_vector),
             include_deletions: json.include_deletions.unwrap_or(default.include_deletions),
             timeout: json.timeout_ms.map_or(Ok(default.timeout), parse_timeout)?,
@@ -100,7 +106,7 @@ struct DocumentChangeJson<'a> {
     text: Option<TextJson<'a>>,
     /// Present only with `include_vector`.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<f32>>)]
+    #[schema(value_type = Option<VectorSchema>)]
     vector: Option<VectorJson<'a>>,
     /// The whole metadata.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
@@ -109,9 +115,9 @@ struct DocumentChangeJson<'a> {
 }
 
 impl<'a> DocumentChangeJson<'a> {
-    fn new(change: &'a DocumentChange) -> Self {
+    fn new(change: &'a DocumentChange, encoding: VectorEncoding) -> Self {
         let (op, ContentJson { text, vector, metadata }) = match change {
-            DocumentChange::Written(document) => (ChangeKind::Put, ContentJson::new(&document.content)),
+            DocumentChange::Written(document) => (ChangeKind::Put, ContentJson::new(&document.content, encoding)),
             DocumentChange::Deleted { .. } => (ChangeKind::Delete, ContentJson::default()),
         };
         let (DocumentKey { tenant, id }, version) = (change.get_key(), change.get_version());
@@ -152,6 +158,7 @@ pub fn encode_changes_request(request: &ChangesRequest) -> Vec<u8> {
         },
         tenant: request.tenant.clone(),
         limit: Some(request.limit),
+        vector_encoding: request.vector_encoding.to_request_field(),
         include_vector: Some(request.include_vector),
         include_deletions: Some(request.include_deletions),
         timeout_ms: Some(request.timeout.as_millis() as u64),
@@ -168,7 +175,7 @@ pub fn split_changes_page(ChangesPage { changes, cursor, has_more }: ChangesPage
     JsonChunks::from_list(
         changes,
         DocumentChange::estimate_byte_count,
-        |change, output| super::parse::append(&DocumentChangeJson::new(&change), output),
+        |change, encoding, output| super::parse::append(&DocumentChangeJson::new(&change, encoding), output),
         size_of_val(&cursor.positions[..]),
         move || encode(&ChangesPageJson { changes: Vec::new(), cursor: cursor.to_string(), has_more }),
     )

@@ -8,10 +8,10 @@ use super::document::{ContentJson, borrow_metadata};
 use super::parse::{decode, encode};
 use super::text::{TextJson, TextSchema};
 use super::value::decode_bounded_object;
-use super::vector::VectorJson;
+use super::vector::{VectorJson, VectorSchema};
 use crate::json_tree::DuplicateKeys;
 use crate::limits::MAX_METADATA_BYTES;
-use crate::{Change, Edit, Error, Metadata, Result, Text};
+use crate::{Change, Edit, Error, Metadata, Result, Text, VectorEncoding};
 
 /// The changes to a document. Each is optional, and all apply at one version.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -24,7 +24,7 @@ pub struct PatchJson<'a> {
     pub(super) text: Option<TextJson<'a>>,
     /// Replaces the embedding.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<f32>>)]
+    #[schema(value_type = Option<VectorSchema>)]
     pub(super) vector: Option<VectorJson<'a>>,
     /// Its top-level keys are merged, and `null` removes one.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
@@ -49,8 +49,9 @@ pub struct PatchJson<'a> {
 
 impl<'a> PatchJson<'a> {
     /// Returns the fields of any kind of change.
-    pub(super) fn new(change: &'a Change) -> Self {
-        let ContentJson { text, vector, metadata } = change.get_content().map(ContentJson::new).unwrap_or_default();
+    pub(super) fn new(change: &'a Change, encoding: VectorEncoding) -> Self {
+        let ContentJson { text, vector, metadata } =
+            change.get_content().map(|content| ContentJson::new(content, encoding)).unwrap_or_default();
         let mut json = Self { text, vector, metadata, ..Self::default() };
         if let Change::Edit(edit) = change {
             let borrow_lists = |lists: &'a Metadata| (*lists != Metadata::default()).then(|| borrow_metadata(lists));
@@ -99,7 +100,12 @@ impl<'a> PatchJson<'a> {
 
 /// Encodes the body of the single write of `change`. An external version belongs in the query string.
 pub fn encode_change(change: &Change) -> Vec<u8> {
-    if change.is_delete() { Vec::new() } else { encode(&PatchJson::new(change)) }
+    encode_change_as(change, VectorEncoding::Array)
+}
+
+/// Like [`encode_change`], with the vector in `encoding`.
+pub fn encode_change_as(change: &Change, encoding: VectorEncoding) -> Vec<u8> {
+    if change.is_delete() { Vec::new() } else { encode(&PatchJson::new(change, encoding)) }
 }
 
 /// Decodes the body of a patch.

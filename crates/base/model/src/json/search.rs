@@ -16,9 +16,11 @@ use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
 use super::search_options::{
     FusionJson, HighlightJson, SortFieldJson, format_cursor, format_fuzziness, parse_cursor, parse_fuzziness,
 };
-use super::vector::VectorJson;
+use super::vector::{VectorJson, VectorSchema};
 use crate::limits::{MAX_TOKENS, check_limit};
-use crate::{Consistency, FieldWeights, HighlightOptions, Operator, Result, SearchRequest, Syntax, TextOptions};
+use crate::{
+    Consistency, FieldWeights, HighlightOptions, Operator, Result, SearchRequest, Syntax, TextOptions, VectorEncoding,
+};
 
 /// A keyword, vector or hybrid search.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -35,7 +37,7 @@ pub struct SearchRequestJson<'a> {
     text: Option<QueryText<'a>>,
     /// The vector query.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<f32>>)]
+    #[schema(value_type = Option<VectorSchema>)]
     vector: Option<VectorJson<'a>>,
     /// A MongoDB-style condition on the metadata and the id, applied before ranking.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
@@ -69,6 +71,9 @@ pub struct SearchRequestJson<'a> {
     /// Whether hits carry their vectors; by default false.
     #[serde(skip_serializing_if = "Option::is_none")]
     include_vector: Option<bool>,
+    /// The form of the returned vectors; by default `array`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    vector_encoding: Option<VectorEncoding>,
     /// Whether the response carries `positions`; by default false.
     #[serde(skip_serializing_if = "Option::is_none")]
     include_positions: Option<bool>,
@@ -162,7 +167,7 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
     encode(&SearchRequestJson {
         tenant: format_tenant(&request.tenant),
         text: request.text.as_deref().map(|text| QueryText(text.into())),
-        vector: request.vector.as_deref().map(|vector| VectorJson(vector.into())),
+        vector: request.vector.as_ref().map(|vector| VectorJson(Cow::Borrowed(vector), request.vector_encoding)),
         filter: filter.as_deref(),
         limit: omit_default(request.limit, defaults.limit),
         offset: omit_default(request.offset, defaults.offset),
@@ -176,6 +181,7 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         timeout_ms: omit_default(request.timeout, defaults.timeout).map(|timeout| timeout.as_millis() as u64),
         allow_partial: omit_default(request.allow_partial, defaults.allow_partial),
         consistency: omit_default(request.consistency, defaults.consistency),
+        vector_encoding: request.vector_encoding.to_request_field().filter(|_| request.include_vector),
         include_vector: omit_default(request.include_vector, defaults.include_vector),
         include_positions: omit_default(request.include_positions, defaults.include_positions),
         syntax: omit_default(request.text_options.syntax, Syntax::default()),
@@ -240,6 +246,7 @@ impl SearchRequestJson<'_> {
             timeout: self.timeout_ms.map_or(Ok(defaults.timeout), parse_timeout)?,
             allow_partial: self.allow_partial.unwrap_or(defaults.allow_partial),
             consistency: defaults.consistency,
+            vector_encoding: self.vector_encoding.unwrap_or_default(),
             include_vector: self.include_vector.unwrap_or(defaults.include_vector),
             include_positions: self.include_positions.unwrap_or(defaults.include_positions),
             text_options: TextOptions {

@@ -16,8 +16,10 @@ use super::document::ContentJson;
 use super::parse::{append, decode};
 use super::search_options::{FacetCountJson, FacetsJson, format_cursor, format_facets, parse_cursor, parse_facets};
 use super::text::{TextJson, TextSchema, append_string, append_text, load_into_cache};
-use super::vector::VectorJson;
-use crate::{Content, Document, DocumentKey, Highlights, Hit, Result, Scalar, SearchResponse};
+use super::vector::{VectorJson, VectorSchema};
+use crate::{
+    Content, Document, DocumentKey, EncodedVector, Highlights, Hit, Result, Scalar, SearchResponse, VectorEncoding,
+};
 
 /// The usual size of the fields after the hits.
 const ENVELOPE_BYTES: usize = 256;
@@ -40,7 +42,7 @@ struct HitJson<'a> {
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
     /// The embedding, if the search has `include_vector`.
-    #[schema(value_type = Option<Vec<f32>>)]
+    #[schema(value_type = Option<VectorSchema>)]
     vector: Option<VectorJson<'a>>,
     #[serde(borrow)]
     #[schema(value_type = Object)]
@@ -133,7 +135,7 @@ fn encode_envelope(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
     body
 }
 
-fn append_hit(hit: Hit, output: &mut Vec<u8>) {
+fn append_hit(hit: Hit, encoding: VectorEncoding, output: &mut Vec<u8>) {
     let Hit { document, score, keyword_score, vector_score, cursor, highlights } = &hit;
     let Document { key, version, content: Content { text, vector, metadata } } = document;
     output.extend_from_slice(br#"{"id":"#);
@@ -148,7 +150,7 @@ fn append_hit(hit: Hit, output: &mut Vec<u8>) {
     append_field(r#","vector_score":"#, Some(vector_score), output);
     output.extend_from_slice(br#","text":"#);
     append_text(text.as_ref(), output);
-    append_field(r#","vector":"#, vector.as_ref(), output);
+    append_field(r#","vector":"#, vector.as_ref().map(|vector| EncodedVector(vector, encoding)), output);
     output.extend_from_slice(br#","metadata":"#);
     output.extend_from_slice(metadata.as_json().as_bytes());
     append_field(r#","cursor":"#, cursor.as_ref().map(format_cursor), output);

@@ -12,9 +12,11 @@ use super::parse::{append, decode, format_tenant, parse_tenant, strip_byte_order
 use super::patch::PatchJson;
 use super::text::{TextJson, TextSchema};
 use super::value::limit_value_count;
-use super::vector::VectorJson;
+use super::vector::{VectorJson, VectorSchema};
 use crate::limits::{MAX_BULK_LINES, check_limit};
-use crate::{Change, DocumentKey, Error, ExpectedVersion, Operation, Result, TokenSet, WriteEffect, WriteResult};
+use crate::{
+    Change, DocumentKey, Error, ExpectedVersion, Operation, Result, TokenSet, VectorEncoding, WriteEffect, WriteResult,
+};
 
 /// The kind of a bulk line.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -51,7 +53,7 @@ pub struct BulkLineJson<'a> {
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<f32>>)]
+    #[schema(value_type = Option<VectorSchema>)]
     vector: Option<VectorJson<'a>>,
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -123,13 +125,18 @@ pub struct BulkResponseJson {
 
 /// Appends `operation` to the body of a bulk request.
 pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
+    encode_bulk_line_as(operation, VectorEncoding::Array, body);
+}
+
+/// Like [`encode_bulk_line`], with the vector in `encoding`.
+pub fn encode_bulk_line_as(operation: &Operation, encoding: VectorEncoding, body: &mut Vec<u8>) {
     let Operation { key, change, if_version } = operation;
     let op = Some(match change {
         _ if change.is_patch() => OperationKind::Patch,
         _ if change.is_delete() => OperationKind::Delete,
         _ => OperationKind::Put,
     });
-    let PatchJson { text, vector, metadata, append, add, remove, remove_vector } = PatchJson::new(change);
+    let PatchJson { text, vector, metadata, append, add, remove, remove_vector } = PatchJson::new(change, encoding);
     let (id, tenant) = (key.id.as_str().into(), format_tenant(&key.tenant));
     let (if_version, external_version) = (*if_version, change.get_external_version());
     let line = BulkLineJson {
@@ -217,7 +224,7 @@ pub fn split_bulk_response(outcomes: Vec<Result<WriteResult>>) -> JsonChunks {
     outcomes.iter().flatten().for_each(|result| newest_tokens.insert(result.token));
     let errors = outcomes.iter().any(Result::is_err);
     let tokens = newest_tokens.iter().map(|token| token.to_string()).collect();
-    let append_item = |outcome: Result<WriteResult>, output: &mut _| match outcome {
+    let append_item = |outcome: Result<WriteResult>, _, output: &mut _| match outcome {
         Ok(result) => append(&BulkItemJson::Committed(result.into()), output),
         Err(error) => append(&BulkItemJson::Failed(error.into()), output),
     };

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use raftsearch_context::{CollectionEntry, LocalReplica, MemberContext, PROPOSAL_TIMEOUT, create_document_probe};
 use raftsearch_metadata::{Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress};
 use raftsearch_model::{
-    ChangeQuery, CollectionId, DocumentChange, Error, ErrorCode, FeedPosition, FormatVersion, History, LogIndex,
-    ShardChanges, ShardId, get_epoch,
+    ChangeQuery, CollectionId, CollectionSettings, DocumentChange, Error, ErrorCode, FeedPosition, FormatVersion,
+    History, LogIndex, ShardChanges, ShardId, get_epoch,
 };
 use raftsearch_replica::Service;
 use raftsearch_runtime::{Instant, Pool};
@@ -66,6 +66,22 @@ enum PageOutcome {
 /// Returns the limit of each shard of the source, in documents per second.
 fn get_shard_rate(reindex: &Reindex) -> Option<f64> {
     reindex.max_documents_per_second.map(|rate| f64::from(rate) / reindex.shards.len() as f64)
+}
+
+/// Converts the vectors of `changes` to the type of `settings`. The error names the first document that does not fit.
+fn convert_vectors(changes: &mut [DocumentChange], settings: &CollectionSettings) -> Result<(), String> {
+    for change in changes {
+        if let DocumentChange::Written(document) = change
+            && let Some(vector) = &mut document.content.vector
+            && vector.as_slice().get_type() != settings.vector_type
+        {
+            let converted = settings.convert_vector(vector, settings.vector_type).map_err(|error| {
+                format!("in the document {:?} of tenant {:?}, {}", document.key.id, document.key.tenant, error.message)
+            })?;
+            *vector = converted.into_owned();
+        }
+    }
+    Ok(())
 }
 
 impl<'a> Copier<'a> {
@@ -219,11 +235,15 @@ impl<'a> Copier<'a> {
         let limit = shard_rate.map_or(page_size, |rate| page_size.min(rate.ceil() as usize));
         let mut permit = self.pages.acquire_permit().await;
         let start_time = runtime.now();
-        let ShardChanges { changes, next, is_complete } = match self.read_page(progress.cursor, limit).await {
+        let ShardChanges { mut changes, next, is_complete } = match self.read_page(progress.cursor, limit).await {
             Ok(page) => page,
             Err(outcome) => return outcome,
         };
         permit.set_byte_count(changes.iter().map(DocumentChange::estimate_byte_count).sum());
+        if let Err(cause) = convert_vectors(&mut changes, &target.routes.settings) {
+            self.fail_reindex(target, cause).await;
+            return PageOutcome::Failed;
+        }
         let is_initial = |change: &&DocumentChange| change.get_version() <= progress.start_index;
         let initial_count = changes.iter().filter(is_initial).count() as u64;
         let is_bulk = !is_complete || initial_count > 0;
@@ -262,17 +282,15 @@ impl<'a> Copier<'a> {
         let now = self.member.runtime.now();
         self.disk_full_start = (error.code == ErrorCode::DiskFull).then(|| self.disk_full_start.unwrap_or(now));
         if self.disk_full_start.is_some_and(|start| now - start >= DISK_FULL_TIMEOUT) {
-            tracing::error!(
-                "the reindex of collection \"{}\" is cancelled, because its copy has filled a disk",
-                target.routes.name
-            );
-            let command = raftsearch_metadata::Command::Reindex(ReindexCommand::Fail(
-                self.target,
-                "a disk has no space for the copy".into(),
-            ));
-            self.member.propose_command(command, now + PROPOSAL_TIMEOUT).await.ok();
+            self.fail_reindex(target, "a disk has no space for the copy".into()).await;
             self.disk_full_start = None;
         }
+    }
+
+    async fn fail_reindex(&self, target: &CollectionEntry, cause: String) {
+        tracing::error!("the reindex of collection \"{}\" is cancelled, because {cause}", target.routes.name);
+        let command = raftsearch_metadata::Command::Reindex(ReindexCommand::Fail(self.target, cause));
+        self.member.propose_command(command, self.member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
     }
 
     /// Commits `page` in batches that are short enough not to delay the searches and writes of the target's nodes.

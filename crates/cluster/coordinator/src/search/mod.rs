@@ -143,7 +143,7 @@ impl Coordinator {
         let request = &*remove_sort_tag(request);
         let vector = match &request.similar_to {
             Some(id) => Some(Box::pin(self.read_similar_vector(routes, request, id, deadline)).await?),
-            None => request.vector.clone(),
+            None => request.vector.as_ref().map(|vector| vector.to_f32().into_owned()),
         };
         let (analyzer, weights) = (select_analyzer(routes, request)?, routes.settings.field_weights.clone());
         let resources = SearchResources::new(self, routes, request, deadline);

@@ -28,6 +28,7 @@ impl Coordinator {
         document
             .content
             .vector
+            .map(|vector| vector.to_f32().into_owned())
             .ok_or_else(|| Error::invalid_request(format!("`similar_to` is \"{id}\", which has no vector")))
     }
 

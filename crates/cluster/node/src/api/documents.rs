@@ -159,6 +159,8 @@ impl Node {
         let mut permit = context.admit_request(collection, &request.tenant).await?;
         let request = &request;
         let search = |entry: Entry| async move {
+            let converted = entry.routes.settings.convert_search(request)?;
+            let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
             member.coordinator.search(&entry.routes, request, deadline).await
         };

@@ -35,15 +35,16 @@ impl Node {
         let plan = |state: &ClusterState, source: &Collection| {
             let settings =
                 resolve_reindex_settings(&source.settings, &request, Analyzer::select_version(state.version));
+            settings.check_vector_type(state.version)?;
             let running = state.reindexes.get(&source.name);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
                 // The cluster version, and with it the latest analyzer version, may have risen since the reindex began.
                 Some((_, expected))
                     if *expected != resolve_reindex_settings(&source.settings, &request, expected.analyzer_version) =>
                 {
-                    let CollectionSettings { shards, analyzer, .. } = expected;
+                    let CollectionSettings { shards, analyzer, vector_type, .. } = expected;
                     let message = format!(
-                        "collection \"{name}\" is being reindexed to `shards` {shards} and `analyzer` \"{analyzer}\"; \
+                        "collection \"{name}\" is being reindexed to `shards` {shards}, `vector_type` {vector_type} and `analyzer` \"{analyzer}\"; \
                          wait for the end or cancel that"
                     );
                     return Err(Error::new(ErrorCode::AlreadyExists, message));

@@ -66,7 +66,7 @@ fn a_reader_converges_to_the_documents_across_pages_merges_and_restarts() {
                 let change = match random.random_range(0..4) {
                     0 => Change::Delete,
                     1 => Change::Patch(content),
-                    _ => Change::Put(Content { vector: Some(vec![1.0, step as f32]), ..content }),
+                    _ => Change::Put(Content { vector: Some(vec![1.0, step as f32].into()), ..content }),
                 };
                 Operation { key: keys[random.random_range(0..keys.len())].clone(), change, if_version: None }
             });

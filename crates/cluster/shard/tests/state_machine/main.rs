@@ -45,6 +45,7 @@ fn open_machine(
 ) -> ShardStateMachine {
     let settings = CollectionSettings {
         dimensions: 2,
+        vector_type: Default::default(),
         metric: Metric::Dot,
         shards: 4,
         replicas: 3,
@@ -143,7 +144,7 @@ fn create_write(sequence: u64, floor: u64, key: Option<&str>, operations: Vec<Op
 fn create_content(text: Option<&str>, vector: Option<f32>, metadata: &str) -> Content {
     Content {
         text: text.map(|text| Text::Plain(text.into())),
-        vector: vector.map(|value| vec![value, 1.0]),
+        vector: vector.map(|value| vec![value, 1.0]).map(Into::into),
         metadata: Metadata::from_stored_json(metadata.into()),
     }
 }
@@ -379,7 +380,7 @@ fn malformed_writes_are_refused_and_unknown_formats_stop_the_replica() {
     let entry = create_write(0, 0, None, vec![create_put("1", "a")]).encode();
     let output = replica.apply_entry(&entry.slice(..entry.len() - 1));
     assert_eq!(decode_output(&output).unwrap_err().code, ErrorCode::InvalidRequest);
-    let content = Content { vector: Some(vec![1.0; 3]), ..Content::default() };
+    let content = Content { vector: Some(vec![1.0; 3].into()), ..Content::default() };
     assert_eq!(
         replica.write_one(None, create_operation("1", Change::Put(content), None)),
         Err(ErrorCode::InvalidRequest)

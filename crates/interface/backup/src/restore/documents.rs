@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use raftsearch_client::model::{Change, Document, Error, Operation, Token, WriteOptions, json};
+use raftsearch_client::model::{Change, Document, Error, Operation, Token, VectorEncoding, WriteOptions, json};
 use raftsearch_client::{Client, ClientError, Collection};
 
 use super::Restore;
@@ -87,8 +87,8 @@ async fn write_documents(
     progress: Progress<'_>,
 ) -> Result<Vec<String>> {
     let mut keys = Vec::from_iter(documents.iter().map(|document| document.key.clone())).into_iter();
-    let mut refusals = Vec::new();
-    for body in run_blocking(|| Ok(encode_bulk_bodies(documents))).await?.into_iter().map(Bytes::from) {
+    let (mut refusals, encoding) = (Vec::new(), session.get_vector_encoding());
+    for body in run_blocking(move || Ok(encode_bulk_bodies(documents, encoding))).await?.into_iter().map(Bytes::from) {
         let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: Some(rand::random::<u128>().to_string()) };
         let outcomes = require_final_outcomes(session.write_bulk_lines(body, &options).await?)?;
         progress(outcomes.len() as u64);
@@ -104,12 +104,16 @@ fn require_final_outcomes<T>(outcomes: Vec<Result<T, Error>>) -> Result<Vec<Resu
     errors.map(ClientError::Api).find(ClientError::is_transient).map_or(Ok(outcomes), Err)
 }
 
-fn encode_bulk_bodies(documents: Vec<Document>) -> Vec<Vec<u8>> {
+fn encode_bulk_bodies(documents: Vec<Document>, encoding: VectorEncoding) -> Vec<Vec<u8>> {
     let mut bodies: Vec<Vec<u8>> = Vec::new();
     let mut line = Vec::new();
     for Document { key, content, .. } in documents {
         line.clear();
-        json::encode_bulk_line(&Operation { key, change: Change::Put(content), if_version: None }, &mut line);
+        json::encode_bulk_line_as(
+            &Operation { key, change: Change::Put(content), if_version: None },
+            encoding,
+            &mut line,
+        );
         match bodies.last_mut().filter(|body| body.len() + line.len() <= BULK_BYTES) {
             Some(body) => body.extend_from_slice(&line),
             None => bodies.push(line.clone()),

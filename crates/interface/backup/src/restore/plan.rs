@@ -148,6 +148,12 @@ fn check_merge(existing: &CollectionSettings, stored: &CollectionSettings, optio
         "it exists with other `dimensions` or `multi_tenant` than the backup's {:?}",
         get_shape(stored),
     );
+    ensure!(
+        existing.vector_type.get_component_bytes() >= stored.vector_type.get_component_bytes(),
+        "its `vector_type` {} cannot hold the backup's {} values; restore under another name",
+        existing.vector_type,
+        stored.vector_type,
+    );
     for (option, requested, actual) in
         [("shards", options.shards, existing.shards), ("replicas", options.replicas, existing.replicas)]
     {
@@ -170,6 +176,7 @@ fn create_collection_request(
         backup.settings.clone();
     CollectionRequest {
         dimensions,
+        vector_type: backup.settings.vector_type,
         metric,
         shards: options.shards.or(Some(shards)),
         replicas: options.replicas.or(Some(replicas.min(node_count))),

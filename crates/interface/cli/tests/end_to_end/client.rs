@@ -17,7 +17,7 @@ async fn session_writes_reads_and_deletes_while_a_node_dies() {
 
     let session = client.open_collection("tickets").start_session();
     let content =
-        Content { text: Some(Text::Plain("ticket".into())), vector: Some(vec![0.1, 2.0]), ..Content::default() };
+        Content { text: Some(Text::Plain("ticket".into())), vector: Some(vec![0.1, 2.0].into()), ..Content::default() };
     let selection = SearchRequest { tenant: "a&b".into(), text: Some("ticket".into()), ..SearchRequest::default() };
     for (count, id) in (1..).zip(["...", "a/b", "c?d", "e f", "é"]) {
         if count == 3 {

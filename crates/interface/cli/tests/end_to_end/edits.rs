@@ -161,7 +161,7 @@ fn the_client_sends_edits_and_external_versions() {
         let collection = Client::new([cluster.get_url(1)]).unwrap().open_collection(resource.get_name());
         let (key, options) = (DocumentKey::new("", "1"), Default::default());
         let create_operation = |change| Operation { key: key.clone(), change, if_version: None };
-        let content = Content { vector: Some(vec![1.0, 0.0]), ..Content::default() };
+        let content = Content { vector: Some(vec![1.0, 0.0].into()), ..Content::default() };
         let put = create_operation(Change::Put(content).with_external_version(Some(u64::MAX)).unwrap());
         collection.write(&put, &options).await.unwrap();
         let edit = Edit {

@@ -38,7 +38,8 @@ pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body 
 
 async fn read_changes(state: &ServerState, caller: &Caller, collection: &str, request: ChangesRequest) -> ApiResult {
     let request = caller.restrict_changes(request, &state.node)?;
+    let encoding = request.vector_encoding;
     let page = state.node.read_changes(collection, request).await?;
     caller.confirm_key(state).await?;
-    Ok(json::split_changes_page(page).into())
+    Ok(json::split_changes_page(page).with_vector_encoding(encoding).into())
 }

@@ -78,12 +78,12 @@ impl DeletionQuery {
     params(CollectionPath), request_body = MultiGetRequestJson,
     responses((status = 200, description = "The documents.", body = MultiGetResponseJson)))]
 pub(super) async fn get_documents(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult {
-    let (keys, timeout) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
+    let (keys, timeout, encoding) = body.parse(&state.bodies, json::decode_multi_get_request).await?;
     keys.iter().try_for_each(|key| caller.authorize_read(&key.tenant))?;
     let restrict_document = caller.compile_read_restriction(&state.node)?;
     let documents = state.node.get_documents(&collection, keys, restrict_document, timeout).await?;
     caller.confirm_key(&state).await?;
-    Ok(json::split_multi_get_response(documents).into())
+    Ok(json::split_multi_get_response(documents).with_vector_encoding(encoding).into())
 }
 
 /// Counts the documents that match a text and a filter. It is linearizable by default.
@@ -101,15 +101,15 @@ pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
 /// Returns a page of documents in order of id. Each page is linearizable by default, and a cursor never expires.
 ///
 /// The body takes the fields of a count except `allow_partial`, and `limit` (by default 100), `search_after`,
-/// `include_vector` and `include_fields`.
+/// `include_vector`, `vector_encoding` and `include_fields`.
 #[utoipa::path(post, path = "/v1/collections/{collection}/scroll", tag = "search",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The page.", body = ScrollPageJson)))]
 pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult {
     let request = call.parse_search(json::decode_scroll_request).await?;
-    let limit = request.limit;
+    let (limit, encoding) = (request.limit, request.vector_encoding);
     let response = call.run_search(request).await?;
-    Ok(json::split_scroll_page(response, limit).into())
+    Ok(json::split_scroll_page(response, limit).with_vector_encoding(encoding).into())
 }
 
 /// Deletes the documents that match a text and a filter. It is not atomic; after an error, a retry continues it.

@@ -11,8 +11,8 @@ use raftsearch_model::json::{
     self, BulkLineJson, BulkResponseJson, ContentJson, DocumentJson, PatchJson, WriteResultJson,
 };
 use raftsearch_model::{
-    Action, Change, DocumentKey, Error, ErrorCode, ExpectedVersion, FeedCursor, Operation, Result, WriteOptions,
-    WriteResult,
+    Action, Change, DocumentKey, Error, ErrorCode, ExpectedVersion, FeedCursor, Operation, Result, VectorEncoding,
+    WriteOptions, WriteResult,
 };
 use raftsearch_node::Access;
 use serde::Deserialize;
@@ -48,6 +48,8 @@ pub(super) struct ReadQuery {
     timeout_ms: Option<u64>,
     /// Whether the document has a `token`; by default false.
     include_token: Option<bool>,
+    /// The form of the returned vectors; by default `array`.
+    vector_encoding: Option<VectorEncoding>,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -227,7 +229,9 @@ pub(super) async fn get_document(
         _ => state.node.get_document(&collection, key, timeout).await.map(|document| (document, None)),
     };
     match result.map(|(mut document, token)| restrict_document(&mut document).then_some((document, token))) {
-        Ok(Some((document, token))) => Ok(json::split_document(document, token).into()),
+        Ok(Some((document, token))) => Ok(json::split_document(document, token)
+            .with_vector_encoding(query.vector_encoding.unwrap_or_default())
+            .into()),
         Err(error) if error.code != ErrorCode::NotFound => Err(error.into()),
         _ => Err(not_found.into()),
     }

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use raftsearch_model::json::{self, ExportPageJson};
-use raftsearch_model::{Action, Error, SynonymPage};
+use raftsearch_model::{Action, Error, SynonymPage, VectorEncoding};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -31,6 +31,8 @@ pub(super) struct ExportQuery {
     since: Option<String>,
     /// The `next` of the previous page. It is valid for at most 2 minutes; after that the response is a 404.
     cursor: Option<String>,
+    /// The form of the returned vectors; by default `array`.
+    vector_encoding: Option<VectorEncoding>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -75,5 +77,5 @@ pub(super) async fn export_shard(
         shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
     let since = query.since.map(|token| token.parse()).transpose()?;
     let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
-    Ok(json::split_export_page(page).into())
+    Ok(json::split_export_page(page).with_vector_encoding(query.vector_encoding.unwrap_or_default()).into())
 }

@@ -70,11 +70,13 @@ async fn run_search(
     }
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?, &state.node)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
+    let encoding = request.vector_encoding;
     let result = state.node.search(collection, request).await;
     caller.confirm_key(state).await?;
     let elapsed = start.elapsed();
     let mut response = match result {
-        Ok(response) => JsonBody::from(json::split_search_response(response, elapsed)).into_response(),
+        Ok(response) => JsonBody::from(json::split_search_response(response, elapsed).with_vector_encoding(encoding))
+            .into_response(),
         Err(error) => ApiError::from(error).into_response(),
     };
     if elapsed >= state.config.slow_search_threshold {

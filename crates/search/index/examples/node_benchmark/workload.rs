@@ -67,7 +67,12 @@ impl Workload {
             version: raftsearch_model::FormatVersion::LATEST,
             tenant: request.tenant,
             keyword: (kind != SearchKind::Vector).then_some(KeywordQuery { terms, limit, statistics: None }),
-            vector: vector.map(|vector| VectorQuery { vector, limit, window: request.rank_window, exact: false }),
+            vector: vector.map(|vector| VectorQuery {
+                vector: vector.to_f32().into(),
+                limit,
+                window: request.rank_window,
+                exact: false,
+            }),
             filter: request.filter,
         }
     }

@@ -162,7 +162,7 @@ impl Memtable {
         let byte_count = key.tenant.name.len()
             + key.id.len()
             + text.len()
-            + content.vector.as_deref().map_or(0, size_of_val)
+            + content.vector.as_ref().map_or(0, |vector| vector.as_bytes().len())
             + content.metadata.as_json().len();
         self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
         buffers.keys.clear();
@@ -171,7 +171,7 @@ impl Memtable {
             self.postings.prefetch_head(posting_key);
             buffers.keys.push(posting_key);
         });
-        let row = self.vectors.push_row(content.vector.as_deref());
+        let row = self.vectors.push_row(content.vector.as_ref().map(|vector| vector.as_slice()));
         let parsed = ParsedRow::new(&content.metadata);
         let row_bytes = size_of::<MemtableRow>() * 3 / 2
             + key.id.len()

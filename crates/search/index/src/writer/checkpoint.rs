@@ -259,7 +259,7 @@ impl State {
                 let table_rows = if is_small { table_rows } else { capacity };
                 let mut snapshot = Snapshot::from_memtable(Memtable::new(capacity, table_rows, self.builder.space));
                 for Document { key, version, content } in documents {
-                    check_content(&content, self.builder.space.get_dimensions()).map_err(create_error)?;
+                    check_content(&content, &self.builder.space).map_err(create_error)?;
                     snapshot.insert_row((&key).into(), content, version, self.builder.analyzer, &mut self.buffers);
                 }
                 snapshot

@@ -79,7 +79,7 @@ impl Index {
             format_version: options.initial_version,
             analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
-            space: VectorSpace::new(dimensions, settings.metric),
+            space: VectorSpace::new(dimensions, settings.metric).with_vector_type(settings.vector_type),
             directory: Directory::open(runtime, options.block_cache.clone(), directory)?,
             combined_shard_count: None,
             is_only_replica: settings.replicas == 1,
@@ -162,7 +162,7 @@ impl Index {
     /// Creates or replaces the document with `key`. Returns whether a document was replaced.
     pub fn put(&mut self, key: &DocumentKey, content: Content, version: LogIndex) -> Result<bool> {
         let mut state = self.lock_intact_state()?;
-        check_content(&content, state.builder.space.get_dimensions())?;
+        check_content(&content, &state.builder.space)?;
         state.record_key(key, false);
         state.put(key.into(), content, version)
     }
@@ -345,12 +345,22 @@ impl Drop for Index {
     }
 }
 
-fn check_content(content: &Content, dimensions: usize) -> Result<()> {
+fn check_content(content: &Content, space: &VectorSpace) -> Result<()> {
     let text_bytes = count_text_bytes(content.text.as_ref());
     if text_bytes > MAX_TEXT_BYTES {
         return Err(IndexError::InvalidArgument(format!("`text` has {text_bytes} bytes, more than {MAX_TEXT_BYTES}")));
     }
-    content.vector.as_ref().map_or(Ok(()), |vector| check_vector(vector, dimensions))
+    match content.vector.as_ref().map(|vector| vector.as_slice()) {
+        Some(vector) if !space.has_shape_of(vector) || !vector.is_finite() => {
+            Err(IndexError::InvalidArgument(format!(
+                "`vector` has {} components of {}, but needs {} finite ones of the collection's type",
+                vector.get_dimensions(),
+                vector.get_type(),
+                space.get_dimensions()
+            )))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Fails unless `vector` has `dimensions` finite components.

@@ -55,7 +55,7 @@ impl Generator {
         };
         Content {
             text,
-            vector: self.random.random_bool(0.9).then(|| self.draw_vector()),
+            vector: self.random.random_bool(0.9).then(|| self.draw_vector()).map(Into::into),
             metadata: self.draw_metadata(),
         }
     }

@@ -53,8 +53,8 @@ fn invalid_arguments_are_refused_and_change_nothing() {
     subject.put_text("1", "text".into());
     let key = DocumentKey::new(TENANTS[0], "1");
     for content in [
-        Content { vector: Some(vec![1.0]), ..Content::default() },
-        Content { vector: Some(vec![1.0, 1.0, 1.0, f32::NAN]), ..Content::default() },
+        Content { vector: Some(vec![1.0].into()), ..Content::default() },
+        Content { vector: Some(vec![1.0, 1.0, 1.0, f32::NAN].into()), ..Content::default() },
         Content { text: Some(Text::Plain(" ".repeat(MAX_TEXT_BYTES + 1))), ..Content::default() },
     ] {
         assert!(matches!(subject.replica.index.put(&key, content, 2), Err(IndexError::InvalidArgument(_))));

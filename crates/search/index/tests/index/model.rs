@@ -119,7 +119,7 @@ impl Model {
         if let Some(vector) = &query.vector {
             let space = VectorSpace::new(DIMENSIONS, Metric::Dot);
             let expected = (documents.iter()).filter_map(|&document| {
-                Some((space.compute_score(&vector.vector, document.content.vector.as_ref()?), document))
+                Some((space.compute_score(&vector.vector, &document.content.vector.as_ref()?.to_f32()), document))
             });
             vector_ranking = expected.collect();
         }

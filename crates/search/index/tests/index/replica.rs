@@ -18,6 +18,7 @@ pub const DIMENSIONS: usize = 4;
 pub fn create_settings() -> CollectionSettings {
     CollectionSettings {
         dimensions: DIMENSIONS as u32,
+        vector_type: Default::default(),
         metric: Metric::Dot,
         shards: 4,
         replicas: 3,

@@ -74,7 +74,7 @@ impl Node {
 
     fn apply_operation(&mut self, key: DocumentKey, mut change: Change) {
         if let Change::Put(content) = &mut change {
-            (content.text, content.vector) = (None, content.vector.take().map(|_| self.draw_vector()));
+            (content.text, content.vector) = (None, content.vector.take().map(|_| self.draw_vector().into()));
         }
         self.apply_entry(key.compute_shard(SHARD_COUNT), Entry::Write(vec![(key, change)]));
         if self.log_index.is_multiple_of(500) {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader};
-use raftsearch_model::{FormatVersion, Metric};
+use raftsearch_model::{FormatVersion, Metric, VectorSlice};
 use raftsearch_runtime::Disk;
 use raftsearch_runtime::system::create_runtime;
 use raftsearch_vector::{
@@ -183,7 +183,7 @@ impl Node {
         let (memtable, index, start_time) =
             (MemtableVectors::new(self.space), self.memtables.len() as u32, Instant::now());
         for (_, vector) in rows {
-            memtable.push_row(Some(vector));
+            memtable.push_row(Some(VectorSlice::F32(vector)));
         }
         let elapsed = start_time.elapsed();
         for (row, &(tenant, _)) in rows.iter().enumerate() {
@@ -205,7 +205,9 @@ impl Node {
                 let mut mask = vec![0; rows.len().div_ceil(64)];
                 for (bit, row) in rows.clone().enumerate() {
                     let vector = self.segments[*index as usize].get_vector(row).expect("a valid segment");
-                    mask[bit / 64] |= u64::from(vector.is_some_and(&mut is_matching)) << (bit % 64);
+                    mask[bit / 64] |= u64::from(
+                        vector.is_some_and(|it| matches!(it, VectorSlice::F32(vector) if is_matching(vector))),
+                    ) << (bit % 64);
                 }
                 mask
             };
@@ -214,7 +216,9 @@ impl Node {
         for (index, mask) in filter.memtable_masks.iter_mut().flatten() {
             for row in 0..mask.len() * 64 {
                 let get_vector = || self.memtables[*index as usize].get_vector(row as u32);
-                if mask[row / 64] >> (row % 64) & 1 == 1 && !get_vector().is_some_and(&mut is_matching) {
+                if mask[row / 64] >> (row % 64) & 1 == 1
+                    && !get_vector().is_some_and(|it| matches!(it, VectorSlice::F32(vector) if is_matching(vector)))
+                {
                     mask[row / 64] ^= 1 << (row % 64);
                 }
             }
@@ -265,8 +269,13 @@ fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<d
     let corpus = &Corpus::new(spec);
     let indexes: Vec<u64> = (0..arguments.documents).collect();
     let vectors: Vec<Vectors> = std::thread::scope(|scope| {
-        let generate_vectors =
-            |indexes: &[u64]| indexes.iter().flat_map(|&index| corpus.generate_content(index).vector).collect();
+        let generate_vectors = |indexes: &[u64]| {
+            indexes
+                .iter()
+                .flat_map(|&index| corpus.generate_content(index).vector)
+                .map(|vector| vector.to_f32().into_owned())
+                .collect()
+        };
         let threads: Vec<_> =
             indexes.chunks(indexes.len().div_ceil(8)).map(|part| scope.spawn(move || generate_vectors(part))).collect();
         threads.into_iter().map(|thread| thread.join().expect("the generator does not panic")).collect()
@@ -277,7 +286,9 @@ fn load_input(arguments: &Arguments) -> Result<(Vec<Vectors>, Vec<Query>), Box<d
     let searches = (0..arguments.queries as u64).map(|index| corpus.generate_search(index));
     Ok((
         tenants.collect(),
-        searches.flat_map(|search| Some(create_query(search.tenant as usize, search.request.vector?))).collect(),
+        searches
+            .flat_map(|search| Some(create_query(search.tenant as usize, search.request.vector?.to_f32().into())))
+            .collect(),
     ))
 }
 

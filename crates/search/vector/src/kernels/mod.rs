@@ -20,6 +20,7 @@ mod signs;
 mod simd;
 #[cfg(test)]
 mod tests;
+mod widening;
 
 use std::fmt;
 

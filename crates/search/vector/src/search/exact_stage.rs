@@ -5,7 +5,7 @@ use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, RowFilter, VectorHit, VectorReader, prefetch_slice};
-use crate::space::{VectorSpace, compute_score, compute_squared_norm, filter_present};
+use crate::space::{VectorSpace, compute_score, compute_squared_norm};
 
 const MAX_BATCH_LENGTH: usize = 64;
 
@@ -18,6 +18,8 @@ pub(super) struct ExactStage<'a> {
     batch_length: usize,
     /// The rows that await their score.
     batch: Vec<(Source<'a>, u32)>,
+    /// Scratch space for one vector as `f32`.
+    widened: Vec<f32>,
     hits: Vec<VectorHit>,
     /// At least `limit` hits reach this score, unless it is negative infinity.
     threshold: f64,
@@ -33,7 +35,7 @@ impl<'a> ExactStage<'a> {
     /// `limit` is positive.
     #[inline(always)]
     pub fn new(space: VectorSpace, query: &'a [f32], limit: usize) -> Self {
-        let batch_length = (BATCH_BYTES / size_of_val(query)).clamp(1, MAX_BATCH_LENGTH);
+        let batch_length = (BATCH_BYTES / space.get_stored_bytes()).clamp(1, MAX_BATCH_LENGTH);
         Self {
             space,
             query,
@@ -41,6 +43,7 @@ impl<'a> ExactStage<'a> {
             limit,
             batch_length,
             batch: Vec::with_capacity(batch_length),
+            widened: Vec::new(),
             hits: Vec::new(),
             threshold: f64::NEG_INFINITY,
             prune_length: 2 * limit + 64,
@@ -83,7 +86,7 @@ impl<'a> ExactStage<'a> {
     }
 
     fn read_and_score_batch(&mut self) -> Result<(), SourceCorruption> {
-        let mut stored_vectors: [&[f32]; MAX_BATCH_LENGTH] = [&[]; _];
+        let mut stored_vectors: [&[u8]; MAX_BATCH_LENGTH] = [&[]; _];
         for ((source, row), stored_vector) in self.batch.iter().zip(&mut stored_vectors) {
             *stored_vector = match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
                 Some((_, read_vector)) => source.tag_error(read_vector(*row))?,
@@ -97,7 +100,8 @@ impl<'a> ExactStage<'a> {
             #[inline(always)]
             || {
                 for (&(Source { tag: source, .. }, row), stored_vector) in self.batch.iter().zip(stored_vectors) {
-                    let Some(vector) = filter_present(stored_vector) else { continue };
+                    let Some(vector) = self.space.decode_stored_vector(stored_vector) else { continue };
+                    let vector = self.space.widen_vector(vector, &mut self.widened);
                     let score = compute_score(self.space.metric, self.query, self.query_squared_norm, vector);
                     if score >= self.threshold && self.row_filter.is_none_or(|filter| filter(source, row)) {
                         self.hits.push(VectorHit { source, row, score });

@@ -53,7 +53,7 @@ const MIN_SCANNED_ROWS_PER_WORD: usize = 12;
 pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
 
 /// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of a [`QuantizedCopy`] was built from.
-pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<&'a [f32], Corruption>;
+pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<&'a [u8], Corruption>;
 
 /// A row and its exact score.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -44,7 +44,7 @@ pub(super) struct Source<'a> {
 
 impl<'a> Source<'a> {
     #[inline(always)]
-    pub fn read_stored_vector(&self, row: u32) -> Result<&'a [f32], SourceCorruption> {
+    pub fn read_stored_vector(&self, row: u32) -> Result<&'a [u8], SourceCorruption> {
         self.tag_error(match self.storage {
             Storage::Segment(segment) => segment.read_stored_vector(row),
             Storage::Memtable(memtable) => memtable.read_stored_vector(row),

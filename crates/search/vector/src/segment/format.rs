@@ -100,18 +100,20 @@ pub(super) struct Footer {
     pub version: u32,
 }
 
-pub(super) fn encode_metric(metric: Metric) -> u32 {
-    match metric {
+/// Returns [`Footer::metric_tag`], whose second byte is the type of the vectors.
+pub(super) fn encode_metric(space: &VectorSpace) -> u32 {
+    let metric_tag = match space.metric {
         Metric::Cosine => 0,
         Metric::Dot => 1,
         Metric::L2 => 2,
-    }
+    };
+    metric_tag | (space.vector_type as u32) << 8
 }
 
 /// Returns the size of the byte row and vector of one row.
 #[inline(always)]
 pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
-    space.padded_dimensions + space.stored_dimensions * size_of::<f32>()
+    space.padded_dimensions + if space.stores_vectors { space.get_stored_bytes() } else { 0 }
 }
 
 /// Returns the blocks that lie completely within `rows`. If lists replace their codes, these blocks are omitted.

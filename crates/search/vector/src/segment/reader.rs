@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, Priority, Section, prefetch, prefetch_lines};
-use raftsearch_model::FormatVersion;
+use raftsearch_model::{FormatVersion, VectorSlice};
 
 use super::format::{Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
 use crate::lists::Lists;
-use crate::space::{VectorSpace, filter_present};
+use crate::space::VectorSpace;
 
 /// The vectors of a segment, read from its section on demand.
 // The fields that every search reads come first, to share two cache lines.
@@ -39,7 +39,7 @@ impl SegmentVectors {
             return Err(section.create_error(format_args!("vector format version is {actual}, expected 1 to {latest}")));
         };
         check_field("dimensions", footer.dimensions as usize, space.dimensions)?;
-        check_field("metric tag", footer.metric_tag as usize, encode_metric(space.metric) as usize)?;
+        check_field("metric tag", footer.metric_tag as usize, encode_metric(&space) as usize)?;
 
         let partition_count = footer.partition_count as usize;
         let partitions_offset = footer_offset.saturating_sub(partition_count * size_of::<Partition>());
@@ -101,16 +101,16 @@ impl SegmentVectors {
     }
 
     /// Returns the vector of `row` as it was written, or `None` if the row has none.
-    pub fn get_vector(&self, row: u32) -> Result<Option<&[f32]>, Corruption> {
+    pub fn get_vector(&self, row: u32) -> Result<Option<VectorSlice<'_>>, Corruption> {
         self.check_rows(&(row..row.saturating_add(1)))?;
-        self.read_stored_vector(row).map(filter_present)
+        self.read_stored_vector(row).map(|stored| self.space.decode_stored_vector(stored))
     }
 
     /// Returns a hash of `seed` and the vectors as they were written, without their codes and lists. See
     /// [`Section::compute_hash`].
     pub fn hash_vectors(&self, seed: u64) -> Result<u64, Corruption> {
         (0..self.row_count).step_by(GROUP_ROWS).try_fold(seed, |hash, row| {
-            let length = GROUP_ROWS.min((self.row_count - row) as usize) * self.space.dimensions * size_of::<f32>();
+            let length = GROUP_ROWS.min((self.row_count - row) as usize) * self.space.get_stored_bytes();
             self.section.slice(self.get_vector_offset(row), length)?.compute_hash(hash)
         })
     }
@@ -133,11 +133,11 @@ impl SegmentVectors {
         (PartitionKind::decode(partition.kind_tag), partition.end_row)
     }
 
-    /// Returns the vector of the existing `row`, or the marker of its absence. It reads no component, so the caller can
+    /// Returns the input of [`VectorSpace::decode_stored_vector`] for the existing `row`. It reads no component, so the caller can
     /// prefetch many vectors at once.
     #[inline(always)]
-    pub fn read_stored_vector(&self, row: u32) -> Result<&[f32], Corruption> {
-        self.section.read_slice(self.get_vector_offset(row), self.space.dimensions)
+    pub fn read_stored_vector(&self, row: u32) -> Result<&[u8], Corruption> {
+        self.section.read(self.get_vector_offset(row), self.space.get_stored_bytes())
     }
 
     #[inline(always)]
@@ -147,7 +147,7 @@ impl SegmentVectors {
         let group_row_count = GROUP_ROWS.min(self.row_count as usize - group_start);
         group_start * get_row_bytes(&self.space)
             + group_row_count * self.space.padded_dimensions
-            + row_in_group * self.space.dimensions * size_of::<f32>()
+            + row_in_group * self.space.get_stored_bytes()
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use bytemuck::{bytes_of, cast_slice};
 use raftsearch_blockfile::ReadScope;
-use raftsearch_model::{FormatVersion, Metric};
+use raftsearch_model::{FormatVersion, Metric, VectorSlice};
 
 use super::format::{
     Footer, GROUP_ROWS, ListRecord, Partition, PartitionKind, encode_metric, get_inner_blocks, get_row_bytes,
@@ -31,19 +31,20 @@ struct Moments {
 }
 
 /// Calls `visit` with each group's share of the `row_count` rows that start at `first_row` of the section.
-fn visit_groups<'a, E: From<io::Error> + 'static>(
+fn visit_groups<'a, V: Into<VectorSlice<'a>>, E: From<io::Error> + 'static>(
     space: VectorSpace,
     first_row: usize,
     row_count: usize,
-    read_vector: &impl Fn(usize) -> Result<Option<&'a [f32]>, E>,
-    mut visit: impl FnMut(&[Option<&[f32]>]) -> io::Result<()>,
+    read_vector: &impl Fn(usize) -> Result<Option<V>, E>,
+    mut visit: impl FnMut(&[Option<VectorSlice<'_>>]) -> io::Result<()>,
 ) -> Result<(), E> {
     let mut start = 0;
     while start < row_count {
         let end = row_count.min(start + GROUP_ROWS - (first_row + start) % GROUP_ROWS);
         ReadScope::run_step(|| {
-            let vectors = (start..end).map(read_vector).collect::<Result<Vec<_>, E>>()?;
-            vectors.iter().flatten().for_each(|vector| space.check_length(vector));
+            let vectors =
+                (start..end).map(|index| Ok(read_vector(index)?.map(V::into))).collect::<Result<Vec<_>, E>>()?;
+            vectors.iter().flatten().for_each(|&vector| space.check_shape(vector));
             Ok::<_, E>(visit(&vectors)?)
         })?;
         start = end;
@@ -58,9 +59,10 @@ pub struct SegmentVectorsWriter {
     version: FormatVersion,
     row_count: usize,
     /// The vectors and byte rows of the current group.
-    vectors: Vec<f32>,
+    vectors: Vec<u8>,
     byte_rows: Vec<u8>,
-    /// Scratch space: one padded vector, and the mean of the rows that are being encoded.
+    /// Scratch space: one vector as `f32`, one padded vector, and the mean of the rows that are being encoded.
+    widened: Vec<f32>,
     residual: Vec<f32>,
     center: Vec<f64>,
     /// The codes of each width, in the order of the section.
@@ -85,6 +87,7 @@ impl SegmentVectorsWriter {
             row_count: 0,
             vectors: Vec::new(),
             byte_rows: Vec::new(),
+            widened: Vec::new(),
             residual: vec![0.0; space.padded_dimensions],
             center: vec![0.0; space.padded_dimensions],
             codes: [(CodeWidth::TwoBits, Vec::new()), (CodeWidth::OneBit, Vec::new())],
@@ -103,17 +106,17 @@ impl SegmentVectorsWriter {
     /// finite.
     ///
     /// # Panics
-    /// If the length of a vector differs from the space's dimensions.
+    /// If the type or length of a vector differs from the space's.
     pub fn push_tenant(&mut self, vectors: &[Option<&[f32]>], output: &mut impl Write) -> io::Result<()> {
         self.push_tenant_with(vectors.len(), |index| Ok(vectors[index]), output)
     }
 
     /// Like [`Self::push_tenant`], for the `row_count` rows that `read_vector` returns by index. It pins the vectors of
     /// only one group at a time, so the tenant may be larger than the memory.
-    pub fn push_tenant_with<'a, E: From<io::Error> + 'static>(
+    pub fn push_tenant_with<'a, V: Into<VectorSlice<'a>>, E: From<io::Error> + 'static>(
         &mut self,
         row_count: usize,
-        read_vector: impl Fn(usize) -> Result<Option<&'a [f32]>, E>,
+        read_vector: impl Fn(usize) -> Result<Option<V>, E>,
         output: &mut impl Write,
     ) -> Result<(), E> {
         let (space, first_row) = (self.space, self.row_count);
@@ -167,7 +170,7 @@ impl SegmentVectorsWriter {
         }
         let footer = Footer {
             dimensions: self.space.dimensions as u32,
-            metric_tag: encode_metric(self.space.metric),
+            metric_tag: encode_metric(&self.space),
             row_count: self.row_count as u32,
             norm_block_count: (self.norms.len() / BLOCK_ROWS) as u32,
             center_count: self.center_count,
@@ -187,7 +190,7 @@ impl SegmentVectorsWriter {
 
     fn write_group(&mut self, output: &mut impl Write) -> io::Result<()> {
         output.write_all(&self.byte_rows)?;
-        output.write_all(cast_slice(&self.vectors))?;
+        output.write_all(&self.vectors)?;
         self.byte_rows.clear();
         self.vectors.clear();
         Ok(())
@@ -224,7 +227,7 @@ impl SegmentVectorsWriter {
     #[inline(always)]
     fn encode_rows(
         &mut self,
-        vectors: &[Option<&[f32]>],
+        vectors: &[Option<VectorSlice<'_>>],
         kind: PartitionKind,
         has_codes: bool,
         mut listed_rows: Option<(&mut ByteRows, usize)>,
@@ -237,16 +240,12 @@ impl SegmentVectorsWriter {
         self.norms.resize(self.row_count.next_multiple_of(BLOCK_ROWS), ABSENT_COMPONENT);
         self.byte_rows.resize(self.byte_rows.len() + vectors.len() * length, ABSENT_BYTE);
         for (row, vector) in (first_row..).zip(vectors) {
-            let Some(vector) = vector else {
-                self.vectors.resize(self.vectors.len() + space.stored_dimensions, ABSENT_COMPONENT);
-                continue;
-            };
-            self.vectors.extend_from_slice(&vector[..space.stored_dimensions]);
-            if kind == PartitionKind::Exact {
-                continue;
+            if space.stores_vectors {
+                space.append_stored_vector(*vector, &mut self.vectors);
             }
+            let Some(vector) = vector.filter(|_| kind != PartitionKind::Exact) else { continue };
             self.residual[space.dimensions..].fill(0.0);
-            prepare_vector(space.metric, vector, &mut self.residual);
+            prepare_vector(space.metric, space.widen_vector(vector, &mut self.widened), &mut self.residual);
             if let PartitionKind::Centered(_) = kind {
                 self.residual.iter_mut().zip(&self.center).for_each(|(component, &mean)| *component -= mean as f32);
             }
@@ -271,7 +270,7 @@ impl SegmentVectorsWriter {
         Moments { row_count: 0, vector_count: 0, squared_norm_sum: 0.0, is_bounded: self.space.is_quantized() }
     }
 
-    fn add_moments(&mut self, moments: &mut Moments, vectors: &[Option<&[f32]>]) {
+    fn add_moments(&mut self, moments: &mut Moments, vectors: &[Option<VectorSlice<'_>>]) {
         let VectorSpace { dimensions, metric, instruction_set, .. } = self.space;
         if !moments.is_bounded {
             return;
@@ -282,7 +281,8 @@ impl SegmentVectorsWriter {
             #[inline(always)]
             || {
                 for vector in vectors.iter().flatten() {
-                    moments.is_bounded &= prepare_vector(metric, vector, prepared);
+                    moments.is_bounded &=
+                        prepare_vector(metric, self.space.widen_vector(*vector, &mut self.widened), prepared);
                     moments.vector_count += 1;
                     moments.squared_norm_sum +=
                         if metric == Metric::Cosine { 1.0 } else { compute_squared_norm(prepared) };

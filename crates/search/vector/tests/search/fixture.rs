@@ -58,7 +58,7 @@ impl Fixture {
         let section = Section::from_bytes(write_section(space, segment_rows, tenant_size));
         let memtable = MemtableVectors::new(space);
         for (index, row) in memtable_rows.iter().enumerate() {
-            assert_eq!(memtable.push_row(row.as_deref()) as usize, index);
+            assert_eq!(memtable.push_row(row.as_deref().map(Into::into)) as usize, index);
         }
         Self { space, segment: SegmentVectors::open(space, section).unwrap(), memtable, rows, prefers_lists: true }
     }

@@ -81,7 +81,7 @@ fn read_section(space: VectorSpace, bytes: &[u8]) -> Result<(), Corruption> {
     let segment = SegmentVectors::open(space, Section::from_bytes(bytes))?;
     let row_count = segment.get_row_count();
     for row in 0..row_count {
-        assert!(segment.get_vector(row)?.is_none_or(|vector| vector.len() == space.get_dimensions()));
+        assert!(segment.get_vector(row)?.is_none_or(|vector| vector.get_dimensions() == space.get_dimensions()));
     }
     let query = vec![0.5; space.get_dimensions()];
     for exact in [false, true] {

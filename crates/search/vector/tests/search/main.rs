@@ -7,3 +7,4 @@ mod lists;
 mod recall;
 mod results;
 mod sparse;
+mod types;

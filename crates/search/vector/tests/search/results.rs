@@ -104,7 +104,7 @@ proptest! {
                 None => fixture.segment.get_vector(index).unwrap(),
                 Some(row) => fixture.memtable.get_vector(row),
             };
-            prop_assert_eq!(actual, expected.as_deref());
+            prop_assert_eq!(actual, expected.as_deref().map(Into::into));
         }
 
         let expected = fixture.compute_expected_hits(&request);

@@ -13,7 +13,9 @@ fn rows_without_a_vector_take_no_space_and_hide_no_other_row() {
         // A vector for each row would take 31 MiB.
         assert!(fixture.memtable.get_heap_size() < 2 << 20);
         assert!(
-            (0..).zip(&fixture.rows[6000..]).all(|(row, vector)| fixture.memtable.get_vector(row) == vector.as_deref())
+            (0..)
+                .zip(&fixture.rows[6000..])
+                .all(|(row, vector)| fixture.memtable.get_vector(row) == vector.as_deref().map(Into::into))
         );
         let request = Request { query: &create_vector(7), limit: 10, rows: 6000..8000, is_matching: &[true; 8000] };
         assert_eq!(fixture.run_search(&request, false).0, fixture.compute_expected_hits(&request));

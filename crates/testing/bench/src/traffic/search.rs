@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hyper::Method;
-use raftsearch_model::SearchRequest;
 use raftsearch_model::json::encode_search_request;
+use raftsearch_model::{SearchRequest, VectorEncoding};
 use raftsearch_workload::{Search, Write};
 
 use super::response::Response;
@@ -26,9 +26,16 @@ impl Driver {
         search: &SearchRequest,
         avoided: Option<&Arc<Endpoint>>,
     ) -> Result<Bytes, Failure> {
+        // A query is `f32` in a collection of any type, so its base64 has a prefix.
+        let body = match self.options.corpus.vector_encoding {
+            VectorEncoding::Array => encode_search_request(search),
+            _ => {
+                encode_search_request(&SearchRequest { vector_encoding: VectorEncoding::TypedBase64, ..search.clone() })
+            }
+        };
         let request = Request {
             sender,
-            body: encode_search_request(search).into(),
+            body: body.into(),
             ..Request::new(Method::POST, format!("{}/search", self.collection_path), search.timeout + RESPONSE_SLACK)
         };
         self.endpoints.send_with_failover(&request, avoided).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hyper::Method;
-use raftsearch_model::json::{decode_write_result, encode_content};
+use raftsearch_model::json::{decode_write_result, encode_change_as};
 use raftsearch_model::{Change, ErrorCode};
 use raftsearch_workload::{Write, WriteKind};
 
@@ -87,10 +87,12 @@ impl Driver {
     }
 
     fn create_write_request(&self, write: &Write) -> Request {
-        let (method, body) = match self.corpus.generate_operation(write).change {
-            Change::Put(content) => (Method::PUT, encode_content(&content)),
-            Change::Delete => (Method::DELETE, Vec::new()),
-            patch => (Method::PATCH, raftsearch_model::json::encode_change(&patch)),
+        let change = self.corpus.generate_operation(write).change;
+        let body = encode_change_as(&change, self.options.corpus.vector_encoding);
+        let method = match change {
+            Change::Put(_) => Method::PUT,
+            Change::Delete => Method::DELETE,
+            _ => Method::PATCH,
         };
         Request {
             sender: Sender::Agent,

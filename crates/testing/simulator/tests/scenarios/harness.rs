@@ -74,7 +74,7 @@ pub fn create_key(id: usize) -> DocumentKey {
 pub fn create_put(id: usize, status: &str) -> Operation {
     let content = Content {
         text: Some(Text::Plain(format!("ticket {status}"))),
-        vector: Some(vec![1.0, if status == "open" { 1.0 } else { -1.0 }]),
+        vector: Some(vec![1.0, if status == "open" { 1.0 } else { -1.0 }].into()),
         metadata: Metadata::from_object(json!({"status": status}).as_object().unwrap()),
     };
     Operation { key: create_key(id), change: Change::Put(content), if_version: None }

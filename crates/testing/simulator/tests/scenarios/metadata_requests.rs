@@ -53,7 +53,12 @@ impl Setting {
                 node.update_settings("main", update).await.map(drop)
             }
             (Self::Reindex, true) => {
-                let request = ReindexRequest { shards: Some(2), analyzer: None, max_documents_per_second: Some(1) };
+                let request = ReindexRequest {
+                    shards: Some(2),
+                    analyzer: None,
+                    vector_type: None,
+                    max_documents_per_second: Some(1),
+                };
                 node.begin_reindex("main", request).await.map(drop)
             }
             (Self::Reindex, false) => node.cancel_reindex("main").await,
@@ -190,7 +195,8 @@ fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() 
         };
         call_node(harness, async |node| node.set_alias("alias", "main").await).await.unwrap();
         let first_result = call_node(harness, write_ticket).await.unwrap();
-        let request = ReindexRequest { shards: Some(3), analyzer: None, max_documents_per_second: None };
+        let request =
+            ReindexRequest { shards: Some(3), analyzer: None, vector_type: None, max_documents_per_second: None };
         harness.finish_reindex(&request, TIMEOUT).await.unwrap();
         let move_alias = async |node: Node| {
             node.create_collection(

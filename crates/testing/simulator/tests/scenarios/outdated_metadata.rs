@@ -37,7 +37,7 @@ fn isolated_node_refuses_nothing_by_the_settings_of_a_dropped_collection() {
         drop_other_collection(&first).await;
         create_other_collection(&first, 2).await;
         let send_requests = async |node: Node| {
-            let search = SearchRequest { vector: Some(vec![1.0, 0.0]), ..SearchRequest::default() };
+            let search = SearchRequest { vector: Some(vec![1.0, 0.0].into()), ..SearchRequest::default() };
             let errors = [
                 node.write("other", create_put(0, "open"), Default::default()).await.err(),
                 node.write_bulk("other", vec![create_put(0, "open"), create_delete(1)], Default::default()).await.err(),
@@ -181,8 +181,12 @@ fn repeated_creation_succeeds_during_switches() {
         harness.cluster.simulation.get_network().set_link_conditions(&first.host, &second.host, link);
         let reindex = async |node: Node| {
             for shard_count in 1..6 {
-                let request =
-                    ReindexRequest { shards: Some(shard_count), analyzer: None, max_documents_per_second: None };
+                let request = ReindexRequest {
+                    shards: Some(shard_count),
+                    analyzer: None,
+                    vector_type: None,
+                    max_documents_per_second: None,
+                };
                 node.begin_reindex("other", request).await.unwrap();
                 while node.get_collection("other").await.unwrap().reindex.is_some() {
                     node.get_runtime().sleep(Duration::from_millis(10)).await;

@@ -15,7 +15,7 @@ async fn find_hits_on_every_replica(harness: &Harness<'_>, token: Token) -> Vec<
     harness.sleep_millis(200).await;
     let request = SearchRequest {
         text: Some("ticket closed".into()),
-        vector: Some(vec![1.0, 0.0]),
+        vector: Some(vec![1.0, 0.0].into()),
         tokens: vec![token],
         ..create_search(Consistency::Local)
     };
@@ -68,7 +68,7 @@ fn hybrid_pages_continue_past_the_rank_window_after_a_node_is_killed() {
                 .await;
             let first_request = SearchRequest {
                 text: Some("ticket closed".into()),
-                vector: Some(vec![1.0, 0.0]),
+                vector: Some(vec![1.0, 0.0].into()),
                 limit: 6,
                 rank_window: 8,
                 ..create_search(Consistency::Linearizable)
@@ -100,7 +100,7 @@ fn a_later_hybrid_page_reuses_the_grouping_of_another_node_and_outlives_it() {
         harness.commit(&leader, (0..40).map(|id| create_put(id, "open"))).await;
         let create_page = |text: &str, offset| SearchRequest {
             text: Some(text.into()),
-            vector: Some(vec![1.0, 0.0]),
+            vector: Some(vec![1.0, 0.0].into()),
             exact: false,
             limit: 10,
             offset,
@@ -134,14 +134,17 @@ fn the_document_with_an_identifier_stays_first_if_a_replica_dies_during_its_look
                 1..8 => (WORDS, [1.0, 0.0]),
                 _ => ("password reset", [1.0, 1.0]),
             };
-            let content =
-                Content { text: Some(Text::Plain(text.into())), vector: Some(vector.into()), ..Content::default() };
+            let content = Content {
+                text: Some(Text::Plain(text.into())),
+                vector: Some(vector.into_iter().collect()),
+                ..Content::default()
+            };
             Operation { key: create_key(id), change: Change::Put(content), if_version: None }
         });
         harness.commit(&harness.cluster.get_member(1), puts).await;
         let request = SearchRequest {
             text: Some(format!("{WORDS} 48213")),
-            vector: Some(vec![1.0, 0.0]),
+            vector: Some(vec![1.0, 0.0].into()),
             limit: 3,
             rank_window: 3,
             ..create_search(Consistency::Local)

@@ -193,7 +193,7 @@ fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
                         &member,
                         SearchRequest {
                             text: None,
-                            vector: Some(vec![1.0, 0.0]),
+                            vector: Some(vec![1.0, 0.0].into()),
                             timeout: TIMEOUT,
                             ..create_search(Consistency::Linearizable)
                         }

@@ -185,7 +185,7 @@ fn a_local_page_reuses_the_grouping_of_a_forwarded_one() {
         for index in 0..20 {
             let request = SearchRequest {
                 text: Some(format!("ticket {index}")),
-                vector: Some(vec![1.0, 0.0]),
+                vector: Some(vec![1.0, 0.0].into()),
                 exact: false,
                 limit: 2,
                 ..create_search(Consistency::Local)

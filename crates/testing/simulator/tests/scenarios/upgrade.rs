@@ -30,7 +30,7 @@ fn a_bulk_request_with_a_refused_line_keeps_its_results() {
         let create_patch = || {
             let text = Some(Text::Fields(Vec::new()));
             Operation {
-                change: Change::Patch(Content { text, vector: Some(vec![1.0; 2]), ..Content::default() }),
+                change: Change::Patch(Content { text, vector: Some(vec![1.0; 2].into()), ..Content::default() }),
                 ..create_delete(0)
             }
         };
@@ -119,7 +119,7 @@ fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
         let [leader, entry, stale] = harness.list_metadata_roles();
         // Only version 3 counts a document without text in the statistics of BM25.
         let put_without_text = Operation {
-            change: Change::Put(Content { vector: Some(vec![1.0; 2]), ..Content::default() }),
+            change: Change::Put(Content { vector: Some(vec![1.0; 2].into()), ..Content::default() }),
             ..create_delete(1)
         };
         harness.commit(&leader, [create_put(0, "open"), put_without_text]).await;

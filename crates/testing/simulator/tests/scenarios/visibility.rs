@@ -41,7 +41,7 @@ fn tickets_that_are_closed_and_reopened_appear_once_and_in_one_version() {
                 tokens.push(harness.commit(&members[id % 3], [create_put(id, status)]).await);
             }
             let request =
-                SearchRequest { vector: Some(vec![1.0, 0.0]), tokens, ..create_search(Consistency::Validated) };
+                SearchRequest { vector: Some(vec![1.0, 0.0].into()), tokens, ..create_search(Consistency::Validated) };
             let hits = harness.find_hits(&members[round % 3], request).await;
             assert_eq!(list_ids(&hits), Vec::from_iter(0..200));
             let expected = create_put(0, status).change;
