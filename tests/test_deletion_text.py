@@ -65,19 +65,15 @@ def is_continued(inside, outside):
 
 
 def has_word(text, word):
-    """Return whether `text` has `word` whole and as written. A phone number may differ in its punctuation."""
+    """Return whether `text` has `word` whole and as written."""
     text, is_prefix = text.lower(), word.count("*") == 1
     word = word.lower().rstrip("*") if is_prefix else word.lower()
-    patterns = [(re.escape(word), is_prefix)]
-    if re.fullmatch(PHONE_NUMBER, word) and len(digits := word.replace("-", "")) >= 7:
-        patterns.append(("[-/]?".join(digits), False))
-    for pattern, may_continue in patterns:
-        for match in re.finditer(f"(?=({pattern}))", text):
-            before, after = text[: match.start(1)], text[match.end(1) :] + " "
-            ends_word = not is_continued(match[1][::-1], after) and unicodedata.category(after[0]) != "Mn"
-            whole_word = match[1] + (re.match(r"[\d-]*", after)[0] if word[-1].isdigit() else "")
-            if not is_continued(whole_word, before[::-1]) and (may_continue or ends_word):
-                return True
+    for match in re.finditer(f"(?=({re.escape(word)}))", text):
+        before, after = text[: match.start(1)], text[match.end(1) :] + " "
+        ends_word = not is_continued(match[1][::-1], after) and unicodedata.category(after[0]) != "Mn"
+        whole_word = match[1] + (re.match(r"[\d-]*", after)[0] if word[-1].isdigit() else "")
+        if not is_continued(whole_word, before[::-1]) and (is_prefix or ends_word):
+            return True
     return False
 
 

@@ -56,5 +56,20 @@ A model that wrote none of the code tested `9aa8c270`. Each fix has a case in `t
 Nothing was wrong in the recorded histories of 599 deletions beside 20,000 writes, with kills, pauses, an emptied disk, a reindex, a purge and a rolling upgrade, nor in 608 more after the fixes.
 For 284 filters, the scan agreed with a scroll. Of 29 reproduction scripts for deletions and imports, 27 passed. The other two need a build of `67cc5ca`, and did not run.
 
-The comparison of phone numbers still has its cost: `122.4194` has the form of `555.0143`, so it deletes `1224194`, and `2024-001` deletes `202-4001`.
 A text with a Greek iota subscript that follows no letter (U+0345, U+037A) misses an identical document.
+
+## Phone numbers
+
+The rule had one exception: a text of 7 to 15 digits in the form of a phone number matched those digits in any groups. So `122.4194`, which has the form of
+`555.0143`, deleted `1224194`, and the invoice `2024-001` deleted the phone number `202-4001`.
+
+| Option | Result |
+|---|---|
+| Require 10 digits or a `+` | `202-555-0143` still deletes the order `2025550143` |
+| Require equal groups, with any separators | `122.4194` still deletes `122-4194` |
+| **No exception** (chosen) | Other groups of the digits are undecided, like any other punctuation. 30 lines less |
+
+The exception dated from when a document that was not deleted was also not reported. The cost is that erasing a phone number now takes a look at
+`undecided_ids`. An exclusion with 7 or more digits makes the documents with other groups of them undecided, so no request deletes more than before.
+
+The tests that expected another grouping to be deleted now require it to be listed, and the oracle of `tests/test_deletion_text.py` lost the same exception.

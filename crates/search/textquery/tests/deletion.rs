@@ -116,12 +116,17 @@ fn adjacent_markup_neither_continues_nor_supplies_a_sign() {
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
 }
 
-/// Each of `cases` has a text, a document that it selects, and one that it spares.
+/// Each of `cases` has a text, a document that it selects, and one that it spares. A first document that begins with
+/// `~` has other digit groups, so it must be undecided, and the text itself must be selected.
 fn check_cases(syntaxes: &[Syntax], cases: &[(&str, &str, &str)]) {
     for analyzer in (1..=3).map(|version| Analyzer::new("standard", version).unwrap()) {
         for &syntax in syntaxes {
             for &(text, selected, spared) in cases {
                 let selection = parse_selection(analyzer, text, syntax).unwrap();
+                let selected = selected.strip_prefix('~').map_or(selected, |undecided| {
+                    assert_eq!(classify_text(analyzer, &selection, undecided), Verdict::Undecided, "{text}");
+                    text
+                });
                 assert!(is_selected(analyzer, &selection, selected), "{text} spares {selected}");
                 assert!(!is_selected(analyzer, &selection, spared), "{text} selects {spared}");
             }
@@ -132,23 +137,27 @@ fn check_cases(syntaxes: &[Syntax], cases: &[(&str, &str, &str)]) {
 #[test]
 fn phone_numbers_codes_and_short_host_names_stay_whole() {
     let cases = [
-        ("11 98765-4321", "call (11) 98765-4321", "call 21 98765-4321 on 11 May"),
-        ("98765 43210", "call 9876543210", "43210 98765"),
-        ("8 (912) 345-67-89", "call 89123456789", "8 calls from (912) 345-67-89"),
+        ("11 98765-4321", "~call (11) 98765-4321", "call 21 98765-4321 on 11 May"),
+        ("98765 43210", "~call 9876543210", "43210 98765"),
+        ("8 (912) 345-67-89", "~call 89123456789", "8 calls from (912) 345-67-89"),
         ("8123 4567", "call 8123 4567", "card 8123, PIN 4567"),
         ("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠ ١٢٣ ٤٥٦٧", "٠٥٠ ٩٩٩ ٤٥٦٧ about ١٢٣"),
         ("ORD-٤٨٢١٣", "ord-٤٨٢١٣", "ORD-٤٨٢١٣-٢"),
+        ("+8613800138000", "Tel+8613800138000", "1+8613800138000"),
+        ("+8613800138000", "电话+8613800138000", "jo+8613800138000@x.at"),
+        ("+49307654321", "Telefon.+49307654321", "49307654321"),
+        ("2024-001", "~202-4001", "2024001"),
         ("hp.de", "see hp.de.", "impresora hp de la oficina"),
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
-    check_cases(&[Syntax::Simple], &[("020 7946 0958, Jo", "Jo: 02079460958", "Jo: 020 7946 1111, PIN 0958")]);
+    check_cases(&[Syntax::Simple], &[("020 7946 0958, Jo", "~Jo: 02079460958", "Jo: 020 7946 1111, PIN 0958")]);
 }
 
 #[test]
 fn a_phone_number_is_whole_beside_words_line_breaks_and_slashes_and_in_any_digits() {
     let cases = [
         ("Jo 98765 43210", "Jo 98765 43210", "Jo: order 98765 to OH 43210"),
-        ("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧٨"),
+        ("٠٥٠ ١٢٣ ٤٥٦٧", "~call ٠٥٠١٢٣٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧٨"),
         ("98765 43210", "call 98765\n43210", "<td>98765</td> <td>43210</td>"),
         ("555 0143", "call 555\n0143", "call (202) 555\n0143"),
         ("98765 43210", "call 98765 43210/98765 43211", "call 98765 43210/2"),

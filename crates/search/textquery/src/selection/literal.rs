@@ -1,7 +1,6 @@
 //! A text that a document must have in one piece and as it is written.
 
 use std::cell::OnceCell;
-use std::ops::Range;
 
 use raftsearch_analyzer::{Spelling, collect_alphanumerics, has_markup, list_readings};
 use raftsearch_runtime::should_stop;
@@ -9,11 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Verdict;
 use super::boundaries::FieldText;
-use super::numbers::{PHONE_DIGITS, collect_digits, is_digit, is_group_separator, is_grouped_number};
+use super::numbers::{PHONE_DIGITS, count_digits};
 
 pub(super) const SENTENCE_PUNCTUATION: [char; 5] = ['.', ',', ';', '?', '!'];
-/// More than a phone number has, with its punctuation.
-const MAX_PHONE_BYTES: usize = 48;
 
 /// One field of a document. Most fields lack a literal's letters and digits, and need no spelling.
 pub(super) struct StoredField<'a> {
@@ -44,9 +41,8 @@ impl<'a> StoredField<'a> {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Literal {
     pub text: String,
-    alphanumerics: String,
-    /// The digits of a text that is only a phone number, which match a whole number with any punctuation.
-    pub digits: Option<String>,
+    /// The letters and digits of `text`, and of `text` without the `(0)` of `+49 (0)30`.
+    alphanumerics: Vec<String>,
     /// Whether anything may follow `text`.
     pub is_prefix: bool,
     /// Whether `text` is HTML. Only then does a document's markup select it, or else `class` would select most HTML.
@@ -56,17 +52,18 @@ pub(super) struct Literal {
 impl Literal {
     pub fn new(source: &str, is_prefix: bool) -> Self {
         let text = Spelling::with_markup(source).text.trim().to_owned();
-        let number = if is_prefix { &text } else { text.trim_end_matches(SENTENCE_PUNCTUATION).trim_end_matches(')') };
-        let number = number.trim_start_matches('(');
-        let digits = (number.ends_with(is_digit) && is_grouped_number(number)).then(|| collect_digits(number));
-        let digits = digits.filter(|digits| PHONE_DIGITS.contains(&digits.len()));
-        Self { alphanumerics: collect_alphanumerics(&text), has_markup: has_markup(&text), text, digits, is_prefix }
+        let mut alphanumerics = vec![collect_alphanumerics(&text), collect_alphanumerics(&text.replace("(0)", ""))];
+        alphanumerics.dedup_by(|shorter, whole| shorter == whole || shorter.is_empty());
+        Self { alphanumerics, has_markup: has_markup(&text), text, is_prefix }
+    }
+
+    /// Returns whether the text has at least the digits of a phone number.
+    pub fn has_long_number(&self) -> bool {
+        count_digits(&self.text) >= *PHONE_DIGITS.start()
     }
 
     pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
-        if self.text.is_empty()
-            || !self.digits.iter().chain([&self.alphanumerics]).any(|it| field.has_alphanumerics(it))
-        {
+        if self.text.is_empty() || !self.alphanumerics.iter().any(|sequence| field.has_alphanumerics(sequence)) {
             return Verdict::Spared;
         }
         let occurs_in = |text: &OnceCell<FieldText>, spell: fn(&str) -> Spelling| {
@@ -76,7 +73,7 @@ impl Literal {
             || (self.has_markup && occurs_in(&field.text_with_markup, Spelling::with_markup))
         {
             Verdict::Selected
-        } else if self.alphanumerics.is_empty() && !field.source.contains(&self.text) {
+        } else if self.alphanumerics[0].is_empty() && !field.source.contains(&self.text) {
             Verdict::Spared
         } else {
             Verdict::Undecided
@@ -85,14 +82,10 @@ impl Literal {
 
     fn occurs_in(&self, field: &FieldText) -> bool {
         let text = field.spelling.text.as_str();
-        let has_number = |digits: &String| {
-            let mut ranges = iterate_starts(text, &digits[..1]).filter_map(|start| find_digits(text, start, digits));
-            ranges.any(|range| field.is_whole(range, false))
-        };
-        let is_whole = |start| field.is_whole(start..start + self.text.len(), self.is_prefix);
-        !should_stop(text.len())
-            && (self.digits.as_ref().is_some_and(has_number)
-                || ((self.digits.is_none() || self.is_prefix) && iterate_starts(text, &self.text).any(is_whole)))
+        // The boundary rules see the `+` of a phone number as its neighbor.
+        let sign_length = usize::from(self.text.starts_with('+') && self.has_long_number());
+        let is_whole = |start| field.is_whole(start + sign_length..start + self.text.len(), self.is_prefix);
+        !should_stop(text.len()) && iterate_starts(text, &self.text).any(is_whole)
     }
 }
 
@@ -103,23 +96,4 @@ fn iterate_starts(text: &str, pattern: &str) -> impl Iterator<Item = usize> {
         Some(offset + text[offset..].find(pattern)?)
     };
     std::iter::successors(text.find(pattern), find_next).take_while(|_| !should_stop(500 + pattern.len()))
-}
-
-/// Returns the range from `start` in which `text` has `digits`, in any groups.
-fn find_digits(text: &str, start: usize, digits: &str) -> Option<Range<usize>> {
-    if text[..start].ends_with(is_digit) {
-        return None;
-    }
-    let text = &text[..text.floor_char_boundary(start + MAX_PHONE_BYTES)];
-    let (mut rest, mut expected) = (&text[start..], digits);
-    while let Some(digit) = expected.chars().next() {
-        let gap_length = rest.chars().take_while(|&next| is_group_separator(next)).count();
-        let (gap, group) = rest.split_at(gap_length);
-        match group.strip_prefix("0)").filter(|_| gap.ends_with('(')) {
-            Some(group) => rest = group,
-            None => (rest, expected) = (group.strip_prefix(digit)?, &expected[1..]),
-        }
-    }
-    let end = text.len() - rest.len();
-    is_grouped_number(&text[start - usize::from(text[..start].ends_with('+'))..end]).then_some(start..end)
 }

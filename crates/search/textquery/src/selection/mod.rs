@@ -146,7 +146,7 @@ impl TextSelection {
         let negate_condition = |condition: &Condition| match classify_condition(condition) {
             Verdict::Selected => Verdict::Spared,
             // The letters of a word occur in many others, but the digits of a phone number do not.
-            Verdict::Undecided if condition.literal.digits.is_some() => Verdict::Undecided,
+            Verdict::Undecided if condition.literal.has_long_number() => Verdict::Undecided,
             _ => Verdict::Selected,
         };
         select_role(Role::Excluded).map(negate_condition).fold(verdict, Verdict::min)

@@ -57,11 +57,6 @@ pub(super) fn is_grouped_number(text: &str) -> bool {
         && groups.split(' ').all(is_plain_chunk)
 }
 
-/// Returns the digits of a phone number, without the trunk prefix of `+49 (0)30`.
-pub(super) fn collect_digits(text: &str) -> String {
-    text.replace("(0)", "").chars().filter(char::is_ascii_digit).collect()
-}
-
 /// Digit groups that belong together.
 pub(super) struct Number {
     /// From the first to the last digit.
