@@ -80,6 +80,11 @@ def _require_identifier(parameter: str, value: Identifier) -> str:
     return text
 
 
+def _create_cancellation_error(name: str, info: CollectionInfo) -> RaftsearchError:
+    cause = f": {info.reindex_error}" if info.reindex_error else ""
+    return RaftsearchError(f"the reindex of collection {name!r} was cancelled{cause}")
+
+
 def _parse_collection(body: Json) -> CollectionInfo:
     reindex = body.get("reindex")
     return parse_result(CollectionInfo, body | {"reindex": reindex and parse_result(ReindexStatus, reindex)})
@@ -114,13 +119,21 @@ class ClusterCalls:
         shards: int | None = None,
         replicas: int | None = None,
         multi_tenant: bool = False,
+        routing: Literal["hash", "tenant"] = "hash",
+        tenant_sizes: Mapping[str, int] | None = None,
         analyzer: str = "standard",
         field_weights: Mapping[str, float] | None = None,
     ) -> Call[CollectionInfo]:
-        """Create a collection. Repeating it with equal settings succeeds."""
+        """Create a collection. Repeating it with equal settings succeeds.
+
+        With `routing="tenant"`, a tenant lies in as few shards as it fills. `tenant_sizes` then has the expected
+        document count of each tenant, from which the shards' ranges are cut.
+        """
         settings: Json = {"dimensions": dimensions, "metric": metric, "shards": shards, "replicas": replicas}
-        # Release 0.3.0 refuses the field.
+        # Nodes of release 0.3.0 refuse these fields.
         settings |= {} if vector_type == "f32" else {"vector_type": vector_type}
+        if routing != "hash" or tenant_sizes:
+            settings |= {"routing": routing, "tenant_sizes": dict(tenant_sizes or {})}
         body = encode_json(
             settings | {"multi_tenant": multi_tenant, "analyzer": analyzer, "field_weights": field_weights or {}}
         )
@@ -135,13 +148,15 @@ class ClusterCalls:
         name: str,
         *,
         shards: int | None = None,
+        routing: Literal["hash", "tenant"] | None = None,
         analyzer: str | None = None,
         vector_type: VectorType | None = None,
         max_documents_per_second: int | None = None,
         wait: bool = True,
     ) -> Call[CollectionInfo]:
-        """Change the shard count, the analyzer or the vector type while the collection serves.
+        """Change the shard count, the routing, the analyzer or the vector type while the collection serves.
 
+        `routing="tenant"` also replaces ranges that no longer fit the tenants' sizes.
         With `wait`, returns once the collection has the new settings. Otherwise `get_collection` shows the progress.
 
         Raises:
@@ -152,6 +167,7 @@ class ClusterCalls:
         body = encode_json(
             {"shards": shards, "analyzer": analyzer, "max_documents_per_second": max_documents_per_second}
             | ({"vector_type": vector_type} if vector_type else {})
+            | ({"routing": routing} if routing else {})
         )
         # An alias may move during the wait.
         path = _format_collection_path((yield from self._resolve_alias(name)) if wait else name)
@@ -159,6 +175,7 @@ class ClusterCalls:
         start_request = Request("POST", f"{path}/reindex", _ADMINISTRATION_TIMEOUT, body, pin=pin)
         poll_request = Request("GET", path, _ADMINISTRATION_TIMEOUT, pin=pin)
         info = _parse_collection((yield from self._cluster.send_mutation(start_request)))
+        must_replace_shards = wait and routing and pin and info.reindex and info.reindex.phase != "switching"
         while wait and (status := info.reindex):
             yield _REINDEX_POLL_INTERVAL
             expected = (status.shards, status.analyzer, status.vector_type)
@@ -175,9 +192,11 @@ class ClusterCalls:
                 None,
                 info.analyzer_version,
             ):
-                cause = f": {info.reindex_error}" if info.reindex_error else ""
-                raise RaftsearchError(f"the reindex of collection {name!r} was cancelled{cause}")
+                raise _create_cancellation_error(name, info)
             break
+        # New ranges change no setting, so only the shards' identity shows whether they have taken over.
+        if must_replace_shards and (yield from self._fetch_pin(path)) == pin:
+            raise _create_cancellation_error(name, info)
         return dataclasses.replace(info, name=name)
 
     def _fetch_pin(self, collection_path: str) -> Call[str | None]:
@@ -217,9 +236,10 @@ class ClusterCalls:
         """Drop a collection with all its documents."""
         yield from self._delete_resource("collection", _format_collection_path(name))
 
-    def _get_shards(self, name: str, *, digest: bool = False) -> Call[list[Json]]:
-        """Return the leader and the replicas of each shard of a collection."""
-        return list((yield from self._send("GET", f"{_format_collection_path(name)}/shards", digest=digest))["shards"])
+    def _get_shards(self, name: str, *, digest: bool = False, tenant: str | None = None) -> Call[list[Json]]:
+        """Return the range, the leader and the replicas of each shard, or of those that can hold `tenant`."""
+        path = f"{_format_collection_path(name)}/shards"
+        return list((yield from self._send("GET", path, digest=digest, tenant=tenant))["shards"])
 
     def _set_alias(self, alias: str, collection: str) -> Call[None]:
         """Create an alias, or move it to another collection atomically."""

@@ -121,7 +121,7 @@ class SearchOptions(ScrollOptions, total=False):
 
 @dataclass(frozen=True, kw_only=True)
 class ReindexStatus:
-    """The progress of a reindex. `shards`, `analyzer` and `analyzer_version` are the settings after its switch."""
+    """The progress of a reindex, with the settings after its switch."""
 
     phase: Literal["copying", "following", "switching"]
     shards: int
@@ -132,6 +132,7 @@ class ReindexStatus:
     max_documents_per_second: int | None = None
     analyzer_version: int | None = None
     vector_type: str = "f32"
+    routing: Literal["hash", "tenant"] = "hash"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -151,6 +152,7 @@ class CollectionInfo:
     field_weights: dict[str, float]
     analyzer_version: int = 1
     vector_type: str = "f32"
+    routing: Literal["hash", "tenant"] = "hash"
     document_count: int | None = None
     reindex: ReindexStatus | None = None
     reindex_error: str | None = None

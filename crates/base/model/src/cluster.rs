@@ -63,6 +63,9 @@ pub struct ShardStatus {
     /// The shard's number.
     #[schema(value_type = u32)]
     pub shard: ShardId,
+    /// The routing keys of its documents. It is omitted for an API key that does not see all documents.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub range: Option<crate::KeyRange>,
     /// The node that leads the shard's group, if any.
     #[schema(value_type = Option<u64>)]
     pub leader: Option<NodeId>,

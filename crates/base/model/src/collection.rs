@@ -1,9 +1,11 @@
 //! Collection settings.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CollectionId, FieldWeights, ReindexStatus, VectorType};
+use crate::{CollectionId, FieldWeights, ReindexStatus, Routing, RoutingKey, VectorType};
 
 /// How vectors are compared. A higher score is always better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,6 +39,16 @@ pub struct CollectionRequest {
     /// Whether every document and search names a tenant.
     #[serde(default)]
     pub multi_tenant: bool,
+    /// How documents are assigned to shards; by default `hash`. `tenant` needs `multi_tenant`.
+    #[serde(default, skip_serializing_if = "Routing::is_hash")]
+    pub routing: Routing,
+    /// Under `tenant` routing, the expected document count of each tenant, from which the ranges are cut. By default the
+    /// ranges have equal widths, and each tenant lies in one shard.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub tenant_sizes: BTreeMap<String, u64>,
+    /// In place of `tenant_sizes`, the first routing key of each shard but shard 0, in ascending order. A restore sets it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub boundaries: Vec<RoutingKey>,
     /// The analyzer's name; by default `standard`.
     #[serde(default = "get_default_analyzer")]
     pub analyzer: String,
@@ -82,6 +94,9 @@ impl CollectionRequest {
             shards: None,
             replicas: None,
             multi_tenant: false,
+            routing: Routing::Hash,
+            tenant_sizes: BTreeMap::new(),
+            boundaries: Vec::new(),
             analyzer: get_default_analyzer(),
             field_weights: FieldWeights::new(),
             first_epoch: 0,
@@ -110,6 +125,9 @@ pub struct CollectionSettings {
     pub replicas: u32,
     /// Whether every document and search names a tenant.
     pub multi_tenant: bool,
+    /// How documents are assigned to shards.
+    #[serde(default, with = "crate::tagged")]
+    pub routing: Routing,
     /// The analyzer's name.
     pub analyzer: String,
     /// The analyzer's version when the collection was created, or last reindexed with an analyzer.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{LogIndex, MetadataEditor, ShardId, Vector};
+use crate::{LogIndex, MetadataEditor, Vector};
 
 /// The metadata key that names a document's language in a collection with the analyzer `multilingual`.
 pub const LANGUAGE_KEY: &str = "language";
@@ -44,17 +44,6 @@ impl DocumentKey {
     #[inline]
     pub fn hash_id(tenant_hash: u64, id: &str) -> u64 {
         xxh3_64_with_seed(id.as_bytes(), tenant_hash)
-    }
-
-    /// Returns the [`DocumentKey::compute_shard`] of the key with `key_hash`.
-    #[inline]
-    pub fn compute_shard_of_hash(key_hash: u64, shard_count: u32) -> ShardId {
-        (key_hash % u64::from(shard_count)) as ShardId
-    }
-
-    /// Returns the shard that stores the document in a collection of `shard_count` shards.
-    pub fn compute_shard(&self, shard_count: u32) -> ShardId {
-        Self::compute_shard_of_hash(self.compute_hash(), shard_count)
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
-use crate::{Document, LogIndex, Token};
+use crate::{Document, KeyRange, LogIndex, Token};
 
 /// The highest epoch that a collection can be created in. Its versions are still exact as 64-bit floats.
 pub const MAX_FIRST_EPOCH: u64 = 4095;
@@ -33,6 +33,8 @@ pub struct ExportPage {
     pub token: Token,
     /// The prefix of the shard's log that all pages reflect.
     pub position: Token,
+    /// The shard's routing keys. Release 0.3.0 omits them.
+    pub range: Option<KeyRange>,
     /// The live documents at `position`.
     pub document_count: u64,
     /// The documents of this page.
@@ -56,7 +58,7 @@ pub fn compute_tenant_digest(tenant: &str) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ExportedVersion {
-    /// The hash of the tenant and the id that selects the shard.
+    /// The hash of the tenant and the id.
     pub key_hash: u64,
     /// An independent hash of them.
     pub second_hash: u64,

@@ -31,6 +31,7 @@ mod reindex;
 mod relative_time;
 mod resource;
 mod restore;
+mod routing;
 mod search;
 mod search_options;
 mod shared_tenant;
@@ -69,6 +70,7 @@ pub use recovery::*;
 pub use reindex::*;
 pub use resource::get_resource_kind;
 pub use restore::*;
+pub use routing::{KeyRange, Routing, RoutingKey};
 pub use search::*;
 pub use search_options::*;
 pub use shared_tenant::*;
@@ -83,7 +85,7 @@ pub use write::*;
 
 /// A node's id, as the operator gave it.
 pub type NodeId = u64;
-/// A shard's number within its collection, from 0.
+/// A shard's id within one generation of its collection. It is never reused.
 pub type ShardId = u32;
 /// A collection's unique id. A collection that is dropped and created again has a new one.
 pub type CollectionId = u64;

@@ -1,16 +1,11 @@
 //! Changes of a collection's settings while it serves. The JSON forms have the same fields.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::limits::{MAX_SHARDS, check_limit};
 use crate::validation_options::check_field_weights;
-use crate::{
-    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FieldWeights, History, LogIndex, Result, ShardId, Token,
-    VectorType,
-};
+use crate::{CollectionSettings, Error, FieldWeights, Result, Routing, VectorType};
 
 /// A request to copy a collection into new shards. An omitted setting keeps its value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,6 +13,9 @@ use crate::{
 pub struct ReindexRequest {
     /// The new shard count.
     pub shards: Option<u32>,
+    /// The new routing. Every reindex to `tenant` cuts the ranges from the tenants' current sizes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub routing: Option<Routing>,
     /// The new analyzer's name. It selects the analyzer's latest version.
     pub analyzer: Option<String>,
     /// The new type of the vectors. The reindex fails if a stored value is outside its range.
@@ -46,6 +44,9 @@ pub struct ReindexStatus {
     pub phase: ReindexPhase,
     /// The shard count after the switch.
     pub shards: u32,
+    /// The routing after the switch.
+    #[serde(default, with = "crate::tagged")]
+    pub routing: Routing,
     /// The analyzer after the switch.
     pub analyzer: String,
     /// The analyzer's version after the switch.
@@ -74,49 +75,6 @@ pub struct SettingsUpdate {
     pub field_weights: Option<FieldWeights>,
 }
 
-/// Shards that a reindex has replaced. Their tokens stay valid.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReplacedGeneration {
-    /// The id in their tokens.
-    pub id: CollectionId,
-    /// The last recovery epoch of each shard.
-    pub epochs: Vec<u64>,
-    /// The history of each shard that has reached format version 4.
-    #[serde(default, with = "crate::tagged")]
-    pub histories: BTreeMap<ShardId, History>,
-}
-
-impl ReplacedGeneration {
-    /// Returns whether the last state of these shards included `token`, which must be from them.
-    pub fn has_token(&self, token: &Token) -> bool {
-        self.epochs.get(token.shard as usize).is_some_and(|epoch| {
-            let (position, last_index) = (token.get_position(self.id), ((epoch + 1) << EPOCH_SHIFT) - 1);
-            self.histories.get(&token.shard).unwrap_or(&History::default()).contains(position, last_index)
-        })
-    }
-}
-
-/// What the finished reindexes of a collection have left.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage {
-    /// The earlier generations, oldest first.
-    pub ancestors: Vec<ReplacedGeneration>,
-    /// The log index at which each current shard had every write of the earlier generations.
-    pub import_indexes: Vec<LogIndex>,
-}
-
-impl Lineage {
-    /// Appends `generation`, and shortens the oldest histories to [`History::MAX_INHERITED_LENGTH`] in total.
-    pub fn add_ancestor(&mut self, generation: ReplacedGeneration) {
-        self.ancestors.push(generation);
-        let mut free_count = History::MAX_INHERITED_LENGTH;
-        for ReplacedGeneration { histories, .. } in self.ancestors.iter_mut().rev() {
-            let max_length = free_count / histories.len().max(1);
-            free_count -= histories.values_mut().map(|history| history.retain_last(max_length)).sum::<usize>();
-        }
-    }
-}
-
 /// Fails if one of the named `counts` is 0.
 pub(crate) fn check_positive_counts(counts: &[(&str, Option<u32>)]) -> Result<()> {
     match counts.iter().find(|(_, count)| *count == Some(0)) {
@@ -128,8 +86,8 @@ pub(crate) fn check_positive_counts(counts: &[(&str, Option<u32>)]) -> Result<()
 impl ReindexRequest {
     /// Checks everything but the analyzer's name.
     pub fn check(&self) -> Result<()> {
-        if self.shards.is_none() && self.analyzer.is_none() && self.vector_type.is_none() {
-            return Err(Error::invalid_request("a reindex needs `vector_type`, `shards` or `analyzer`"));
+        if self.routing.is_none() && self.shards.is_none() && self.analyzer.is_none() && self.vector_type.is_none() {
+            return Err(Error::invalid_request("a reindex needs `routing`, `vector_type`, `shards` or `analyzer`"));
         }
         check_positive_counts(&[("shards", self.shards), ("max_documents_per_second", self.max_documents_per_second)])?;
         check_limit("`shards`", self.shards.unwrap_or(1) as usize, MAX_SHARDS)

@@ -51,7 +51,29 @@ impl CollectionRequest {
         }
         check_limit("`first_epoch`", self.first_epoch as usize, crate::MAX_FIRST_EPOCH as usize)?;
         check_limit("`dimensions`", self.dimensions as usize, MAX_DIMENSIONS)?;
-        check_limit("`shards`", self.shards.unwrap_or(1) as usize, MAX_SHARDS)
+        check_limit("`shards`", self.shards.unwrap_or(self.boundaries.len() as u32 + 1) as usize, MAX_SHARDS)?;
+        self.check_ranges()
+    }
+
+    fn check_ranges(&self) -> Result<()> {
+        let Self { routing, tenant_sizes, boundaries, .. } = self;
+        routing.check(self.multi_tenant, crate::FormatVersion::LATEST)?;
+        let (has_sizes, boundary_count) = (!tenant_sizes.is_empty(), boundaries.len());
+        let message = match self.shards {
+            _ if routing.is_hash() && (has_sizes || boundary_count > 0) => {
+                "`tenant_sizes` and `boundaries` need `routing` \"tenant\"".to_owned()
+            }
+            _ if boundary_count == 0 => return Ok(()),
+            _ if has_sizes => "`tenant_sizes` and `boundaries` exclude each other".to_owned(),
+            _ if boundaries[0].0 == 0 || !boundaries.is_sorted_by(|left, right| left < right) => {
+                "`boundaries` must be distinct, above zero and in ascending order".to_owned()
+            }
+            Some(shards) if shards as usize != boundary_count + 1 => {
+                format!("`shards` is {shards}, but {boundary_count} `boundaries` make {} shards", boundary_count + 1)
+            }
+            _ => return Ok(()),
+        };
+        Err(Error::invalid_request(message))
     }
 }
 

@@ -14,6 +14,7 @@ fn create_settings(metric: Metric, multi_tenant: bool) -> CollectionSettings {
         shards: 1,
         replicas: 1,
         multi_tenant,
+        routing: Default::default(),
         analyzer,
         analyzer_version: 1,
         field_weights: Default::default(),

@@ -12,19 +12,19 @@ use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::{ClusterState, Collection};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, ShardId};
 use raftsearch_multiraft::{GroupMember, ReplicaHandle};
-use raftsearch_shard::{ShardDescriptor, ShardReader};
+use raftsearch_shard::{DescriptorExtension, ShardDescriptor, ShardReader};
 
-/// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection. From version
-/// 3 on it ends with the collection's name and first epoch, by which a forced recovery recognizes an unknown generation.
+/// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
 pub fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> Bytes {
     let initial_version = state.get_initial_version(collection);
     let settings = state.get_founding_settings(collection).clone();
     let descriptor = ShardDescriptor { collection: collection.id, shard, settings, initial_version };
-    descriptor.encode_extended(&(&collection.name, collection.first_epoch))
+    let (name, range) = (collection.name.clone(), Some(collection.shard_map.get_range(shard)));
+    descriptor.encode_extended(&DescriptorExtension { name, first_epoch: collection.first_epoch, range })
 }
 
-/// Decodes the result of [`create_descriptor`]. Below version 3, the name is empty.
-pub fn decode_descriptor(bytes: &[u8]) -> Option<(ShardDescriptor, (String, u64))> {
+/// Decodes the result of [`create_descriptor`].
+pub fn decode_descriptor(bytes: &[u8]) -> Option<(ShardDescriptor, DescriptorExtension)> {
     ShardDescriptor::decode_extended(bytes).ok()
 }
 
@@ -94,7 +94,7 @@ pub struct LocalReplicas {
     pub combined: Option<Arc<CombinedIndex>>,
     /// Whether the shards are the target of a reindex that has not switched, as far as this node knows.
     pub is_importing: bool,
-    /// See [`raftsearch_model::Lineage::import_indexes`]. It is empty before the first reindex.
+    /// The `import_indexes` of the lineage. It is empty before the first reindex.
     pub import_indexes: Vec<LogIndex>,
 }
 

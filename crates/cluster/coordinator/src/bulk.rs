@@ -97,7 +97,7 @@ impl Coordinator {
             };
             match check.and_then(|()| routes.settings.convert_operation(operation)) {
                 Ok(operation) => {
-                    let batch = batches.entry(operation.key.compute_shard(routes.settings.shards)).or_default();
+                    let batch = batches.entry(routes.shard_map.find_shard(&operation.key)).or_default();
                     batch.0.push(line);
                     batch.1.push(operation);
                 }

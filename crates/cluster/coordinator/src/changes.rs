@@ -9,6 +9,7 @@ use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
     FeedPosition, FeedStart, LogIndex, Result, ShardChanges, ShardId,
 };
+use raftsearch_routing::Span;
 use raftsearch_runtime::{Instant, MemoryUse};
 
 use crate::protocol::{ChangesCall, Request, Response};
@@ -35,8 +36,10 @@ impl Coordinator {
         *routes.last_feed_read.lock() = Some(self.runtime.now());
         let mut cursor = open_cursor(routes, request)?;
         self.wait_for_feed_support(routes, deadline).await?;
-        let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
-        for (position, &read_index) in cursor.positions.iter_mut().zip(&read_indexes) {
+        let span = routes.shard_map.find_span(request.tenant.as_deref());
+        let read_indexes = self.get_span_read_indexes(routes, &span, deadline).await?;
+        for &shard in span.get_shards() {
+            let (position, read_index) = (&mut cursor.positions[shard as usize], read_indexes[shard as usize]);
             if request.start == FeedStart::Now {
                 *position = FeedPosition::after_version(read_index);
             } else if *position == FeedPosition::default() {
@@ -71,7 +74,7 @@ impl Coordinator {
         mut read_indexes: Vec<LogIndex>,
         deadline: Instant,
     ) -> Result<ChangesPage> {
-        let shards = (cursor.next_shard..routes.settings.shards).chain(0..cursor.next_shard);
+        let shards = (cursor.next_shard..cursor.positions.len() as ShardId).chain(0..cursor.next_shard);
         let is_behind = |&shard: &ShardId| cursor.positions[shard as usize].is_behind(read_indexes[shard as usize]);
         let mut queue = VecDeque::from_iter(shards.filter(is_behind));
         if queue.is_empty() {
@@ -213,7 +216,7 @@ impl Coordinator {
             return Ok(());
         }
         let query = create_empty_query(FeedPosition::default());
-        for shards in Vec::from_iter(0..routes.settings.shards).chunks(MAX_CONCURRENT_CALLS) {
+        for shards in Vec::from_iter(routes.shard_map.iter_shards()).chunks(MAX_CONCURRENT_CALLS) {
             try_join_all(
                 shards.iter().map(|&shard| self.read_shard_changes(routes, shard, query.clone(), 0, deadline)),
             )
@@ -225,8 +228,21 @@ impl Coordinator {
 
     /// Returns the read index of every shard, or fails with those that have no leader with a majority.
     pub async fn get_all_read_indexes(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<Vec<LogIndex>> {
-        let indexes = self.require_read_indexes(routes, (0..routes.settings.shards).collect(), deadline).await?;
-        Ok(indexes.into_iter().map(|(_, index)| index).collect())
+        self.get_span_read_indexes(routes, &routes.shard_map.get_full_span(), deadline).await
+    }
+
+    /// Like [`Self::get_all_read_indexes`], with 0 for each shard outside `span`.
+    async fn get_span_read_indexes(
+        &self,
+        routes: &CollectionRoutes,
+        span: &Span,
+        deadline: Instant,
+    ) -> Result<Vec<LogIndex>> {
+        let mut indexes = vec![0; routes.shard_map.get_id_limit()];
+        for (shard, index) in self.require_read_indexes(routes, span.get_shards().to_vec(), deadline).await? {
+            indexes[shard as usize] = index;
+        }
+        Ok(indexes)
     }
 
     pub(crate) async fn require_read_indexes(
@@ -273,7 +289,8 @@ fn rewind_to_last_change(reply: &mut ShardChanges, start: LogIndex) {
 }
 
 pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {
-    let (collection, first_group, shard_count) = (routes.id, routes.first_group, routes.settings.shards);
+    let (collection, first_group, shard_count) =
+        (routes.id, routes.first_group, routes.shard_map.get_id_limit() as u32);
     let FeedStart::Cursor(cursor) = &request.start else {
         let positions = vec![FeedPosition::default(); shard_count as usize];
         return Ok(FeedCursor {

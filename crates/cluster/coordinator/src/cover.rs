@@ -1,11 +1,13 @@
 //! Chooses the replicas that a search asks.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use raftsearch_admission::{Cause, Penalty};
 use raftsearch_model::{NodeId, ShardId};
+use raftsearch_routing::Span;
 use raftsearch_runtime::{HashMap, HashSet, Instant};
 use smallvec::SmallVec;
 
@@ -25,8 +27,11 @@ type Choices = (ShardId, SmallVec<[(u32, NodeId); 4]>);
 /// What a search needs to know of all placements together.
 #[derive(Default)]
 pub(crate) struct Cover {
-    /// The requests of a search while every node responds.
+    /// The requests of a search of all shards while every node responds.
     pub assignments: Vec<Assignment>,
+    /// By shard, its node in `assignments`.
+    assigned_nodes: Vec<Option<NodeId>>,
+    shard_count: usize,
     /// The nodes of each shard, nearest first.
     pub replicas: Vec<SmallVec<[NodeId; 4]>>,
     /// The nodes with a replica, and those of them in the coordinator's zone, in ascending order.
@@ -36,6 +41,20 @@ pub(crate) struct Cover {
     pub epochs: Vec<(ShardId, u64)>,
     /// When the avoided replicas are tried again.
     expires_at: Option<Instant>,
+}
+
+impl Cover {
+    /// Returns the requests of a search of `span` while every node responds, by ascending node.
+    pub fn select_assignments(&self, span: &Span) -> Cow<'_, [Assignment]> {
+        if span.get_shards().len() == self.shard_count {
+            return Cow::Borrowed(&self.assignments);
+        }
+        let find_node = |&shard: &ShardId| Some(((*self.assigned_nodes.get(shard as usize)?)?, shard));
+        let mut pairs: SmallVec<[_; 16]> = span.get_shards().iter().filter_map(find_node).collect();
+        pairs.sort_unstable();
+        let groups = pairs.chunk_by(|left, right| left.0 == right.0);
+        groups.map(|group| (group[0].0, group.iter().map(|&(_, shard)| shard).collect())).collect()
+    }
 }
 
 #[derive(Default)]
@@ -102,10 +121,18 @@ impl CollectionRoutes {
                 preferences.avoidances.get(&node).is_some_and(|avoidance| avoidance.shards.contains(&shard));
             Some(preferences.distances.get(&node)? + AVOIDANCE_COST * u32::from(is_avoided))
         };
-        let choices: Vec<_> = (0..self.settings.shards).map(|shard| self.list_choices(shard, get_cost)).collect();
+        let choices: Vec<_> = self.shard_map.iter_shards().map(|shard| self.list_choices(shard, get_cost)).collect();
         let (assignments, _) = assign_choices(&choices);
-        let replicas = choices.iter().map(|(_, nodes)| nodes.iter().map(|&(_, node)| node).collect()).collect();
-        let epochs = (0..self.settings.shards).map(|shard| (shard, self.get_group(shard).get_placement()));
+        let mut replicas = vec![SmallVec::new(); self.shard_map.get_id_limit()];
+        for (shard, nodes) in &choices {
+            replicas[*shard as usize] = nodes.iter().map(|&(_, node)| node).collect();
+        }
+        let mut assigned_nodes = vec![None; replicas.len()];
+        for (node, shards) in &assignments {
+            shards.iter().for_each(|&shard| assigned_nodes[shard as usize] = Some(*node));
+        }
+        let shard_count = choices.len();
+        let epochs = self.shard_map.iter_shards().map(|shard| (shard, self.get_group(shard).get_placement()));
         let epochs = epochs
             .filter(|(_, placement)| placement.epoch > placement.first_epoch)
             .map(|(shard, placement)| (shard, placement.epoch))
@@ -116,7 +143,16 @@ impl CollectionRoutes {
         nodes.sort_unstable();
         let zone_nodes =
             nodes.iter().copied().filter(|node| preferences.distances[node] <= MAX_ZONE_DISTANCE).collect();
-        self.cover.cover.store(Arc::new(Cover { assignments, replicas, nodes, zone_nodes, epochs, expires_at }));
+        self.cover.cover.store(Arc::new(Cover {
+            assignments,
+            assigned_nodes,
+            shard_count,
+            replicas,
+            nodes,
+            zone_nodes,
+            epochs,
+            expires_at,
+        }));
     }
 
     /// Gives each of `shards` to its replica with the lowest `get_cost`, and among equals to as few nodes as possible.

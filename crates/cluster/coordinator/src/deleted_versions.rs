@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, DocumentKey, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId,
-    Token, VersionPage,
+    ChangesRequest, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token,
+    VersionPage,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, decode_output};
@@ -33,7 +33,11 @@ impl Coordinator {
                 let call = Request::DeletedVersions { collection, shard, minimum_index, after };
                 let select = |response| if let Response::DeletedVersions(reply) = response { reply } else { None };
                 let (page, last_index) = self.call_any_replica(routes, shard, call, select, deadline).await?;
-                versions.extend(page.into_iter().filter(|version| version.may_belong_to(request.tenant.as_deref())));
+                versions.extend(page.into_iter().filter(|version| {
+                    let owner = routes.shard_map.find_record_shard(version.tenant_digest, version.key_hash);
+                    version.may_belong_to(request.tenant.as_deref())
+                        && (owner.is_some() || shard == routes.shard_map.get_first_shard())
+                }));
                 position.version = last_index;
                 is_full = versions.len() >= MAX_IMPORTED_VERSIONS || self.runtime.now() > last_call_time;
             }
@@ -54,8 +58,11 @@ impl Coordinator {
     ) -> Result<()> {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for &version in versions {
-            let shard = DocumentKey::compute_shard_of_hash(version.key_hash, routes.settings.shards);
-            batches.entry(shard).or_default().push(version.into());
+            let mut add_version = |shard| batches.entry(shard).or_default().push(version.into());
+            match routes.shard_map.find_record_shard(version.tenant_digest, version.key_hash) {
+                Some(shard) => add_version(shard),
+                None => routes.shard_map.iter_shards().for_each(add_version),
+            }
         }
         let imports = batches.into_iter().map(|(shard, batch)| self.raise_versions(routes, shard, batch, deadline));
         join_all(imports).await.into_iter().collect()
@@ -72,13 +79,14 @@ impl Coordinator {
     ) -> Result<Option<Token>> {
         let record = DeletedVersion::from_copy_generation(tenant, generation);
         let proposals =
-            (0..routes.settings.shards).map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
+            routes.shard_map.iter_shards().map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
         join_all(proposals).await.into_iter().collect::<Result<()>>()?;
         if self.get_cluster_version() < FormatVersion::V4 {
             return Ok(None);
         }
-        let summary = self.fetch_history(routes, 0, LogIndex::MAX, false, deadline).await?;
-        Ok(Some(Token::new(routes.id, 0, summary.history.find_position(summary.read_index))))
+        let shard = routes.shard_map.get_first_shard();
+        let summary = self.fetch_history(routes, shard, LogIndex::MAX, false, deadline).await?;
+        Ok(Some(Token::new(routes.id, shard, summary.history.find_position(summary.read_index))))
     }
 
     async fn raise_versions(

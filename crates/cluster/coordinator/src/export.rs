@@ -22,8 +22,9 @@ impl Coordinator {
         cursor: Option<&str>,
         deadline: Instant,
     ) -> Result<ExportPage> {
-        if shard >= routes.settings.shards {
-            let message = format!("`shard` is {shard}, but the collection has {} shards", routes.settings.shards);
+        if !routes.shard_map.has_shard(shard) {
+            let message =
+                format!("`shard` is {shard}, but the collection has {} shards", routes.shard_map.count_shards());
             return Err(Error::invalid_request(message));
         }
         let create_unreachable_error = || routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard]);
@@ -74,6 +75,7 @@ impl Coordinator {
                     return Ok(ExportPage {
                         token,
                         position: Token::new(routes.id, shard, reply.position.into()),
+                        range: Some(routes.shard_map.get_range(shard)),
                         document_count: reply.document_count,
                         documents: reply.documents,
                         is_since_unrelated,

@@ -51,7 +51,7 @@ impl Forwarding {
 }
 
 impl Coordinator {
-    /// Searches every shard of a collection. `request` must fit the collection's settings.
+    /// Searches the shards that can hold the tenants of `request`. `request` must fit the collection's settings.
     pub async fn search(
         &self,
         routes: &CollectionRoutes,

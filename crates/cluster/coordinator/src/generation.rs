@@ -1,16 +1,16 @@
 //! Keeps the tokens and idempotency keys of shards that a reindex has replaced meaningful, and fills the new shards.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    DocumentKey, Error, ErrorCode, ExpectedVersion, FormatVersion, Lineage, LogIndex, Operation, ReplacedGeneration,
-    Result, SearchRequest, ShardId, Token,
+    DocumentKey, ExpectedVersion, FormatVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token,
 };
+use raftsearch_routing::{Lineage, ShardMap, StaleRoute, TokenTranslator};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Command, Import, VersionOrigin, decode_output};
+use raftsearch_shard::{Command, DeletedVersion, Import, VersionOrigin, decode_output};
 
 use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
@@ -41,11 +41,13 @@ impl PartialEq for Generation {
 
 /// Returns whether `result` says that the shards have not applied the write, because they are dropped, frozen or replaced.
 pub fn is_fenced<T>(result: &Result<T>) -> bool {
-    result.as_ref().is_err_and(|error| error.code == ErrorCode::CollectionNotFound)
+    result.as_ref().is_err_and(StaleRoute::is_fence)
 }
 
-fn compute_greatest_common_divisor(left: u32, right: u32) -> u32 {
-    if right == 0 { left } else { compute_greatest_common_divisor(right, left % right) }
+/// Returns the shard that stores `version`, or `None` if every shard does.
+fn find_version_shard(shard_map: &ShardMap, version: &DeletedVersion) -> Option<ShardId> {
+    let shard = shard_map.find_record_shard(version.get_tenant_digest(), version.key_hash);
+    shard.filter(|_| version.origin != Some(VersionOrigin::CopyGeneration))
 }
 
 impl CollectionRoutes {
@@ -66,7 +68,7 @@ impl CollectionRoutes {
 
     /// Returns whether `token` is from these shards or from some that they have replaced.
     pub fn has_issued(&self, token: &Token) -> bool {
-        token.is_from(self.id) || self.find_ancestor(token).is_some()
+        self.get_translator().find_issuer(token).is_some()
     }
 
     /// Checks `operation` against the settings, and the token of its `if_version` as far as its shard cannot.
@@ -74,67 +76,23 @@ impl CollectionRoutes {
         self.settings.check_operation(operation)?;
         let Some(ExpectedVersion::Token(token)) = &operation.if_version else { return Ok(()) };
         cluster_version.check_feature(FormatVersion::V4, "a token in `if_version`")?;
-        let shard_count = self.find_ancestor(token).map_or(self.settings.shards, |it| it.epochs.len() as u32);
-        if !self.has_issued(token) || token.shard != operation.key.compute_shard(shard_count) {
-            let message = format!("`if_version` is \"{token}\", which is not a token of the document's shard");
-            return Err(Error::new(ErrorCode::InvalidToken, message));
-        }
-        self.check_issuer(token).map(drop)
+        self.get_translator().check_expected_version(token, &operation.key)
     }
 
-    /// Returns `None` for a token of these shards, which know their own histories. Any other must be in the history that
-    /// they have inherited from the returned generation.
-    fn check_issuer(&self, token: &Token) -> Result<Option<&ReplacedGeneration>> {
-        if token.is_from(self.id) && token.shard < self.settings.shards {
-            return Ok(None);
-        }
-        let ancestor = self.find_ancestor(token).ok_or_else(|| self.create_foreign_token_error(token))?;
-        match ancestor.has_token(token) && !self.has_recovered_copy(token, ancestor) {
-            true => Ok(Some(ancestor)),
-            false => Err(token.create_loss_error()),
-        }
+    /// Returns what checks and translates the collection's tokens.
+    pub fn get_translator(&self) -> TokenTranslator<'_> {
+        TokenTranslator { id: self.id, name: &self.name, shard_map: &self.shard_map, lineage: &self.generation.lineage }
     }
 
-    /// Replaces each token of a replaced shard by the tokens of the shards that have received its documents.
-    pub fn translate_tokens(&self, tokens: &[Token]) -> Result<Vec<Token>> {
-        let (mut translated, mut residues) = (Vec::new(), BTreeSet::new());
-        for token in tokens {
-            let Some(ancestor) = self.check_issuer(token)? else {
-                translated.push(*token);
-                continue;
-            };
-            // A shard is a hash modulo the shard count, so two shards share keys only if they are congruent modulo this.
-            let modulus = compute_greatest_common_divisor(ancestor.epochs.len() as u32, self.settings.shards);
-            residues.insert((token.shard % modulus, modulus));
-        }
-        let shards =
-            residues.into_iter().flat_map(|(first, modulus)| (first..self.settings.shards).step_by(modulus as usize));
-        let positions =
-            BTreeSet::from_iter(shards).into_iter().map(|it| (it, self.generation.lineage.import_indexes[it as usize]));
-        translated.extend(positions.map(|(shard, index)| Token::new(self.id, shard, index.into())));
-        Ok(translated)
-    }
-
-    /// Returns `request` with translated tokens.
+    /// Returns `request` with tokens of the shards of its span. The other shards have no write that it could reflect.
     pub(crate) fn translate_search<'a>(&self, request: &'a SearchRequest) -> Result<Cow<'a, SearchRequest>> {
-        if request.tokens.iter().all(|token| token.is_from(self.id)) {
+        let span = std::cell::LazyCell::new(|| self.find_search_span(request));
+        if request.tokens.iter().all(|token| token.is_from(self.id) && span.has_shard(token.shard)) {
             return Ok(Cow::Borrowed(request));
         }
-        Ok(Cow::Owned(SearchRequest { tokens: self.translate_tokens(&request.tokens)?, ..request.clone() }))
-    }
-
-    /// Returns whether a generation between `ancestor` and this one has held documents of the shard of `token` in a shard that
-    /// was recovered by force. Each generation begins one epoch after the last of its predecessor.
-    fn has_recovered_copy(&self, token: &Token, ancestor: &ReplacedGeneration) -> bool {
-        self.generation.lineage.ancestors.windows(2).skip_while(|pair| pair[0].id != ancestor.id).any(|pair| {
-            let (first_epoch, epochs) = (pair[0].epochs.iter().max().unwrap_or(&0) + 1, &pair[1].epochs);
-            let modulus = compute_greatest_common_divisor(ancestor.epochs.len() as u32, epochs.len() as u32) as usize;
-            epochs.iter().skip(token.shard as usize % modulus).step_by(modulus).any(|&epoch| epoch > first_epoch)
-        })
-    }
-
-    fn find_ancestor(&self, token: &Token) -> Option<&ReplacedGeneration> {
-        self.generation.lineage.ancestors.iter().find(|ancestor| token.is_from(ancestor.id))
+        let mut tokens = self.get_translator().translate_tokens(&request.tokens)?;
+        tokens.retain(|token| span.has_shard(token.shard));
+        Ok(Cow::Owned(SearchRequest { tokens, ..request.clone() }))
     }
 }
 
@@ -152,22 +110,27 @@ impl Coordinator {
     /// error, the same or a later page of changes may be imported again.
     pub async fn import_changes(
         &self,
+        source_map: &ShardMap,
         target: &CollectionRoutes,
         page: Import,
         deadline: Instant,
     ) -> Result<Vec<(ShardId, LogIndex)>> {
-        let (Import { source, is_bulk, changes, deleted_versions }, shard_count) = (page, target.settings.shards);
+        let (Import { source, is_bulk, changes, deleted_versions }, shard_map) = (page, &target.shard_map);
         let mut batches = BTreeMap::<ShardId, Import>::new();
         for change in changes {
-            batches.entry(change.get_key().compute_shard(shard_count)).or_default().changes.push(change);
+            batches.entry(shard_map.find_shard(change.get_key())).or_default().changes.push(change);
         }
         for version in deleted_versions {
-            let shard = DocumentKey::compute_shard_of_hash(version.key_hash, shard_count);
-            let shards = match version.origin {
-                Some(VersionOrigin::CopyGeneration) if source == 0 => 0..shard_count,
-                _ => shard..shard + 1,
-            };
-            shards.for_each(|shard| batches.entry(shard).or_default().deleted_versions.push(version));
+            let mut add_version = |shard| batches.entry(shard).or_default().deleted_versions.push(version);
+            match find_version_shard(shard_map, &version) {
+                Some(shard) => add_version(shard),
+                None if source == source_map.get_first_shard()
+                    || find_version_shard(source_map, &version).is_some() =>
+                {
+                    shard_map.iter_shards().for_each(add_version);
+                }
+                None => {}
+            }
         }
         let imports = batches.into_iter().map(|(shard, batch)| async move {
             let action = LeaderAction::Propose(Command::Import(Import { source, is_bulk, ..batch }).encode());

@@ -81,7 +81,7 @@ impl Coordinator {
         tokens: &[Token],
         deadline: Instant,
     ) -> Result<Vec<Token>> {
-        let mut translated = routes.translate_tokens(tokens)?;
+        let mut translated = routes.get_translator().translate_tokens(tokens)?;
         translated.sort_unstable_by_key(|token| (token.shard, Reverse(token.index)));
         let resolve = async |shard_tokens: &[Token]| {
             let summary = self.wait_for_history(routes, shard_tokens, deadline).await?;
@@ -129,7 +129,8 @@ impl Coordinator {
     }
 
     /// Ends a page that began at `previous_positions` and `read_indexes`. It checks the last entries of `cursor`, and
-    /// replaces them by some that cover the page. A shard that the page has not reached is left to a later one.
+    /// replaces them by some that cover the page. A shard that the page has not reached is left to a later one. The read
+    /// index 0 marks a shard outside the span of the cursor's tenant.
     pub(crate) async fn advance_last_entries(
         &self,
         routes: &CollectionRoutes,
@@ -142,7 +143,7 @@ impl Coordinator {
         let advance_entry = |shard: usize| async move {
             let (previous, position, entry) =
                 (previous_positions[shard], positions[shard], last_entries.get(shard).copied().flatten());
-            if position == previous && position.is_behind(read_indexes[shard]) {
+            if read_indexes[shard] == 0 || (position == previous && position.is_behind(read_indexes[shard])) {
                 return Ok(entry);
             }
             let cache = &routes.shards[shard].last_entry;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use futures::future::join_all;
 use raftsearch_model::{NodeId, SearchRequest, ShardId};
+use raftsearch_routing::Span;
 use raftsearch_runtime::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -21,7 +22,8 @@ use crate::{CollectionRoutes, Coordinator};
 
 /// A record lasts for about this many searches of its coordinator. It takes 8 bytes.
 const RECORD_COUNT: usize = 1 << 19;
-const GROUPING_COUNT: usize = 1 << 10;
+/// Under tenant routing, each span has groupings of its own.
+const GROUPING_COUNT: usize = 1 << 14;
 /// A record has 24 bits of the search's hash, 24 bits of its time in these units, and 16 bits of its grouping's hash.
 const TIME_UNIT_NS: u64 = 1 << 22;
 const TIME_MASK: u64 = (1 << 24) - 1;
@@ -104,6 +106,7 @@ impl Coordinator {
     pub(crate) async fn fetch_page_grouping(
         &self,
         routes: &CollectionRoutes,
+        span: &Span,
         search_hash: u64,
         deadline: Instant,
     ) -> Option<Vec<Assignment>> {
@@ -121,7 +124,7 @@ impl Coordinator {
         // After a collision of hashes, the grouping is that of another collection.
         let mut shards: Vec<_> = assignments.iter().flat_map(|(_, shards)| shards.iter().copied()).collect();
         shards.sort_unstable();
-        shards.into_iter().eq(0..routes.settings.shards).then_some(assignments)
+        (shards == span.get_shards()).then_some(assignments)
     }
 }
 

@@ -43,7 +43,7 @@ impl Coordinator {
     ) -> Result<(Document, Token)> {
         self.get_cluster_version().check_feature(FormatVersion::V4, "`include_token`")?;
         let (document, read_index) = self.read_document(routes, key, deadline).await?;
-        let index = (key.compute_shard(routes.settings.shards), read_index.max(document.version));
+        let index = (routes.shard_map.find_shard(key), read_index.max(document.version));
         Ok((document, self.issue_tokens(routes, vec![index], deadline).await?[0]))
     }
 
@@ -54,7 +54,7 @@ impl Coordinator {
         key: &DocumentKey,
         deadline: Instant,
     ) -> Result<(Document, LogIndex)> {
-        let shard = key.compute_shard(routes.settings.shards);
+        let shard = routes.shard_map.find_shard(key);
         match self.call_leader_across_pause(routes.get_group(shard), LeaderAction::Get(key.clone()), deadline).await {
             Ok(reply) => Ok((*reply.document.ok_or_else(|| create_absence_error(key))?, reply.index)),
             Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),
@@ -98,7 +98,7 @@ impl Coordinator {
         let mut memory = self.runtime.memory.charge(MemoryUse::Searches, 0);
         // The first reads cover each shard once, so that an error lists all unreachable ones.
         let (mut indexes, mut later_indexes): (Vec<_>, Vec<_>) = (0..keys.len()).partition(|&index| {
-            shards.insert(keys[index].compute_shard(routes.settings.shards)) || keys.len() <= MAX_CONCURRENT_READS
+            shards.insert(routes.shard_map.find_shard(&keys[index])) || keys.len() <= MAX_CONCURRENT_READS
         });
         let (mut memory_bytes, mut concurrency) = (0, MAX_CONCURRENT_READS);
         let mut permits = self.acquire_read_permits(routes, keys, &shards, deadline).await?;

@@ -36,7 +36,7 @@ impl Coordinator {
         let stale_count = rounds.started_count.load(Ordering::SeqCst);
         let now = self.runtime.now();
         let sharing_deadline = now + (deadline - now) / SHARING_TIME_DIVISOR;
-        if shards.iter().copied().eq(0..routes.settings.shards)
+        if shards.iter().copied().eq(routes.shard_map.iter_shards())
             && let Ok(mut last_round) = self.runtime.timeout_at(sharing_deadline, rounds.last_round.lock()).await
         {
             if last_round.0 > stale_count {

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{
-    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Position, Result, ShardId, Token,
+    CollectionId, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, LogIndex, NodeId, Position, Result, SearchRequest,
+    ShardId, Token,
 };
+use raftsearch_routing::{ShardMap, Span, StaleRoute};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -42,10 +44,12 @@ pub struct CollectionRoutes {
     pub id: CollectionId,
     /// The collection's name.
     pub name: String,
-    /// The group of shard 0.
+    /// The group of shard 0, by which peer messages name the generation.
     pub first_group: u64,
     /// The collection's settings.
     pub settings: CollectionSettings,
+    /// The range and the group of each shard.
+    pub shard_map: Arc<ShardMap>,
     /// How the shards relate to those that they replace.
     pub generation: Generation,
     pub(crate) analyzer: Analyzer,
@@ -61,9 +65,10 @@ pub struct CollectionRoutes {
 
 impl CollectionRoutes {
     /// Creates routes without placements.
-    pub fn new(id: CollectionId, name: String, first_group: u64, settings: CollectionSettings) -> Result<Self> {
+    pub fn new(id: CollectionId, name: String, shard_map: Arc<ShardMap>, settings: CollectionSettings) -> Result<Self> {
         let analyzer = Analyzer::new(&settings.analyzer, settings.analyzer_version)?;
-        let shards = (first_group..first_group + u64::from(settings.shards))
+        let shards = shard_map
+            .iter_groups()
             .map(|group| ShardRoute {
                 group: GroupRoute::new(group),
                 pending_writes: PendingWrites::default(),
@@ -73,7 +78,8 @@ impl CollectionRoutes {
         Ok(Self {
             id,
             name,
-            first_group,
+            first_group: shard_map.get_group(0),
+            shard_map,
             settings,
             generation: Generation::default(),
             analyzer,
@@ -89,14 +95,14 @@ impl CollectionRoutes {
 
     /// Returns routes to the same shards that share the numbering of writes. They need [`Self::set_placements`].
     pub fn derive_routes(&self, settings: CollectionSettings) -> Result<Self> {
-        let routes = Self::new(self.id, self.name.clone(), self.first_group, settings)?;
+        let routes = Self::new(self.id, self.name.clone(), self.shard_map.clone(), settings)?;
         Ok(Self { shards: self.shards.clone(), last_feed_read: Mutex::new(self.get_last_feed_read()), ..routes })
     }
 
-    /// Creates the error for a token that the collection has not issued. Clients match its message.
-    pub fn create_foreign_token_error(&self, token: &Token) -> Error {
-        let message = format!("`tokens` contains \"{token}\", which is not from collection \"{}\"", self.name);
-        Error::new(ErrorCode::InvalidToken, message)
+    /// Returns the shards that can hold the tenants of `request`. A request without a tenant concerns all shards.
+    pub fn find_search_span(&self, request: &SearchRequest) -> Span {
+        let tenant = Some(request.tenant.as_str()).filter(|tenant| !tenant.is_empty());
+        self.shard_map.find_span(tenant.into_iter().chain(request.shared_tenant.as_deref()))
     }
 
     /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3. Those up to 1
@@ -112,7 +118,8 @@ impl CollectionRoutes {
 
     /// Returns a token that stands for no write.
     pub fn create_initial_token(&self) -> Token {
-        Token::new(self.id, 0, (self.get_group(0).get_placement().epoch << EPOCH_SHIFT).into())
+        let shard = self.shard_map.get_first_shard();
+        Token::new(self.id, shard, (self.get_group(shard).get_placement().epoch << EPOCH_SHIFT).into())
     }
 
     /// Returns the route of `shard`.
@@ -121,7 +128,7 @@ impl CollectionRoutes {
     }
 
     pub(crate) fn create_dropped_error(&self) -> Error {
-        Error::new(ErrorCode::CollectionNotFound, format!("collection \"{}\" was dropped", self.name))
+        StaleRoute::Fenced.into_error(&self.name)
     }
 
     /// Creates an error that names `shards`, which are in ascending order.
@@ -135,7 +142,7 @@ impl CollectionRoutes {
         let message = format!(
             "{cause} for {} of {} shards of collection \"{}\", starting with {listed:?}",
             shards.len(),
-            self.settings.shards,
+            self.shard_map.count_shards(),
             self.name
         );
         Error { unreachable_shards: shards, ..Error::new(code, message) }

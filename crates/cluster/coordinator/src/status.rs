@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{ErrorCode, NodeId, ReplicaState, ReplicaStatus, Result, ShardId, ShardStatus};
+use raftsearch_model::{ErrorCode, NodeId, ReplicaState, ReplicaStatus, Result, ShardStatus};
+use raftsearch_routing::Span;
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ReplicaReport, Request, Response};
@@ -13,15 +14,18 @@ use crate::{CollectionRoutes, Coordinator};
 const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Coordinator {
-    /// Returns each shard's leader and replicas. The replicas of a node that does not answer by `deadline` are down.
+    /// Returns the leader and the replicas of each shard of `span`. The replicas of a node that does not answer by
+    /// `deadline` are down.
     pub async fn get_shards(
         &self,
         routes: &CollectionRoutes,
+        span: &Span,
         with_digest: bool,
         deadline: Instant,
     ) -> Result<Vec<ShardStatus>> {
-        let (responders, reports) = self.collect_reports(routes, with_digest, deadline).await?;
-        let shards = (0..).zip(reports).map(|(shard, reports)| {
+        let (responders, reports) = self.collect_reports(routes, span, with_digest, deadline).await?;
+        let shards = span.get_shards().iter().map(|&shard| {
+            let reports = &reports[shard as usize];
             let leaders = reports.iter().filter(|(_, report)| report.is_leader);
             let leader = leaders.max_by_key(|(_, report)| report.applied_index).map(|&(node, _)| node);
             let mut nodes = routes.get_group(shard).get_placement().nodes.clone();
@@ -36,7 +40,7 @@ impl Coordinator {
                 let applied_index = report.map_or(0, |report| report.applied_index);
                 ReplicaStatus { node, state, applied_index, digest: report.and_then(|report| report.digest.clone()) }
             });
-            ShardStatus { shard, leader, replicas: replicas.collect() }
+            ShardStatus { shard, range: Some(routes.shard_map.get_range(shard)), leader, replicas: replicas.collect() }
         });
         Ok(shards.collect())
     }
@@ -44,13 +48,14 @@ impl Coordinator {
     /// Counts the documents of each shard in a replica that has applied every write, or drop, that was acknowledged
     /// before this call. Neither a replica's role nor a majority of reports proves that, so it takes read indexes.
     pub async fn count_documents(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<u64> {
-        let shards: Vec<ShardId> = (0..routes.settings.shards).collect();
-        let read_indexes = self.get_read_indexes_across_pause(routes, &shards, deadline).await?;
+        let span = routes.shard_map.get_full_span();
+        let read_indexes = self.get_read_indexes_across_pause(routes, span.get_shards(), deadline).await?;
         loop {
-            let (_, reports) = self.collect_reports(routes, false, deadline).await?;
+            let (_, reports) = self.collect_reports(routes, &span, false, deadline).await?;
             let mut document_count = 0;
             let mut unreachable_shards = Vec::new();
-            for ((shard, reports), read_index) in (0..).zip(&reports).zip(&read_indexes) {
+            for (&shard, read_index) in span.get_shards().iter().zip(&read_indexes) {
+                let reports = &reports[shard as usize];
                 match (reports.iter().map(|(_, report)| report).max_by_key(|report| report.applied_index), read_index) {
                     (Some(report), Some(index)) if report.applied_index >= *index => {
                         document_count += report.document_count;
@@ -72,11 +77,12 @@ impl Coordinator {
     async fn collect_reports(
         &self,
         routes: &CollectionRoutes,
+        span: &Span,
         with_digest: bool,
         deadline: Instant,
     ) -> Result<(BTreeSet<NodeId>, Vec<Vec<(NodeId, ReplicaReport)>>)> {
         let nodes: BTreeSet<_> =
-            routes.shards.iter().flat_map(|route| route.group.get_placement().nodes.clone()).collect();
+            span.get_shards().iter().flat_map(|&shard| routes.get_group(shard).get_placement().nodes.clone()).collect();
         let calls = nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)).map(|node| async move {
             let request = Request::Describe { collection: routes.first_group, with_digest };
             (node, self.supervise_call(node, request, deadline, || false).await)

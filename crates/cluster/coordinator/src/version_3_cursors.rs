@@ -34,7 +34,7 @@ impl Coordinator {
             Ok(next)
         };
         let mut hashes = Vec::new();
-        for shards in Vec::from_iter(0..routes.settings.shards).chunks(MAX_CONCURRENT_CALLS) {
+        for shards in Vec::from_iter(routes.shard_map.iter_shards()).chunks(MAX_CONCURRENT_CALLS) {
             hashes.extend(try_join_all(shards.iter().copied().map(advance_hash)).await?);
         }
         Ok(hashes)
@@ -49,7 +49,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Vec<HashedToken>> {
         let hash_token = |expected @ HashedToken { token, .. }| async move {
-            if token.issuer != routes.id || token.shard >= routes.settings.shards {
+            if token.issuer != routes.id || !routes.shard_map.has_shard(token.shard) {
                 return Ok(expected);
             }
             let (_, hash, _) = self.fetch_hash(routes, token.shard, token.index, token.index, deadline).await?;

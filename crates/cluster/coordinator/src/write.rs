@@ -50,7 +50,7 @@ impl Coordinator {
         idempotency_key: Option<RequestKey<'_>>,
         deadline: Instant,
     ) -> Result<Result<WriteResult>> {
-        let shard = operation.key.compute_shard(routes.settings.shards);
+        let shard = routes.shard_map.find_shard(&operation.key);
         let operation = &*routes.settings.convert_operation(operation)?;
         let identity = idempotency_key.map(|key| {
             (Idempotency { key: key.text.to_owned(), scope: IdempotencyScope::Document }, key.origin.clone())

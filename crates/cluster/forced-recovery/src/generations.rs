@@ -7,6 +7,7 @@ use raftsearch_context::decode_descriptor;
 use raftsearch_metadata::{ClusterState, Collection, plan_reindex};
 use raftsearch_model::{CollectionId, EPOCH_SHIFT, NodeId};
 use raftsearch_multiraft::GroupId;
+use raftsearch_routing::{KeyLayout, ShardMap};
 
 use super::{Inventory, Progress};
 
@@ -38,30 +39,43 @@ pub(super) fn find_successor(
     source.iter_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
     let (mut candidates, mut dropped_ids) = (BTreeMap::new(), BTreeSet::new());
     for (group, replica) in progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..)) {
-        let Some((descriptor, (name, first_epoch))) = decode_descriptor(&replica.descriptor) else { continue };
+        let Some((descriptor, extension)) = decode_descriptor(&replica.descriptor) else { continue };
         if replica.is_dropped {
             dropped_ids.insert(descriptor.collection);
-        } else if name == source.name && first_epoch > source.first_epoch {
-            let first_group = group.0 - u64::from(descriptor.shard);
-            let (.., counts) = candidates.entry(first_group).or_insert((descriptor, first_epoch, BTreeMap::new()));
+        } else if extension.name == source.name && extension.first_epoch > source.first_epoch {
+            let shard = descriptor.shard;
+            let (.., counts, survivors) = candidates.entry(descriptor.collection).or_insert((
+                descriptor,
+                extension.first_epoch,
+                BTreeMap::new(),
+                BTreeMap::new(),
+            ));
+            survivors.insert(shard, (group.0, extension.range));
             let count = counts.entry(group).or_insert(0);
             *count = replica.document_count.max(*count);
         }
     }
-    candidates.retain(|_, (descriptor, ..)| !dropped_ids.contains(&descriptor.collection));
-    let (first_group, (mut descriptor, first_epoch, _)) =
-        candidates.into_iter().max_by_key(|(first_group, (descriptor, first_epoch, counts))| {
-            let groups = GroupId(*first_group)..GroupId(first_group + u64::from(descriptor.settings.shards));
-            let has_ended = replaced_ids.contains(&descriptor.collection)
-                || progresses.values().any(|progress| progress.destroyed_groups.range(groups.clone()).next().is_some());
-            (!has_ended, Reverse(*first_epoch), counts.values().sum::<u64>())
+    candidates.retain(|id, _| !dropped_ids.contains(id));
+    let candidates = candidates.into_values().filter_map(|(descriptor, first_epoch, counts, survivors)| {
+        let settings = &descriptor.settings;
+        let shard_map = ShardMap::from_survivors(KeyLayout::from_settings(settings), settings.shards, &survivors);
+        Some((descriptor, first_epoch, counts, shard_map.ok()?))
+    });
+    let (mut descriptor, first_epoch, _, shard_map) =
+        candidates.max_by_key(|(descriptor, first_epoch, counts, shard_map)| {
+            let is_destroyed = |group| progresses.values().any(|it| it.destroyed_groups.contains(&GroupId(group)));
+            let has_ended = replaced_ids.contains(&descriptor.collection) || shard_map.iter_groups().any(is_destroyed);
+            (!has_ended, Reverse(*first_epoch), counts.values().sum::<u64>(), shard_map.get_group(0))
         })?;
     // The nodes of a higher count may be unknown too.
     descriptor.settings.replicas = source.settings.replicas;
     let is_alive = |node| inventories.contains_key(&node);
-    let mut target = plan_reindex(state, source, descriptor.collection, descriptor.settings, is_alive).ok()?;
-    (target.first_group, target.first_epoch) = (first_group, first_epoch);
-    for (group, placement) in (first_group..).map(GroupId).zip(&mut target.shards) {
+    let first_group = shard_map.get_group(0);
+    let mut target =
+        plan_reindex(state, source, descriptor.collection, descriptor.settings, shard_map.into(), is_alive).ok()?;
+    target.assign_groups(first_group);
+    target.first_epoch = first_epoch;
+    for (group, placement) in target.shard_map.iter_groups().map(GroupId).zip(&mut target.shards) {
         let holders = inventories.iter().filter(|(_, inventory)| inventory.replicas.contains_key(&group));
         placement.current_nodes = holders.map(|(&node, _)| node).collect();
         placement.configuration_index = first_epoch << EPOCH_SHIFT;
@@ -79,7 +93,8 @@ pub(super) fn list_unknown_generations(
 ) -> Vec<String> {
     let replicas = progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..));
     let descriptors = replicas.filter_map(|(_, replica)| decode_descriptor(&replica.descriptor));
-    let mut names = BTreeMap::from_iter(descriptors.map(|(descriptor, (name, _))| (descriptor.collection, name)));
+    let mut names =
+        BTreeMap::from_iter(descriptors.map(|(descriptor, extension)| (descriptor.collection, extension.name)));
     let collections = inventories.values().flat_map(|inventory| inventory.state.collections.values());
     names.extend(collections.filter(|it| it.first_group >= state.next_group).map(|it| (it.id, it.name.clone())));
     names.retain(|&id, _| state.find_generation(id).is_none());

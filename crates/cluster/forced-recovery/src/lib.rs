@@ -120,7 +120,7 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
 fn create_epoch_start(epoch: u64, descriptor: Option<&Bytes>) -> EpochStart {
     let decoded = descriptor.and_then(|bytes| decode_descriptor(bytes));
     let index_offset =
-        decoded.map_or(0, |(shard, (_, first_epoch))| compute_index_offset(shard.collection, first_epoch));
+        decoded.map_or(0, |(shard, extension)| compute_index_offset(shard.collection, extension.first_epoch));
     EpochStart { index_offset, ..epoch.into() }
 }
 

@@ -181,8 +181,8 @@ impl ClusterState {
     /// Assigns the groups of `collection`, which the entry at `index` creates.
     pub(crate) fn insert_collection(&mut self, key: String, mut collection: Collection, index: LogIndex) {
         // A forced recovery of this group may have lost collections, whose group ids must not come back.
-        collection.first_group = self.next_group.max(get_epoch(index) << EPOCH_SHIFT);
-        self.next_group = collection.first_group + collection.shards.len() as u64;
+        collection.assign_groups(self.next_group.max(get_epoch(index) << EPOCH_SHIFT));
+        self.next_group = collection.shard_map.get_group_bounds().end;
         let first_index = self.compute_first_index(&collection);
         for placement in &mut collection.shards {
             placement.configuration_index += first_index % (1 << EPOCH_SHIFT);

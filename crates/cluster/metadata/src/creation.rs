@@ -3,8 +3,9 @@
 use raftsearch_model::limits::MAX_SHARDS;
 use raftsearch_model::{
     CollectionId, CollectionRequest, CollectionSettings, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex,
-    NodeId, Result,
+    NodeId, Result, Routing,
 };
+use raftsearch_routing::{ShardMap, TenantSizes};
 
 use crate::placement::place_shards;
 use crate::{ClusterState, Collection};
@@ -32,6 +33,9 @@ pub fn plan_collection(
         analyzer,
         field_weights,
         first_epoch,
+        routing,
+        tenant_sizes,
+        boundaries,
         ..
     } = request;
     if state.aliases.contains_key(name) {
@@ -39,9 +43,17 @@ pub fn plan_collection(
     }
     state.check_name_unreserved(name)?;
     let node_count = state.count_active_nodes();
+    routing.check(multi_tenant, state.version)?;
+    let shards = shards.or((!boundaries.is_empty()).then_some(boundaries.len() as u32 + 1));
     let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
     let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
     state.check_replica_count(replicas)?;
+    let shard_map = match routing {
+        Routing::Hash => ShardMap::create_hashed(shards),
+        Routing::Tenant if boundaries.is_empty() => TenantSizes::from_iter(tenant_sizes).create_shard_map(shards),
+        Routing::Tenant => ShardMap::from_boundaries(&boundaries)
+            .map_err(|error| Error::invalid_request(format!("`boundaries` is invalid: {error}")))?,
+    };
     let settings = CollectionSettings {
         dimensions,
         vector_type,
@@ -49,6 +61,7 @@ pub fn plan_collection(
         shards,
         replicas,
         multi_tenant,
+        routing,
         analyzer,
         analyzer_version,
         field_weights,
@@ -56,7 +69,16 @@ pub fn plan_collection(
     settings.check_vector_type(state.version)?;
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
-    Ok(Collection { id, name: name.to_owned(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
+    Ok(Collection {
+        id,
+        name: name.to_owned(),
+        settings,
+        first_group: 0,
+        first_epoch,
+        is_dropping: false,
+        shards,
+        shard_map: shard_map.into(),
+    })
 }
 
 impl ClusterState {
@@ -76,6 +98,7 @@ pub fn compute_index_offset(id: CollectionId, first_epoch: u64) -> LogIndex {
 }
 
 /// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.
+/// `tenant_sizes` and `boundaries` are not compared, because a reindex changes the ranges.
 pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) -> Result<()> {
     let settings = &existing.settings;
     let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
@@ -86,6 +109,7 @@ pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) 
         ("shards", describe(&settings.shards), describe(&request.shards.unwrap_or(settings.shards))),
         ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),
         ("multi_tenant", describe(&settings.multi_tenant), describe(&request.multi_tenant)),
+        ("routing", describe(&settings.routing), describe(&request.routing)),
         ("analyzer", describe(&settings.analyzer), describe(&request.analyzer)),
         ("field_weights", format!("{:?}", settings.field_weights), format!("{:?}", request.field_weights)),
     ];

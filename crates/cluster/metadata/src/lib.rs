@@ -4,7 +4,7 @@
 //! reports that back. No read or write of a document waits for this group.
 //!
 //! Invariants:
-//! - Group ids are never reused, and a collection's shards have consecutive ones.
+//! - Group ids are never reused.
 //! - A client's request applies once, and its duplicates return its result. The nodes' own commands name the state that
 //!   they were planned on, so a late duplicate undoes nothing.
 //! - An entry that the cluster version lacks is refused on every replica, and changes nothing.

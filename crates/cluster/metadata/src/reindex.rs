@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use raftsearch_model::{
     CollectionId, CollectionSettings, EPOCH_SHIFT, Error, FeedPosition, FormatVersion, History, LogIndex,
-    MAX_FIRST_EPOCH, NodeId, ReindexPhase, ReindexRequest, ReindexStatus, ReplacedGeneration, Result, ShardId,
-    get_epoch,
+    MAX_FIRST_EPOCH, NodeId, ReindexPhase, ReindexRequest, ReindexStatus, Result, ShardId, get_epoch,
 };
+use raftsearch_routing::{ReplacedGeneration, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::job::Job;
@@ -167,6 +167,7 @@ pub fn resolve_reindex_settings(
 ) -> CollectionSettings {
     let mut settings = CollectionSettings { shards: request.shards.unwrap_or(source.shards), ..source.clone() };
     settings.vector_type = request.vector_type.unwrap_or(source.vector_type);
+    settings.routing = request.routing.unwrap_or(source.routing);
     if let Some(analyzer) = &request.analyzer {
         (settings.analyzer, settings.analyzer_version) = (analyzer.clone(), analyzer_version);
     }
@@ -180,6 +181,7 @@ pub fn plan_reindex(
     source: &Collection,
     id: CollectionId,
     settings: CollectionSettings,
+    shard_map: Arc<ShardMap>,
     is_alive: impl Fn(NodeId) -> bool,
 ) -> Result<Collection> {
     let first_epoch = source.shards.iter().map(ShardPlacement::get_epoch).max().unwrap_or(0) + 1;
@@ -192,7 +194,11 @@ pub fn plan_reindex(
     state.check_replica_count(settings.replicas)?;
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
-    Ok(Collection { id, name: source.name.clone(), settings, first_group: 0, first_epoch, is_dropping: false, shards })
+    let name = source.name.clone();
+    let mut target =
+        Collection { id, name, settings, first_group: 0, first_epoch, is_dropping: false, shards, shard_map };
+    target.assign_groups(0);
+    Ok(target)
 }
 
 impl ClusterState {
@@ -233,6 +239,7 @@ impl ClusterState {
         Some(ReindexStatus {
             phase,
             shards: settings.shards,
+            routing: settings.routing,
             analyzer: settings.analyzer.clone(),
             analyzer_version: Some(settings.analyzer_version),
             vector_type: settings.vector_type,
@@ -464,11 +471,14 @@ impl ClusterState {
     fn switch_generations(&mut self, target: CollectionId) {
         let Some(name) = self.find_generation(target).map(|target| target.name.clone()) else { return };
         let Some(mut reindex) = self.reindexes.remove(&name).map(Arc::unwrap_or_clone) else { return };
+        let source = self.find_generation(reindex.source);
+        let shard_map = source.map(|it| ShardMap::clone(&it.shard_map).with_first_group(0));
+        let shard_map = shard_map.unwrap_or_else(|| ShardMap::create_hashed(reindex.shards.len() as u32)).into();
         self.publish_job(&reindex);
         reindex.phase = Phase::Retiring;
         let lineage = Arc::make_mut(self.lineages.entry(name.clone()).or_default());
         let (epochs, histories) = (reindex.source_epochs.clone(), std::mem::take(&mut reindex.source_histories));
-        lineage.add_ancestor(ReplacedGeneration { id: reindex.source, epochs, histories });
+        lineage.add_ancestor(ReplacedGeneration { id: reindex.source, epochs, histories, shard_map });
         lineage.import_indexes = reindex.import_indexes.clone();
         self.reindexes.insert(name, Arc::new(reindex));
     }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use raftsearch_model::tagged::{decode_tagged, encode_tagged};
 use raftsearch_model::{
-    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, Lineage, LogIndex, NodeId,
-    get_epoch, split_version,
+    ApiKey, CollectionId, CollectionSettings, FormatError, FormatVersion, GrantExtension, LogIndex, NodeId, get_epoch,
+    split_version,
 };
 use raftsearch_multiraft::{DiskId, GroupId, Target};
-use serde::{Deserialize, Serialize};
+use raftsearch_routing::{Lineage, ShardMap};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Reindex, legacy};
 
@@ -67,6 +68,7 @@ impl ShardPlacement {
 
 /// A collection and its shards.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Collection {
     /// The unique id that tokens name.
     pub id: CollectionId,
@@ -74,7 +76,7 @@ pub struct Collection {
     pub name: String,
     /// The settings.
     pub settings: CollectionSettings,
-    /// The group of shard 0.
+    /// The group of shard 0, by which peer messages name the generation.
     pub first_group: u64,
     /// The recovery epoch in which the shards began.
     pub first_epoch: u64,
@@ -82,16 +84,42 @@ pub struct Collection {
     pub is_dropping: bool,
     /// The placements, by shard.
     pub shards: Vec<ShardPlacement>,
+    /// The range and the group of each shard.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "ShardMap::is_implied")]
+    pub shard_map: Arc<ShardMap>,
+}
+
+impl Serialize for Collection {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Collection {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut collection = Self::deserialize(deserializer)?;
+        if collection.shard_map.is_implied() {
+            collection.shard_map = ShardMap::create_hashed(collection.shards.len().max(1) as u32).into();
+            collection.assign_groups(collection.first_group);
+        }
+        Ok(collection)
+    }
 }
 
 impl Collection {
     /// Returns each shard's group and placement.
     pub fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &ShardPlacement)> {
-        (self.first_group..).map(GroupId).zip(&self.shards)
+        self.shard_map.iter_groups().map(GroupId).zip(&self.shards)
     }
 
     fn get_shard_index(&self, group: GroupId) -> Option<usize> {
-        group.0.checked_sub(self.first_group).map(|shard| shard as usize).filter(|&shard| shard < self.shards.len())
+        self.shard_map.find_group_shard(group.0).map(|shard| shard as usize)
+    }
+
+    /// Gives the shards of a new generation the groups from `first_group` on.
+    pub fn assign_groups(&mut self, first_group: u64) {
+        self.first_group = first_group;
+        self.shard_map = ShardMap::clone(&self.shard_map).with_first_group(first_group).into();
     }
 }
 

@@ -28,7 +28,9 @@ fn begin_reindex() -> (ClusterState, Command) {
 fn plan_begin(state: &ClusterState, id: u64) -> Command {
     let source = state.find_generation(SOURCE).unwrap();
     let settings = CollectionSettings { shards: 3, ..source.settings.clone() };
-    let target = plan_reindex(state, source, id, settings, |_| true).unwrap();
+    let target =
+        plan_reindex(state, source, id, settings, raftsearch_routing::ShardMap::create_hashed(3).into(), |_| true)
+            .unwrap();
     Command::Reindex(ReindexCommand::Begin {
         source: SOURCE,
         target,

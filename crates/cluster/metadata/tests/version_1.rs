@@ -30,6 +30,7 @@ fn create_collection() -> Collection {
         shards: 1,
         replicas: 3,
         multi_tenant: false,
+        routing: Default::default(),
         analyzer: "english".into(),
         analyzer_version: 1,
         field_weights: [("title".into(), 2.5)].into(),
@@ -40,7 +41,16 @@ fn create_collection() -> Collection {
         current_nodes: vec![3, 2, 1],
         configuration_index: 8,
     }];
-    Collection { id: 900, name: "tickets".into(), settings, first_group: 4, first_epoch: 2, is_dropping: false, shards }
+    Collection {
+        id: 900,
+        name: "tickets".into(),
+        settings,
+        first_group: 4,
+        shard_map: raftsearch_routing::ShardMap::default().with_first_group(4).into(),
+        first_epoch: 2,
+        is_dropping: false,
+        shards,
+    }
 }
 
 /// Returns a key with every action, filter, predicate and scalar.

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raftsearch_metadata::ClusterState;
-use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, GroupRecovery, Lineage, LogIndex, NodeId};
+use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, GroupRecovery, LogIndex, NodeId};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
+use raftsearch_routing::Lineage;
 use serde::{Deserialize, Serialize};
 
 /// The state of one replica's log.
@@ -145,7 +146,7 @@ pub struct Participant {
 pub struct Progress {
     /// The node's replicas.
     pub replicas: BTreeMap<GroupId, ReplicaProgress>,
-    /// [`raftsearch_model::Lineage::import_indexes`] of all collections in the node's metadata.
+    /// [`Lineage::import_indexes`] of all collections in the node's metadata.
     pub import_indexes: BTreeMap<GroupId, LogIndex>,
     /// The sources of the reindexes in the node's metadata.
     pub reindex_sources: Vec<CollectionId>,

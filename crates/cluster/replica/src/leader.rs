@@ -80,7 +80,7 @@ impl Service {
         let reader = get_shard_reader(handle).filter(|_| entry.len() <= WriteQuotas::MAX_WRITE_BYTES);
         reader.is_some_and(|reader| {
             reader.estimate_tenant_work(entry).is_some_and(|(tenant, byte_count)| {
-                self.write_quotas.try_charge(get_first_group(handle, reader), &tenant, byte_count, self.runtime.now())
+                self.write_quotas.try_charge(self.get_first_group(reader), &tenant, byte_count, self.runtime.now())
             })
         })
     }
@@ -128,7 +128,7 @@ impl Service {
         let result = if view.estimate_document_bytes(key.compute_hash()) <= MAX_INLINE_DOCUMENT_BYTES {
             Ok(view.get_document(&key))
         } else {
-            let first_group = get_first_group(&replica.handle, &replica.reader);
+            let first_group = self.get_first_group(&replica.reader);
             let runner = self.executor.create_runner(first_group, &key.tenant, deadline);
             Box::pin(runner.offload_read(move || view.get_document(&key))).await
         };
@@ -141,11 +141,15 @@ impl Service {
             Err(_) => Err(Refusal::Overloaded),
         })
     }
-}
 
-/// Returns the group that names the collection of a replica.
-fn get_first_group(handle: &ReplicaHandle, reader: &ShardReader) -> u64 {
-    handle.get_group().0 - u64::from(reader.get_descriptor().shard)
+    /// Returns the group that names the collection of a replica in quotas and schedules, or 0 if the catalog lacks it.
+    fn get_first_group(&self, reader: &ShardReader) -> u64 {
+        self.catalog
+            .snapshot
+            .load()
+            .find_by_id(reader.get_descriptor().collection)
+            .map_or(0, |it| it.routes.first_group)
+    }
 }
 
 /// Answers a write if the replica is retired, and a lookup if it is dropped.

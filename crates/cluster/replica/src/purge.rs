@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use raftsearch_context::{LocalReplica, MemberContext};
+use raftsearch_context::{CollectionEntry, LocalReplica, MemberContext};
 use raftsearch_coordinator::GroupRoute;
 use raftsearch_coordinator::protocol::{LeaderAction, Response};
 use raftsearch_index::View;
@@ -37,7 +37,13 @@ impl Service {
     ) -> Response {
         let mut awaited = String::new();
         let start = self.runtime.now();
-        let entry = self.catalog.snapshot.load().entries.get(&first_group).cloned();
+        let entry = match self.find_purged_entry(first_group, deadline).await {
+            Ok(entry) => entry,
+            Err(error) => return Response::Purge(Err(format!("{error:#}"))),
+        };
+        // A generation that the current metadata lacks is dropped, and `remove_dropped_groups` removes its files.
+        let groups = Vec::from_iter(entry.iter().flat_map(|it| it.routes.shard_map.iter_groups()).map(GroupId));
+        let bounds = entry.as_ref().map_or(first_group..first_group, |it| it.routes.shard_map.get_group_bounds());
         // The cursors of shards that a reindex has replaced have expired, so they have no reader to wait for.
         let entry = entry.filter(|entry| !entry.routes.generation.is_retired);
         let last_feed_read = entry.and_then(|entry| {
@@ -52,8 +58,7 @@ impl Service {
             *awaited = "the metadata, and the removal of dropped shards".into();
             self.remove_dropped_groups(deadline).await?;
             let mut handles = Vec::new();
-            for (shard, &index) in (0..).zip(indexes) {
-                let group = GroupId(first_group + u64::from(shard));
+            for ((shard, &index), &group) in (0..).zip(indexes).zip(&groups) {
                 'replica: loop {
                     *awaited = format!("the purge entry of shard {shard}");
                     let Some(replica) = self.wait_for_purge_entry(group, index).await? else { break };
@@ -87,10 +92,10 @@ impl Service {
                 }
             }
             *awaited = "the checkpoints that truncate the log".into();
-            let groups = GroupId(first_group)..GroupId(first_group + indexes.len() as u64);
+            let groups = GroupId(bounds.start)..GroupId(bounds.end);
             if is_final { self.finish_purge(groups, handles).await } else { Ok(()) }
         };
-        let mut entries = Vec::from_iter((first_group..).map(GroupId).zip(indexes.iter().copied()));
+        let mut entries = Vec::from_iter(groups.iter().copied().zip(indexes.iter().copied()));
         if is_final {
             self.add_emptied_replicas(&mut entries);
         }
@@ -117,6 +122,20 @@ impl Service {
         }
         let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
         Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Returns the generation that `first_group` names, or `None` if the current metadata lacks it.
+    async fn find_purged_entry(
+        &self,
+        first_group: u64,
+        deadline: Instant,
+    ) -> anyhow::Result<Option<Arc<CollectionEntry>>> {
+        let find_entry = || self.catalog.snapshot.load().entries.get(&first_group).cloned();
+        if find_entry().is_none() {
+            let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
+            ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
+        }
+        Ok(find_entry())
     }
 
     /// Adds to `entries` the next log index of each damaged replica of another collection whose snapshot does not fit. No
@@ -229,7 +248,7 @@ impl Service {
         // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
         let entry = self.catalog.snapshot.load().entries.get(&groups.start.0).cloned();
         for routes in entry.iter().flat_map(|entry| &entry.routes.generation.retired_routes) {
-            let retired_groups = (routes.first_group..).take(routes.settings.shards as usize);
+            let retired_groups = routes.shard_map.iter_groups();
             for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
                 ensure!(handle.is_ready(), "the replica of group {} is not ready", handle.get_group());
                 handles.push(handle);

@@ -4,7 +4,8 @@ use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::tagged::{decode_tagged, encode_tagged};
 use raftsearch_model::{
-    CollectionId, CollectionSettings, FormatError, FormatVersion, ShardId, encode_with_extensions, split_version,
+    CollectionId, CollectionSettings, FormatError, FormatVersion, KeyRange, ShardId, encode_with_extensions,
+    split_version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,16 @@ pub struct ShardDescriptor {
 }
 
 /// The end of a descriptor, by which a forced recovery rebuilds a generation that the metadata has lost.
-type DescriptorExtension = (String, u64);
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DescriptorExtension {
+    /// The collection's name. It is empty below version 3.
+    pub name: String,
+    /// The recovery epoch in which the generation began.
+    pub first_epoch: u64,
+    /// The shard's routing keys, from version 4 on.
+    #[serde(default, with = "raftsearch_model::tagged")]
+    pub range: Option<KeyRange>,
+}
 
 impl ShardDescriptor {
     /// Returns a descriptor without an extension.
@@ -31,7 +41,7 @@ impl ShardDescriptor {
         self.encode_extended(&())
     }
 
-    /// Returns the descriptor of the shard's Raft group. `extension` is the collection's name and first epoch.
+    /// Returns the descriptor of the shard's Raft group. `extension` is a [`DescriptorExtension`].
     pub fn encode_extended(&self, extension: &impl Serialize) -> Bytes {
         match self.initial_version >= FormatVersion::V4 {
             true => encode_tagged(&[self.initial_version.into()], &(self, extension)).into(),

@@ -35,12 +35,19 @@ pub enum VersionOrigin {
     },
     /// The start of a copy, whose generation is the record's version. Every shard has the record.
     CopyGeneration,
+    /// Replaces `Copy` from format version 4 on, so that a reindex to tenant ranges finds the record's shard.
+    TenantCopy {
+        /// As in `Copy`.
+        document_version: LogIndex,
+        /// As in `Deletion`.
+        tenant_digest: u64,
+    },
 }
 
 /// The external version at which a document was deleted. It names the document only by hashes, so a purge keeps it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeletedVersion {
-    /// The document's [`DocumentKey::compute_hash`], which selects its shard.
+    /// The document's [`DocumentKey::compute_hash`].
     pub key_hash: u64,
     /// An independent hash of its key.
     pub second_hash: u64,
@@ -60,8 +67,7 @@ impl DeletedVersion {
         log_index: LogIndex,
         origin: Option<VersionOrigin>,
     ) -> Self {
-        let seed =
-            if matches!(origin, Some(VersionOrigin::Copy { .. } | VersionOrigin::CopyGeneration)) { 2 } else { 1 };
+        let seed = if matches!(origin, None | Some(VersionOrigin::Deletion { .. })) { 1 } else { 2 };
         let second_hash = xxh3_64_with_seed(key.tenant.as_bytes(), xxh3_64_with_seed(key.id.as_bytes(), seed));
         Self { key_hash: key.compute_hash(), second_hash, external_version, log_index, origin }
     }
@@ -86,17 +92,34 @@ impl DeletedVersion {
     /// Returns `None` for the source version of a copy, which means nothing in another collection.
     pub fn to_exported(self) -> Option<ExportedVersion> {
         let Self { key_hash, second_hash, external_version, log_index, origin } = self;
-        let tenant_digest = match origin {
-            None => None,
-            Some(VersionOrigin::Deletion { tenant_digest }) => Some(tenant_digest),
-            Some(VersionOrigin::Copy { .. } | VersionOrigin::CopyGeneration) => return None,
-        };
-        Some(ExportedVersion { key_hash, second_hash, tenant_digest, external_version, log_index })
+        let tenant_digest = self.get_tenant_digest();
+        matches!(origin, None | Some(VersionOrigin::Deletion { .. })).then_some(ExportedVersion {
+            key_hash,
+            second_hash,
+            tenant_digest,
+            external_version,
+            log_index,
+        })
+    }
+
+    /// Returns the digest of the document's tenant, if the record has it.
+    pub fn get_tenant_digest(&self) -> Option<u64> {
+        match self.origin? {
+            VersionOrigin::Deletion { tenant_digest } | VersionOrigin::TenantCopy { tenant_digest, .. } => {
+                Some(tenant_digest)
+            }
+            VersionOrigin::Copy { .. } | VersionOrigin::CopyGeneration => None,
+        }
     }
 
     /// Returns the version that a copy gave its document, or 0 for another origin.
     pub(crate) fn get_copy_version(&self) -> LogIndex {
-        if let Some(VersionOrigin::Copy { document_version }) = self.origin { document_version } else { 0 }
+        match self.origin {
+            Some(VersionOrigin::Copy { document_version } | VersionOrigin::TenantCopy { document_version, .. }) => {
+                document_version
+            }
+            _ => 0,
+        }
     }
 
     fn get_table_key(&self) -> ScopedKey {

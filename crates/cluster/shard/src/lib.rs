@@ -39,7 +39,7 @@ pub use command::{
     encode_write, may_write_key,
 };
 pub use deduplication::RetiredAnswer;
-pub use descriptor::ShardDescriptor;
+pub use descriptor::{DescriptorExtension, ShardDescriptor};
 pub use entry_class::{classify_entry, is_drop_entry, is_lookup_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};

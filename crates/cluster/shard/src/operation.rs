@@ -196,12 +196,16 @@ impl<'a> EntryWriter<'a> {
         generation: Option<u64>,
         content: Option<Box<Content>>,
     ) -> Result<Outcome> {
-        let create_origin = |document_version| VersionOrigin::Copy { document_version };
-        let record = DeletedVersion::new(&key, given, self.log_index, Some(create_origin(self.log_index)));
+        let document_version = self.log_index;
+        let origin = match self.shard_version >= FormatVersion::V4 {
+            true => VersionOrigin::TenantCopy { document_version, tenant_digest: compute_tenant_digest(&key.tenant) },
+            false => VersionOrigin::Copy { document_version },
+        };
+        let record = DeletedVersion::new(&key, given, self.log_index, Some(origin));
         let previous = self.deleted_versions.lock().find_previous(&record)?;
         if let Some(previous) = previous.filter(|previous| previous.get_copy_version() > empty_index) {
             let stored = previous.external_version;
-            if stored > given || (stored == given && previous.origin != Some(create_origin(self.get_version(&key)?))) {
+            if stored > given || (stored == given && previous.get_copy_version() != self.get_version(&key)?) {
                 return Ok(Outcome::SourceVersionConflict { given, stored });
             }
         }

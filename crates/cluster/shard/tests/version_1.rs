@@ -36,6 +36,7 @@ fn create_descriptor(metric: Metric) -> ShardDescriptor {
         shards: 4,
         replicas: 5,
         multi_tenant: true,
+        routing: Default::default(),
         analyzer: "standard".into(),
         analyzer_version: 1,
         field_weights: [("title".into(), 2.5)].into(),

@@ -8,7 +8,7 @@ use raftsearch_client::Client;
 use raftsearch_client::model::{CollectionId, ErrorCode, RestoreTargetState, get_epoch};
 
 use crate::deleted_versions::back_up_deleted_versions;
-use crate::manifest::ShardBackup;
+use crate::manifest::{ShardBackup, build_shard_map};
 use crate::repository::create_backup_id;
 use crate::restore::list_jobs;
 use crate::shard_writer::{MAX_EXPORT_ATTEMPTS, Writer};
@@ -175,16 +175,21 @@ async fn back_up_collection(
             continue;
         }
         let shards: Vec<ShardBackup> = result?;
+        if shards.iter().any(|shard| shard.position.issuer != shards[0].position.issuer) {
+            continue;
+        }
+        // Two reindexes may have restored the settings, so that the shards are those of the generation in between.
+        let Ok(shard_map) = build_shard_map(&info.settings, &shards) else { continue };
         let synonyms = match export_synonyms(client, name).await? {
             Some(object) => Some(writer.write_object(object).await?),
             None => None,
         };
-        let deleted_versions = match back_up_deleted_versions(writer, name, &shards).await {
+        let deleted_versions = match back_up_deleted_versions(writer, name, &shard_map, &shards).await {
             Err(error) if get_error_code(&error) == Some(ErrorCode::CursorExpired) => continue,
             result => result?,
         };
         let current = client.open_collection(name).export_shard(0, Some(shards[0].position), None).await?.position;
-        if shards.iter().all(|shard| shard.position.issuer == current.issuer) {
+        if shards[0].position.issuer == current.issuer {
             return Ok(Some(CollectionBackup {
                 settings: info.settings,
                 aliases: Vec::new(),

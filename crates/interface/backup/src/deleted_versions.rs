@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use raftsearch_client::Client;
-use raftsearch_client::model::{DocumentKey, ExportedVersion};
+use raftsearch_client::model::ExportedVersion;
+use raftsearch_routing::ShardMap;
 
 use crate::chunk::{compress_lines, decompress_lines};
 use crate::manifest::{ObjectReference, ShardBackup};
@@ -17,6 +18,7 @@ const OBJECT_BYTES: usize = 8 << 20;
 pub(crate) async fn back_up_deleted_versions(
     writer: &Writer<'_>,
     name: &str,
+    shard_map: &ShardMap,
     shards: &[ShardBackup],
 ) -> Result<Vec<ObjectReference>> {
     let read_page = async |cursor: Option<String>| {
@@ -28,8 +30,8 @@ pub(crate) async fn back_up_deleted_versions(
     let (mut objects, mut lines) = (Vec::new(), Vec::new());
     loop {
         for version in page.versions {
-            let shard = DocumentKey::compute_shard_of_hash(version.key_hash, shards.len() as u32);
-            if version.log_index <= shards[shard as usize].position.index {
+            let shard = shard_map.find_record_shard(version.tenant_digest, version.key_hash);
+            if version.log_index <= shards[shard.unwrap_or(shard_map.get_first_shard()) as usize].position.index {
                 serde_json::to_writer(&mut lines, &version)?;
                 lines.push(b'\n');
             }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use raftsearch_client::model::{CollectionId, CollectionSettings, Token};
+use raftsearch_client::model::{CollectionId, CollectionSettings, KeyRange, Token};
+use raftsearch_routing::{KeyLayout, ShardMap};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -36,6 +37,9 @@ pub(crate) struct Chunk {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ShardBackup {
     pub position: Token,
+    /// The routing keys of the documents. Manifests of release 0.3.0 and earlier lack them.
+    #[serde(default)]
+    pub range: Option<KeyRange>,
     pub document_count: u64,
     /// The sorted fingerprints of the live documents.
     pub fingerprints: ObjectReference,
@@ -47,6 +51,12 @@ impl ShardBackup {
     pub fn iter_objects(&self) -> impl Iterator<Item = &ObjectReference> {
         self.chunks.iter().map(|chunk| &chunk.object).chain([&self.fingerprints])
     }
+}
+
+/// Returns the map of `shards`, or fails if their ranges omit or repeat a key.
+pub(crate) fn build_shard_map(settings: &CollectionSettings, shards: &[ShardBackup]) -> Result<ShardMap> {
+    let ranges = (0..).zip(shards).map(|(number, shard)| shard.range.unwrap_or(KeyRange::from_prefix(number)));
+    Ok(ShardMap::from_ranges(KeyLayout::from_settings(settings), ranges)?)
 }
 
 /// One collection in a backup.

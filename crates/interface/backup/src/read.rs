@@ -6,7 +6,7 @@ use raftsearch_client::model::{Document, Fingerprint};
 
 use crate::chunk::{decode_chunk, get_fingerprint};
 use crate::deleted_versions::read_deleted_versions;
-use crate::manifest::{Chunk, ShardBackup};
+use crate::manifest::{Chunk, ShardBackup, build_shard_map};
 use crate::synonyms::read_synonyms;
 use crate::{CollectionBackup, Manifest, Progress, Repository, run_blocking};
 
@@ -42,6 +42,7 @@ pub(crate) async fn read_collection(
     concurrency: usize,
     consume: impl AsyncFn(Vec<Document>) -> Result<()>,
 ) -> Result<u64> {
+    build_shard_map(&collection.settings, &collection.shards).context("the backup is damaged")?;
     let counts = stream::iter(&collection.shards).map(|shard| read_shard(repository, shard, tenant, &consume));
     counts.buffer_unordered(concurrency).try_fold(0, async |total, count| Ok(total + count)).await
 }

@@ -94,7 +94,7 @@ impl Writer<'_> {
     async fn export_shard(&self, name: &str, shard: ShardId, base: &Arc<Base>) -> Result<Option<ShardBackup>> {
         let (mut chunks, mut fingerprints, mut builder) = (Vec::<Chunk>::new(), Vec::new(), ChunkBuilder::default());
         let mut page = self.client.open_collection(name).export_shard(shard, None, None).await?;
-        let (position, document_count) = (page.position, page.document_count);
+        let (position, range, document_count) = (page.position, page.range, page.document_count);
         loop {
             let (documents, cursor, base) = (page.documents.changed, page.next, base.clone());
             (self.progress)(documents.len() as u64);
@@ -130,7 +130,7 @@ impl Writer<'_> {
             chunks.splice(0..0, base.chunks.iter().cloned());
         }
         let fingerprints = self.write_object(run_blocking(|| Ok(encode_fingerprints(fingerprints))).await?).await?;
-        Ok(Some(ShardBackup { position, document_count, fingerprints, chunks }))
+        Ok(Some(ShardBackup { position, range, document_count, fingerprints, chunks }))
     }
 
     /// Returns the page at `cursor` once `upload` has finished, and keeps the export from expiring meanwhile.

@@ -81,6 +81,9 @@ pub struct RestoreArguments {
     /// The shard count [default: that of the backup].
     #[arg(long, value_name = "COUNT")]
     shards: Option<u32>,
+    /// `hash` or `tenant`. Tenant ranges are cut from the restored documents [default: that of the backup].
+    #[arg(long)]
+    routing: Option<raftsearch_model::Routing>,
     /// The replicas per shard [default: those of the backup, at most the node count].
     #[arg(long, value_name = "COUNT")]
     replicas: Option<u32>,
@@ -177,6 +180,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         tenant: arguments.tenant,
         excluded_tenants: arguments.exclude_tenant,
         shards: arguments.shards,
+        routing: arguments.routing,
         replicas: arguments.replicas,
         may_merge: arguments.merge,
         concurrency: transfer.concurrency.get(),

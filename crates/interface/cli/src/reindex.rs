@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::Client;
-use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus, VectorType};
+use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus, Routing, VectorType};
 
 use crate::connection::{ConnectionArguments, fetch_initial_token, resolve_alias};
 use crate::output::print_line;
@@ -22,6 +22,9 @@ pub struct Arguments {
     /// The new shard count.
     #[arg(long, group = "change")]
     shards: Option<u32>,
+    /// The new routing, `hash` or `tenant`. `tenant` also replaces ranges that no longer fit the tenants' sizes.
+    #[arg(long, group = "change")]
+    routing: Option<Routing>,
     /// The new analyzer.
     #[arg(long, group = "change")]
     analyzer: Option<String>,
@@ -46,6 +49,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         collection: name,
         shards,
         vector_type,
+        routing,
         analyzer,
         max_documents_per_second,
         no_wait,
@@ -59,21 +63,33 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     // An alias may move during the wait.
     let own_name = resolve_alias(&client, &name).await?;
-    let client = client.pin_collection(fetch_initial_token(&client, &own_name).await?);
-    let status = match shards.is_some() || analyzer.is_some() || vector_type.is_some() {
+    let initial_token = fetch_initial_token(&client, &own_name).await?;
+    let client = client.pin_collection(initial_token);
+    let status = match shards.is_some() || routing.is_some() || vector_type.is_some() || analyzer.is_some() {
         true => {
             client
-                .begin_reindex(&own_name, &ReindexRequest { shards, vector_type, analyzer, max_documents_per_second })
+                .begin_reindex(
+                    &own_name,
+                    &ReindexRequest { shards, routing, vector_type, analyzer, max_documents_per_second },
+                )
                 .await?
         }
         false => client.get_collection(&own_name).await?.reindex,
     };
-    let CollectionSettings { shards, analyzer, .. } = match status {
+    let CollectionSettings { shards, routing, analyzer, .. } = match status {
         Some(_) if no_wait => return Ok(print_line(format_args!("The reindex of {name} has begun."))?),
-        Some(status) => show_progress(&client, &own_name, status).await?,
+        Some(status) => {
+            let old_token = initial_token.filter(|_| status.phase != ReindexPhase::Switching);
+            let settings = show_progress(&client, &own_name, status).await?;
+            // New ranges change no setting, so only the shards' identity shows whether they have taken over.
+            let tokens = old_token.zip(fetch_initial_token(&client, &own_name).await?);
+            ensure!(tokens.is_none_or(|(old, new)| old.issuer != new.issuer), "the reindex was cancelled");
+            settings
+        }
         None => client.get_collection(&own_name).await?.settings,
     };
-    Ok(print_line(format_args!("{name} has {shards} shards and the analyzer {analyzer}."))?)
+    let ranges = if routing == Routing::Tenant { " with tenant ranges" } else { "" };
+    Ok(print_line(format_args!("{name} has {shards} shards{ranges} and the analyzer {analyzer}."))?)
 }
 
 /// Returns the settings after the switch.

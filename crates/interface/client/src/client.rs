@@ -189,6 +189,12 @@ impl Client {
         Ok(self.get::<ShardListJson>(target).await?.shards)
     }
 
+    /// Like [`Self::get_shards`], for only the shards that can hold `tenant`.
+    pub async fn get_tenant_shards(&self, name: &str, tenant: &str) -> Result<Vec<ShardStatus>> {
+        let target = format!("{}/shards?tenant={}", format_collection_path(name), escape(tenant));
+        Ok(self.get::<ShardListJson>(target).await?.shards)
+    }
+
     /// Creates the alias `alias`, or moves it to `collection` atomically.
     pub async fn set_alias(&self, alias: &str, collection: &str) -> Result<()> {
         let body = json::encode(&AliasJson { collection: collection.to_owned() });

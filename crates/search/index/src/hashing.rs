@@ -1,6 +1,6 @@
 //! Hashes that stored data depends on.
 
-use raftsearch_model::{DocumentKey, ShardId};
+use raftsearch_model::DocumentKey;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::segment::format::InlineString;
@@ -56,12 +56,6 @@ impl<'a> HashedKey<'a> {
     #[inline]
     pub fn mix_hash(&self) -> u64 {
         self.hash.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    }
-
-    /// Returns what [`DocumentKey::compute_shard`] returns.
-    #[inline]
-    pub fn compute_shard(&self, shard_count: u32) -> ShardId {
-        DocumentKey::compute_shard_of_hash(self.hash, shard_count)
     }
 }
 

@@ -9,6 +9,7 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, ReadScope, prefetch, prefetch_lines};
 use raftsearch_columns::ParsedRow;
 use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata, ShardId, Vector, VectorSlice};
+use raftsearch_routing::ShardMap;
 use serde::{Deserialize, Serialize};
 
 use crate::changes::{Changes, Patch};
@@ -199,15 +200,15 @@ impl Snapshot {
         })
     }
 
-    /// Returns the shard of each row, in a collection of `shard_count` shards.
-    pub fn list_row_shards(&self, shard_count: u32) -> Result<Cow<'_, [ShardId]>, Corruption> {
+    /// Returns the shard of each row.
+    pub fn list_row_shards(&self, shard_map: &ShardMap) -> Result<Cow<'_, [ShardId]>, Corruption> {
         match &self.source {
-            Source::Segment(segment) => segment.rows.load_row_shards(shard_count).map(Cow::Borrowed),
+            Source::Segment(segment) => segment.rows.load_row_shards(shard_map).map(Cow::Borrowed),
             Source::Memtable(memtable) => {
                 let compute_shard = |row| {
                     let row = memtable.rows.get_row(row);
                     let tenant = HashedTenant::new(memtable.rows.get_tenant_name(row.tenant));
-                    HashedKey::new(tenant, &row.id).compute_shard(shard_count)
+                    shard_map.select_tenant(tenant.name).find_shard(HashedKey::new(tenant, &row.id).hash)
                 };
                 Ok((0..self.counts.rows).map(compute_shard).collect())
             }

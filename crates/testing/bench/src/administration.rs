@@ -48,6 +48,11 @@ impl Driver {
         if !self.options.corpus.vector_type.is_f32() {
             request["vector_type"] = self.options.corpus.vector_type.as_str().into();
         }
+        if !self.options.collection.routing.is_hash() {
+            let describe_tenant = |tenant| (self.corpus.get_tenant_name(tenant), self.corpus.get_tenant_size(tenant));
+            request["routing"] = self.options.collection.routing.to_string().into();
+            request["tenant_sizes"] = (0..self.corpus.get_spec().tenant_count).map(describe_tenant).collect();
+        }
         self.send_administrative::<CollectionJson>(Method::PUT, "", json::encode(&request)).await.map(drop)
     }
 

@@ -143,6 +143,12 @@ pub(crate) struct CollectionOptions {
     /// The shard count of a new collection.
     #[arg(long, default_value_t = 12)]
     pub shards: u32,
+    /// The routing of a new collection, `hash` or `tenant`. Tenant ranges are cut from the sizes of the corpus's tenants.
+    #[arg(long, default_value_t)]
+    pub routing: raftsearch_model::Routing,
+    /// Load the documents in the order of their tenants, as a sorted file has them.
+    #[arg(long)]
+    pub load_by_tenant: bool,
     /// The replicas per shard of a new collection [default: the server's].
     #[arg(long)]
     pub replicas: Option<u32>,

@@ -11,7 +11,7 @@ use raftsearch_workload::{Corpus, TenantIndex, Write};
 
 use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
-use crate::reindexing::ShardCounts;
+use crate::reindexing::Generations;
 use crate::report::Checks;
 use crate::verification::Sample;
 use crate::write_log::WriteLog;
@@ -25,7 +25,7 @@ pub(crate) struct Driver {
     /// `/v1/collections/NAME`.
     pub collection_path: String,
     /// The collection's shard count, once the collection has been opened.
-    pub shard_counts: ShardCounts,
+    pub generations: Generations,
     pub write_log: WriteLog,
     pub checks: Mutex<Checks>,
     pub samples: Mutex<Vec<Sample>>,
@@ -66,7 +66,7 @@ impl Driver {
         Ok(Self {
             endpoints,
             collection_path: format!("/v1/collections/{}", options.collection.collection),
-            shard_counts: ShardCounts::default(),
+            generations: Generations::default(),
             write_log: WriteLog::new(options.corpus.documents),
             checks: Mutex::default(),
             samples: Mutex::default(),

@@ -31,7 +31,11 @@ static IMPORT_GENERATOR: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(
 
 /// Returns the put of the document that is loaded at `position`.
 pub(crate) fn generate_load_operation(corpus: &Corpus, position: u64) -> Operation {
-    let index = corpus.get_load_index(position);
+    generate_put(corpus, corpus.get_load_index(position))
+}
+
+/// Returns the put of the document with `index`. A tenant's documents have consecutive indexes.
+fn generate_put(corpus: &Corpus, index: u64) -> Operation {
     Operation { key: corpus.get_key(index), change: Change::Put(corpus.generate_content(index)), if_version: None }
 }
 
@@ -58,7 +62,9 @@ impl Driver {
 
     /// Loads this instance's documents and waits until every replica has applied them.
     pub async fn load_corpus(self: &Arc<Self>, recorder: &Arc<Recorder>) -> Result<()> {
-        let source = Source { name: "load", generate_operation: generate_load_operation, is_paced: false };
+        let generate_operation =
+            if self.options.collection.load_by_tenant { generate_put } else { generate_load_operation };
+        let source = Source { name: "load", generate_operation, is_paced: false };
         self.send_batches(source, self.get_load_positions(), recorder).await?;
         self.wait_until_replicated(false).await
     }

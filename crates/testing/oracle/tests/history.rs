@@ -10,6 +10,7 @@ use raftsearch_model::{
     SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
 };
 use raftsearch_oracle::{Call, Event, FeedReader, History, Oracle, ViolationKind, check_history};
+use raftsearch_routing::ShardMap;
 
 const TENANT: &str = "acme";
 
@@ -76,6 +77,7 @@ impl Builder {
             shards: 1,
             replicas: 3,
             multi_tenant: true,
+            routing: Default::default(),
             analyzer: "standard".to_owned(),
             analyzer_version: Analyzer::CURRENT_VERSION,
             field_weights: Default::default(),
@@ -386,7 +388,7 @@ fn a_failed_read_names_the_shard_of_its_key() {
         let error = Error { unreachable_shards, ..Error::new(code, "") };
         history.clone().push(Call::Get { key: create_key("a"), result: Some(Err(error)) })
     };
-    let shard = create_key("a").compute_shard(2);
+    let shard = ShardMap::create_hashed(2).find_shard(&create_key("a"));
     add_failure(ErrorCode::ShardsUnreachable, vec![shard]).assert_accepted();
     for shards in [vec![], vec![1 - shard], vec![0, 1]] {
         add_failure(ErrorCode::ShardsUnreachable, shards).assert_rejected(ViolationKind::UnexpectedResponse);

@@ -14,6 +14,7 @@ fn create_oracle() -> Oracle {
         shards: 1,
         replicas: 1,
         multi_tenant: true,
+        routing: Default::default(),
         analyzer,
         analyzer_version: 1,
         field_weights: Default::default(),

@@ -46,7 +46,21 @@ impl<'a> Client<'a> {
         let settings = cluster.wait_until(PROGRESS_TIMEOUT, create).await?;
         let history = RefCell::new(History::new(settings.clone()));
         let (cancel_probability, digests) = Default::default();
-        Ok(Self { cluster, replica_count: settings.replicas.into(), settings, cancel_probability, history, digests })
+        let client =
+            Self { cluster, replica_count: settings.replicas.into(), settings, cancel_probability, history, digests };
+        client.record_ranges().await.map(|()| client)
+    }
+
+    /// Tells the history the ranges of the collection's last generation, if it needs them.
+    pub(crate) async fn record_ranges(&self) -> Result<(), String> {
+        let has_ranges = || self.history.borrow().has_current_ranges();
+        let record = async || {
+            let request = |node: Node| async move { node.get_shards(COLLECTION_NAME, false).await };
+            let shards = require_success(self.cluster.choose_member().call(ADMINISTRATION_TIMEOUT, request).await)?;
+            self.history.borrow_mut().record_ranges(&shards);
+            has_ranges().then_some(()).ok_or_else(|| format!("the shards {shards:?} are not the last ones"))
+        };
+        if has_ranges() { Ok(()) } else { self.cluster.wait_until(PROGRESS_TIMEOUT, record).await }
     }
 
     /// Sends a request, checks that the response meets `timeout`, and records what `create_calls` makes of it.
@@ -158,8 +172,7 @@ impl<'a> Client<'a> {
         };
         let create_calls = |result: Option<Result<(_, LogIndex)>>| {
             let Some(Ok((documents, position))) = result else { return Vec::new() };
-            let shard_count = self.history.borrow().get_settings(position).shards;
-            keys.retain(|key| key.compute_shard(shard_count) == shard);
+            keys.retain(|key| self.history.borrow().find_shard(key, position) == Some(shard));
             create_reads(keys, Some(Ok(documents)))
         };
         let Some(Err(error)) = self.send(member, PROGRESS_TIMEOUT, request, create_calls).await else { return };

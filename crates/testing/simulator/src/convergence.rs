@@ -9,7 +9,7 @@ use raftsearch_model::{
 use raftsearch_node::Node;
 
 use crate::client::{ADMINISTRATION_TIMEOUT, require_success};
-use crate::workload::Workload;
+use crate::workload::{TENANTS, Workload};
 use crate::{Client, SimulatedNode};
 
 /// The virtual time within which a cluster without faults must reach any expected state.
@@ -131,8 +131,8 @@ impl Workload<'_> {
 
     /// Returns a key of `shard` that the clients did not use.
     pub fn find_key(&self, shard: u32) -> DocumentKey {
-        let mut keys = (0..).map(|number| DocumentKey::new(&self.keys[0].tenant, format!("final-{number}")));
-        let shard_count = self.client.get_settings().shards;
-        keys.find(|key| key.compute_shard(shard_count) == shard).expect("the keys are endless")
+        let mut tenants = Vec::from_iter(self.keys.iter().take(TENANTS.len()).map(|key| key.tenant.as_str()));
+        tenants.dedup();
+        self.client.history.borrow().find_shard_key(shard, &tenants, "final-")
     }
 }

@@ -44,8 +44,13 @@ impl Workload<'_> {
         groups.retain(|group| group.collection.as_deref() == Some(COLLECTION_NAME));
         let emptied_groups = groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
         let emptied_shards = BTreeSet::from_iter(emptied_groups.filter_map(|group| group.shard));
-        let is_kept =
-            |document: &Document| !emptied_shards.contains(&document.key.compute_shard(client.get_settings().shards));
+        let is_kept = |document: &Document| {
+            client
+                .history
+                .borrow()
+                .find_shard(&document.key, u64::MAX)
+                .is_none_or(|shard| !emptied_shards.contains(&shard))
+        };
         let expected: Vec<_> = documents.into_iter().filter(is_kept).collect();
         let actual = self.read_documents().await?;
         if actual != expected {

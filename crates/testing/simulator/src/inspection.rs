@@ -131,8 +131,9 @@ impl Cluster {
         let ancestors = lineage.ancestors.iter().take_while(|ancestor| !token.is_from(ancestor.id));
         let configurations = self.find_newest_configurations();
         for ancestor in ancestors.filter_map(|ancestor| state.find_generation(ancestor.id)) {
-            let groups = GroupId(ancestor.first_group)..GroupId(ancestor.first_group + ancestor.shards.len() as u64);
-            for (&group, configuration) in configurations.range(groups) {
+            for (&group, configuration) in
+                ancestor.iter_groups().filter_map(|(group, _)| configurations.get_key_value(&group))
+            {
                 // A replica that is down may be the only one that has applied the retirement.
                 let mut fences =
                     configuration.iter_voters().map(|voter| find_replica(voter.node, group).and_then(read_fence));

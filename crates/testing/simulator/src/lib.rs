@@ -43,7 +43,9 @@ pub use cluster::Cluster;
 pub use counters::Counters;
 pub use member::SimulatedNode;
 pub use restoring::RestoreClient;
-pub use run::{Report, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed};
+pub use run::{
+    Report, RunOptions, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed, run_upgrade_seed,
+};
 pub use scenario::Scenario;
 
 /// A broken promise.

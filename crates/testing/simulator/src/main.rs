@@ -10,9 +10,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use parking_lot::Mutex;
-use raftsearch_simulator::{
-    Counters, Report, Violation, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed,
-};
+use raftsearch_simulator::{Counters, Report, RunOptions, Violation, run_seed_with};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -50,6 +48,9 @@ struct Arguments {
     /// Reindexes the collection again and again during the faults; with --upgrade, once the version has risen.
     #[arg(long)]
     reindex: bool,
+    /// The collection's routing, `hash` or `tenant`. With `tenant`, --reindex converts between the two.
+    #[arg(long, default_value_t)]
+    routing: raftsearch_model::Routing,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]
     counters: bool,
@@ -66,12 +67,9 @@ struct Totals {
 
 /// Runs `seed`, and reports a panic as a violation.
 fn check_seed(seed: u64, arguments: &Arguments) -> Report {
-    let run_seed = match (arguments.upgrade, arguments.reindex) {
-        (true, true) => run_upgrade_and_reindex_seed,
-        (true, _) => run_upgrade_seed,
-        (_, true) => run_reindex_seed,
-        _ => run_seed,
-    };
+    let options =
+        RunOptions { has_upgrade: arguments.upgrade, has_reindexes: arguments.reindex, routing: arguments.routing };
+    let run_seed = |seed| run_seed_with(seed, options);
     let run = || {
         let mut report = run_seed(seed);
         if arguments.check_determinism && run_seed(seed) != report {

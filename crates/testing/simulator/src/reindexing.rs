@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{CollectionSettings, ErrorCode, FormatVersion, ReindexRequest, SettingsUpdate, VectorType};
+use raftsearch_model::{
+    CollectionSettings, ErrorCode, FormatVersion, ReindexRequest, Routing, SettingsUpdate, VectorType,
+};
 use raftsearch_node::Node;
 
 use crate::Client;
@@ -23,6 +25,7 @@ impl Client<'_> {
         let mut settings = self.get_settings();
         settings.shards = request.shards.unwrap_or(settings.shards);
         settings.vector_type = request.vector_type.unwrap_or(settings.vector_type);
+        settings.routing = request.routing.unwrap_or(settings.routing);
         if let Some(analyzer) = &request.analyzer {
             settings.analyzer.clone_from(analyzer);
             let is_upgraded = self.cluster.has_latest_version();
@@ -41,7 +44,7 @@ impl Client<'_> {
         };
         self.cluster.wait_until(timeout, check).await?;
         metrics::counter!("simulator_reindexes_total").increment(1);
-        Ok(())
+        self.record_ranges().await
     }
 
     /// Returns the status of the reindex, unless it has ended.
@@ -66,7 +69,7 @@ impl Client<'_> {
     }
 
     /// Runs one reindex after another until `end`, and cancels some of them on the way.
-    pub(crate) async fn run_reindexes(&self, end: Duration) -> Result<(), String> {
+    pub(crate) async fn run_reindexes(&self, end: Duration, changes_routing: bool) -> Result<(), String> {
         let (cluster, mut generator) = (self.cluster, self.cluster.simulation.create_generator());
         cluster.sleep_millis(0..=1500).await;
         while cluster.simulation.get_elapsed() < end {
@@ -77,6 +80,8 @@ impl Client<'_> {
                 shards: Some(shards),
                 // Every type holds the small integers of the workload exactly.
                 vector_type: cluster.has_latest_version().then_some(VectorType::ALL[shards as usize % 3]),
+                routing: changes_routing
+                    .then(|| choose(&mut generator, &[Routing::Hash, Routing::Tenant, Routing::Tenant])),
                 analyzer: (shards == settings.shards || cluster.sample_event(0.3)).then(|| analyzer.to_owned()),
                 max_documents_per_second: choose(&mut generator, &[None, None, Some(20)]),
             };

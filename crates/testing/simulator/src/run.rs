@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::FormatVersion;
+use raftsearch_model::{FormatVersion, Routing};
 use raftsearch_simulation::Simulation;
 
 use crate::collections::CollectionChurn;
@@ -34,27 +34,44 @@ pub struct Report {
 ///
 /// Panics if a node does.
 pub fn run_seed(seed: u64) -> Report {
-    run_cluster(seed, None, false)
+    run_seed_with(seed, RunOptions::default())
 }
 
 /// Like [`run_seed`], but the cluster begins at version 3, and an operator raises its version during the faults.
 pub fn run_upgrade_seed(seed: u64) -> Report {
-    run_cluster(seed, Some(FormatVersion::OLDEST_SERVED), false)
+    run_seed_with(seed, RunOptions { has_upgrade: true, ..RunOptions::default() })
 }
 
 /// Like [`run_seed`], but the collection is reindexed again and again during the faults.
 pub fn run_reindex_seed(seed: u64) -> Report {
-    run_cluster(seed, None, true)
+    run_seed_with(seed, RunOptions { has_reindexes: true, ..RunOptions::default() })
 }
 
 /// Like [`run_upgrade_seed`], but the collection is reindexed again and again once the version has risen.
 pub fn run_upgrade_and_reindex_seed(seed: u64) -> Report {
-    run_cluster(seed, Some(FormatVersion::OLDEST_SERVED), true)
+    run_seed_with(seed, RunOptions { has_upgrade: true, has_reindexes: true, ..RunOptions::default() })
 }
 
-fn run_cluster(seed: u64, held_version: Option<FormatVersion>, has_reindexes: bool) -> Report {
+/// What the caller of a run chooses, and not its seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// See [`run_upgrade_seed`].
+    pub has_upgrade: bool,
+    /// See [`run_reindex_seed`].
+    pub has_reindexes: bool,
+    /// Under tenant routing, reindexes convert between both routings, and a run with an upgrade begins with hash routing.
+    pub routing: Routing,
+}
+
+/// Like [`run_seed`], with `options`.
+pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
+    let RunOptions { has_upgrade, has_reindexes, routing } = options;
+    let held_version = has_upgrade.then_some(FormatVersion::OLDEST_SERVED);
     let simulation = Simulation::new(seed);
-    let scenario = Scenario { has_reindexes, ..Scenario::sample(&mut simulation.create_generator()) };
+    let mut scenario = Scenario { has_reindexes, ..Scenario::sample(&mut simulation.create_generator()) };
+    if routing == Routing::Tenant {
+        scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade);
+    }
     tracing::info!(seed, ?scenario);
     run_simulation(simulation, &scenario, held_version)
 }
@@ -154,8 +171,9 @@ async fn run_workload(
     };
     workload.client.cancel_probability.set(CANCEL_PROBABILITY);
     let clients = join_all((0..scenario.client_count).map(run_client));
-    let run_reindexes =
-        async { if scenario.has_reindexes { workload.client.run_reindexes(end).await } else { Ok(()) } };
+    let run_reindexes = async {
+        if scenario.has_reindexes { workload.client.run_reindexes(end, scenario.changes_routing).await } else { Ok(()) }
+    };
     let (_, churn_result, fault_result, (), reindex_result) =
         futures::join!(clients, run_churn, injector.run_until(end), run_upgrade, run_reindexes);
     workload.client.cancel_probability.set(0.0);

@@ -1,10 +1,12 @@
 //! The parameters of one run.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use raftsearch_model::{CollectionRequest, Metric};
+use raftsearch_model::{CollectionRequest, KeyRange, Metric, Routing, RoutingKey};
 use raftsearch_node::{BlockCache, SlotMode, Tuning};
+use raftsearch_oracle::compute_routing_key;
 use raftsearch_simulation::{Generator, LinkConditions};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -12,6 +14,7 @@ use rand::seq::IndexedRandom;
 use crate::convert_millis;
 use crate::faults::Fault;
 use crate::sequences::FaultSequence;
+use crate::workload::{TENANTS, generate_keys};
 
 /// What a seed chooses before its run starts.
 ///
@@ -58,6 +61,8 @@ pub struct Scenario {
     pub(crate) has_overlapping_losses: bool,
     /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
     pub(crate) has_reindexes: bool,
+    /// Whether reindexes choose between both routings.
+    pub(crate) changes_routing: bool,
 }
 
 /// Returns one of `choices`, which must not be empty.
@@ -113,7 +118,30 @@ impl Scenario {
             has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
             has_cluster_rollback: generator.random_bool(0.2),
             has_reindexes: false,
+            changes_routing: false,
         }
+    }
+
+    /// Lets reindexes change the routing. Unless the cluster `is_held` at an earlier version, the collection begins with
+    /// tenant ranges, whose boundaries lie on and beside the clients' keys and tenants.
+    pub(crate) fn add_tenant_routing(&mut self, generator: &mut Generator, is_held: bool) {
+        (self.changes_routing, self.collection.multi_tenant) = (true, true);
+        if is_held {
+            return;
+        }
+        let keys = Vec::from_iter(generate_keys(self.key_count, &TENANTS).map(|key| compute_routing_key(&key)));
+        let mut boundaries = BTreeSet::new();
+        while Some(boundaries.len() as u32 + 1) < self.collection.shards {
+            let key = choose(generator, &keys);
+            let KeyRange { first, last } = KeyRange::from_prefix(key.get_halves().0);
+            let candidates = [key.0, key.0, key.0 + 1, first.0, last.0 + 1, generator.random()];
+            let boundary = choose(generator, &candidates);
+            // The final checks write to every shard, so each needs a key that the clients do not use.
+            if boundaries.iter().all(|other: &RoutingKey| other.0.abs_diff(boundary) > 1) {
+                boundaries.insert(RoutingKey(boundary));
+            }
+        }
+        (self.collection.routing, self.collection.boundaries) = (Routing::Tenant, boundaries.into_iter().collect());
     }
 }
 

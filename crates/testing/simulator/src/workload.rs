@@ -19,6 +19,8 @@ use crate::scenario::choose;
 use crate::{Client, Scenario, SimulatedNode};
 
 const WORDS: [&str; 8] = ["refund", "card", "login", "invoice", "delay", "reset", "parcel", "upgrade"];
+/// The tenants of consecutive keys.
+pub(crate) const TENANTS: [&str; 3] = ["acme", "acme", "globex"];
 const STATUSES: [&str; 2] = ["open", "closed"];
 const MAX_WRITE_ATTEMPTS: usize = 3;
 const MAX_PAGE_COUNT: usize = 5;
@@ -44,6 +46,10 @@ pub(crate) struct Workload<'a> {
     feed_readers: RefCell<VecDeque<FeedReader>>,
     /// The writes that have an idempotency key, with whether they are bulk writes. Only a run with reindexes keeps them.
     keyed_writes: Option<RefCell<Vec<KeyedWrite>>>,
+}
+
+pub(crate) fn generate_keys(key_count: u32, tenants: &[&str]) -> impl Iterator<Item = DocumentKey> {
+    (0..key_count).zip(tenants.iter().cycle()).map(|(id, &tenant)| DocumentKey::new(tenant, id.to_string()))
 }
 
 /// Returns an index below `count`. Low ones are far more likely.
@@ -78,9 +84,8 @@ impl<'a> Workload<'a> {
             true => WriteOptions::default().timeout,
             false => SearchRequest::default().timeout,
         };
-        let tenants = if client.settings.multi_tenant { &["acme", "acme", "globex"][..] } else { &[""] };
-        let keys =
-            (0..key_count).zip(tenants.iter().cycle()).map(|(id, &tenant)| DocumentKey::new(tenant, id.to_string()));
+        let tenants = if client.settings.multi_tenant { &TENANTS[..] } else { &[""] };
+        let keys = generate_keys(key_count, tenants);
         let generator = RefCell::new(client.cluster.simulation.create_generator());
         let (write_count, versions, tokens) = Default::default();
         let feed_tenants = [None, client.settings.multi_tenant.then(|| tenants[0].to_owned())];

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
+use raftsearch_model::Routing;
 use raftsearch_simulation::initialize_logging;
-use raftsearch_simulator::{Report, run_reindex_seed, run_seed, run_upgrade_and_reindex_seed, run_upgrade_seed};
+use raftsearch_simulator::{
+    Report, RunOptions, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed, run_upgrade_seed,
+};
 
 fn check_seeds(seeds: Range<u64>, run_seed: fn(u64) -> Report) {
     initialize_logging();
@@ -36,6 +39,16 @@ fn seeds_100_to_129_keep_every_promise_during_reindexes() {
 #[test]
 fn seeds_130_to_139_keep_every_promise_during_reindexes_of_upgraded_data() {
     check_seeds(130..140, run_upgrade_and_reindex_seed);
+}
+
+#[test]
+fn seeds_140_to_159_keep_every_promise_under_tenant_routing() {
+    check_seeds(140..160, |seed| {
+        run_seed_with(
+            seed,
+            RunOptions { has_upgrade: seed >= 157, has_reindexes: seed >= 150, routing: Routing::Tenant },
+        )
+    });
 }
 
 #[test]

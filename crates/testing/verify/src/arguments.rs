@@ -33,6 +33,10 @@ pub struct Arguments {
     /// The shard count of the checked collection [default: chosen by the seed].
     #[arg(long)]
     pub(crate) shards: Option<u32>,
+    /// The routing of the checked collections, `hash` or `tenant`. With `tenant`, --reindex converts between the two, and
+    /// --upgrade-from begins with `hash`.
+    #[arg(long, default_value_t)]
+    pub(crate) routing: raftsearch_model::Routing,
     /// The replica count of the checked collection [default: 3 or 5, chosen by the seed].
     #[arg(long, value_parser = value_parser!(u32).range(2..=3), conflicts_with = "upgrade_from")]
     pub(crate) replicas: Option<u32>,

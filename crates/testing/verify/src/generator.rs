@@ -15,6 +15,10 @@ const STATUSES: [&str; 3] = ["open", "pending", "closed"];
 /// A seeded source of requests and faults.
 pub struct Generator(pub StdRng);
 
+pub fn format_tenant(number: u64) -> String {
+    format!("tenant{number}")
+}
+
 impl Generator {
     /// Returns the generator of the task `stream` in the round `seed`.
     pub fn new(seed: u64, stream: u64) -> Self {
@@ -30,7 +34,7 @@ impl Generator {
     pub fn sample_key(&mut self, newest_tenant: u64) -> DocumentKey {
         let oldest_tenant = if self.0.random_bool(0.8) { newest_tenant.saturating_sub(1) } else { 0 };
         let tenant = self.0.random_range(oldest_tenant..=newest_tenant);
-        DocumentKey::new(format!("tenant{tenant}"), self.sample_skewed_index(KEYS_PER_TENANT, 4).to_string())
+        DocumentKey::new(format_tenant(tenant), self.sample_skewed_index(KEYS_PER_TENANT, 4).to_string())
     }
 
     /// Returns a change that carries `write_number` in its metadata.

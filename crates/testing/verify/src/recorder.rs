@@ -62,6 +62,22 @@ impl Recorder {
         self.history.lock().reindexes.push(settings);
     }
 
+    /// Tells the history the ranges of the collection's last generation, if it needs them.
+    pub async fn record_ranges(&self, url: &str) -> anyhow::Result<()> {
+        if !self.history.lock().has_current_ranges() {
+            let shards =
+                self.cluster.http.get::<json::ShardListJson>(url, &format!("{}/shards", self.path)).await?.shards;
+            self.history.lock().record_ranges(&shards);
+        }
+        anyhow::ensure!(self.history.lock().has_current_ranges(), "{url} does not list the current shards");
+        Ok(())
+    }
+
+    /// See [`History::find_shard_key`].
+    pub fn find_shard_key(&self, shard: u32, tenants: &[&str]) -> DocumentKey {
+        self.history.lock().find_shard_key(shard, tenants, "final-")
+    }
+
     /// Writes `operations`, of which there is one unless `is_bulk`. With `cancel_after`, the client disconnects early.
     pub async fn write(
         &self,

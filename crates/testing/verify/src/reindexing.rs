@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use hyper::Method;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson};
-use raftsearch_model::{ReindexRequest, VectorType};
+use raftsearch_model::{ReindexRequest, Routing, VectorType};
 use rand::Rng;
 use tokio::time::sleep;
 
@@ -22,7 +22,7 @@ const REPEATED_WRITE_COUNT: usize = 40;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs one reindex after another, and cancels some of them on the way. Returns the last request.
-pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Option<ReindexRequest> {
+pub async fn run_reindexes(recorder: &Recorder, routing: Routing, mut generator: Generator) -> Option<ReindexRequest> {
     let (cluster, mut last_request) = (&recorder.cluster, None);
     cluster.wait_for_upgrade().await;
     for number in 0..MAX_REINDEX_COUNT {
@@ -40,26 +40,38 @@ pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Opt
             shards: Some(shards),
             // Every type holds the small integers of the workload exactly.
             vector_type: Some(VectorType::ALL[(settings.vector_type as usize + 1) % 3]),
+            routing: (!routing.is_hash()).then(|| generator.choose(&[Routing::Hash, Routing::Tenant, Routing::Tenant])),
             analyzer: is_analyzer_new.then(|| settings.analyzer.clone()),
             max_documents_per_second: generator.choose(&[None, Some(500)]),
         });
-        settings.shards = shards;
+        (settings.shards, settings.routing) = (shards, request.routing.unwrap_or(settings.routing));
         settings.vector_type = request.vector_type.unwrap_or_default();
         if is_analyzer_new {
             settings.analyzer_version = Analyzer::CURRENT_VERSION;
         }
         recorder.record_reindex(settings);
         let (mut will_cancel, mut response_count) = (generator.0.random_bool(0.3), 0);
+        let mut has_begun = false;
         while cluster.is_running() {
             let url = generator.choose(&cluster.list_urls());
             // An attempt is repeated under its key until one has a recorded result, so that none can undo a later reindex.
             let idempotency_key = Some(format!("reindex-{number}-{response_count}"));
-            let reply =
-                cluster.http.send(&url, &Request { idempotency_key, ..create_request(recorder, request) }).await;
+            // Repeating a request that names tenant routing after its end would cut the ranges again, because tenants arrive.
+            let poll = match has_begun && request.routing == Some(Routing::Tenant) {
+                true => Request::new(Method::GET, recorder.path.clone(), ""),
+                false => Request { idempotency_key, ..create_request(recorder, request) },
+            };
+            let reply = cluster.http.send(&url, &poll).await;
             response_count += u32::from(matches!(reply, Reply::Received { status: ..=409, .. }));
-            match reply.decode(|body| json::decode::<CollectionJson>(body)) {
+            let result = reply.decode(|body| json::decode::<CollectionJson>(body));
+            if let Ok(Some(Ok(collection))) = &result {
+                has_begun = collection.reindex.is_some() || collection.settings == recorder.get_last_settings();
+            }
+            match result {
                 Ok(Some(Ok(collection)))
-                    if collection.reindex.is_none() && collection.settings == recorder.get_last_settings() =>
+                    if collection.reindex.is_none()
+                        && collection.settings == recorder.get_last_settings()
+                        && recorder.record_ranges(&url).await.is_ok() =>
                 {
                     cluster.findings.lock().add_count("checks", "reindexes during the faults", 1);
                     recorder.repeat_keyed_writes(&url, REPEATED_WRITE_COUNT).await;
@@ -83,11 +95,16 @@ pub async fn run_reindexes(recorder: &Recorder, mut generator: Generator) -> Opt
 /// Waits until the collection has the settings of `request`.
 pub async fn finish_reindex(recorder: &Recorder, request: &ReindexRequest) -> Result<()> {
     let cluster = &recorder.cluster;
+    let may_cut_again = request.routing == Some(Routing::Tenant);
     let request = create_request(recorder, &ReindexRequest { max_documents_per_second: None, ..request.clone() });
     let check = async || {
-        let status = cluster.http.call::<CollectionJson>(&cluster.list_urls()[0], &request).await?.reindex;
+        let url = &cluster.list_urls()[0];
+        let CollectionJson { reindex: mut status, settings, .. } = cluster.http.get(url, &recorder.path).await?;
+        if !may_cut_again || (status.is_none() && settings != recorder.get_last_settings()) {
+            status = cluster.http.call::<CollectionJson>(url, &request).await?.reindex;
+        }
         ensure!(status.is_none(), "the reindex is at {status:?}");
-        Ok(())
+        recorder.record_ranges(url).await
     };
     cluster.wait_until(check).await
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use hyper::Method;
-use raftsearch_model::{CollectionRequest, Metric};
+use raftsearch_model::{CollectionRequest, Metric, Routing};
 use raftsearch_oracle::FeedReader;
 use rand::Rng;
 use tokio::runtime::Runtime;
@@ -21,7 +21,7 @@ use crate::data_checks::run_data_client;
 use crate::data_client::DataClient;
 use crate::edit_checks::run_edit_client;
 use crate::findings::Findings;
-use crate::generator::{DIMENSIONS, Generator};
+use crate::generator::{DIMENSIONS, Generator, format_tenant};
 use crate::health::{Cluster, format_collection_path};
 use crate::history_file::HistoryFile;
 use crate::http::Request;
@@ -85,7 +85,12 @@ impl Round<'_> {
     ) -> Result<Workload> {
         let (cluster, mut generator) = (self.cluster, Generator::new(self.seed, 0));
         let has_five_replicas = cluster.list_urls().len() >= 5 && generator.0.random_bool(0.3);
+        let routing = if self.arguments.upgrade_from.is_some() { Routing::Hash } else { self.arguments.routing };
+        // Some of the first tenants span several shards, and the others share one.
+        let tenant_sizes = (0..).map(format_tenant).zip([32, 1, 16, 1, 8, 1, 4, 1]).filter(|_| !routing.is_hash());
         let request = CollectionRequest {
+            routing,
+            tenant_sizes: tenant_sizes.collect(),
             metric: generator.choose(&[Metric::Cosine, Metric::Dot, Metric::L2]),
             shards: Some(self.arguments.shards.unwrap_or(generator.choose(&[2, 6, 16, 64]))),
             replicas: self.arguments.replicas.or(has_five_replicas.then_some(5)),
@@ -93,7 +98,8 @@ impl Round<'_> {
             ..CollectionRequest::new(DIMENSIONS)
         };
         let filler_request = CollectionRequest { shards: Some(3), ..CollectionRequest::new(1) };
-        let data_request = CollectionRequest { shards: Some(5), multi_tenant: true, ..CollectionRequest::new(1) };
+        let data_request =
+            CollectionRequest { shards: Some(5), multi_tenant: true, routing, ..CollectionRequest::new(1) };
         let [name, filler_name, data_name] = self.cluster.list_main_collections();
         let create = async || {
             let url = generator.choose(&cluster.list_urls());
@@ -105,6 +111,7 @@ impl Round<'_> {
         let shard_count = settings.shards;
         eprintln!("seed {}: {name} has {shard_count} shards of {} replicas", self.seed, settings.replicas);
         let recorder = Recorder::new(cluster.clone(), format_collection_path(&name), settings, history_path)?;
+        self.runtime.block_on(cluster.wait_until(async || recorder.record_ranges(&cluster.list_urls()[0]).await))?;
         let workload = Workload::new(recorder, self.arguments.resolve_writes);
         let backup_client = DataClient::new(cluster, data_history, Generator::new(self.seed, 9));
         let mut backup_client = BackupClient::create(backup_client, self.runtime, self.directory)?;
@@ -126,7 +133,13 @@ impl Round<'_> {
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
             scope.spawn(|| backup_client.create_backups().unwrap_or_else(|error| cluster.report_violation(error)));
             let reindexes = self.arguments.reindex.then(|| {
-                scope.spawn(|| self.runtime.block_on(run_reindexes(&workload.recorder, Generator::new(self.seed, 8))))
+                scope.spawn(|| {
+                    self.runtime.block_on(run_reindexes(
+                        &workload.recorder,
+                        self.arguments.routing,
+                        Generator::new(self.seed, 8),
+                    ))
+                })
             });
             let run_client = |number| {
                 let generator = Generator::new(self.seed, 10 + number);

@@ -13,7 +13,7 @@ use raftsearch_model::{
 use raftsearch_oracle::FeedReader;
 use rand::Rng;
 
-use crate::generator::Generator;
+use crate::generator::{Generator, format_tenant};
 use crate::recorder::{Recorder, WriteResults};
 
 /// Each tenant is the hottest for this many requests. Small tenants keep the brute-force ranking cheap, and leave few
@@ -98,9 +98,11 @@ impl Workload {
     ) -> Result<()> {
         let (recorder, cluster) = (&self.recorder, &self.recorder.cluster);
         let urls = cluster.list_urls();
+        let tenants = Vec::from_iter(
+            ["final".to_owned()].into_iter().chain((0..=self.get_newest_tenant().max(8)).map(format_tenant)),
+        );
         for (shard, url) in (0..shard_count).zip(urls.iter().cycle()) {
-            let mut keys = (0..).map(|number| DocumentKey::new("final", number.to_string()));
-            let key = keys.find(|key| key.compute_shard(shard_count) == shard).expect("the keys are endless");
+            let key = recorder.find_shard_key(shard, &Vec::from_iter(tenants.iter().map(String::as_str)));
             let operations = [Operation { key, change: Change::Delete, if_version: None }];
             let write = async || match recorder.write(url, &operations, false, &WriteOptions::default(), None).await {
                 Some(Ok(_)) => Ok(()),

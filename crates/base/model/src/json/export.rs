@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::JsonChunks;
 use super::document::{DocumentJson, split_documents};
 use super::parse::{decode, encode};
-use crate::{Error, ExportPage, ExportedDocuments, Result};
+use crate::{Error, ExportPage, ExportedDocuments, KeyRange, Result};
 
 /// One page of a shard's documents.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -18,6 +18,8 @@ pub struct ExportPageJson<'a> {
     token: Option<String>,
     /// That position without the id of its leadership. From cluster version 4 on, it is usually ignored as `since`.
     position: String,
+    /// The shard's routing keys. Release 0.3.0 omits them.
+    range: Option<KeyRange>,
     /// The live documents at that position.
     document_count: u64,
     /// The documents that were written after `since`.
@@ -41,6 +43,7 @@ pub fn split_export_page(mut page: ExportPage) -> JsonChunks {
             encode(&ExportPageJson {
                 token: Some(page.token.to_string()),
                 position: page.position.to_string(),
+                range: page.range,
                 document_count: page.document_count,
                 documents: Vec::new(),
                 unchanged: STANDARD.encode(page.documents.unchanged.as_flattened()),
@@ -53,7 +56,7 @@ pub fn split_export_page(mut page: ExportPage) -> JsonChunks {
 
 /// Decodes the response to an export.
 pub fn decode_export_page(body: &[u8]) -> Result<ExportPage> {
-    let ExportPageJson { token, position, document_count, documents, unchanged, next, is_since_unrelated } =
+    let ExportPageJson { token, position, range, document_count, documents, unchanged, next, is_since_unrelated } =
         decode(body)?;
     let bytes = STANDARD.decode(unchanged).ok();
     let Some((unchanged, [])) = bytes.as_deref().map(<[u8]>::as_chunks) else {
@@ -62,5 +65,5 @@ pub fn decode_export_page(body: &[u8]) -> Result<ExportPage> {
     let changed = documents.into_iter().map(DocumentJson::into_document).collect::<Result<_>>()?;
     let documents = ExportedDocuments { changed, unchanged: unchanged.to_vec() };
     let (token, position) = (token.as_ref().unwrap_or(&position).parse()?, position.parse()?);
-    Ok(ExportPage { token, position, document_count, documents, next, is_since_unrelated })
+    Ok(ExportPage { token, position, range, document_count, documents, next, is_since_unrelated })
 }

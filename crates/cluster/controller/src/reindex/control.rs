@@ -90,7 +90,7 @@ async fn find_lost_switch(member: &MemberContext, reindex: &Reindex) -> Option<O
         Some((shard, member.coordinator.fetch_history(&source.routes, shard, 0, false, deadline).await.ok()?.history))
     };
     let source_histories =
-        join_all((0..source.routes.settings.shards).map(fetch_history)).await.into_iter().flatten().collect();
+        join_all(source.routes.shard_map.iter_shards().map(fetch_history)).await.into_iter().flatten().collect();
     Some(Some(ReindexCommand::RepeatSwitch { target: reindex.target, import_indexes, source_histories }))
 }
 
@@ -125,10 +125,10 @@ fn plan_step(
             Some(ReindexCommand::AbortSwitch(reindex.target, attempt))
         }
         Phase::Copying { .. } if reindex.needs_restart => {
-            let (source, settings) =
-                (state.find_generation(reindex.source)?, &state.find_generation(reindex.target)?.settings);
+            let (source, Collection { settings, shard_map, .. }) =
+                (state.find_generation(reindex.source)?, state.find_generation(reindex.target)?);
             let (id, is_alive) = (member.runtime.random.generate_u64(), |node| member.multiraft.is_node_alive(node));
-            Some(match plan_reindex(state, source, id, settings.clone(), is_alive) {
+            Some(match plan_reindex(state, source, id, settings.clone(), shard_map.clone(), is_alive) {
                 Ok(target) if !has_majorities(member, &target) => return None,
                 Ok(target) => ReindexCommand::Begin {
                     source: source.id,

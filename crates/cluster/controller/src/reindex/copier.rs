@@ -12,6 +12,7 @@ use raftsearch_model::{
     History, LogIndex, ShardChanges, ShardId, get_epoch,
 };
 use raftsearch_replica::Service;
+use raftsearch_routing::StaleRoute;
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{Command, Fence, Import};
 
@@ -262,7 +263,7 @@ impl<'a> Copier<'a> {
         let versions_index = deleted_versions.last().map_or(progress.deleted_versions_index, |last| last.log_index);
         let has_all_versions = deleted_versions.len() < MAX_PAGE_VERSIONS;
         let page = Import { source: self.shard, is_bulk, changes, deleted_versions };
-        if let Err(error) = self.import_page(target, page, is_throttled).await {
+        if let Err(error) = self.import_page(reindex, target, page, is_throttled).await {
             tracing::debug!(shard = self.shard, "cannot import a page: {error}");
             self.cancel_if_disk_is_full(target, &error).await;
             return PageOutcome::Failed;
@@ -296,11 +297,14 @@ impl<'a> Copier<'a> {
     /// Commits `page` in batches that are short enough not to delay the searches and writes of the target's nodes.
     async fn import_page(
         &mut self,
+        reindex: &Reindex,
         target: &CollectionEntry,
         mut page: Import,
         is_throttled: bool,
     ) -> raftsearch_model::Result<()> {
         let MemberContext { runtime, coordinator, config, .. } = self.member;
+        let source_map = self.member.catalog.get_state().find_generation(reindex.source).map(|it| it.shard_map.clone());
+        let source_map = source_map.ok_or_else(|| StaleRoute::Fenced.into_error(&target.routes.name))?;
         while !page.changes.is_empty() || !page.deleted_versions.is_empty() {
             let count = page.changes.len().min(config.tuning.reindex_batch_size);
             let (changes, deleted_versions) =
@@ -310,7 +314,8 @@ impl<'a> Copier<'a> {
                 false => None,
             };
             let batch = Import { changes, deleted_versions, ..page };
-            let indexes = coordinator.import_changes(&target.routes, batch, runtime.now() + IMPORT_TIMEOUT).await?;
+            let indexes =
+                coordinator.import_changes(&source_map, &target.routes, batch, runtime.now() + IMPORT_TIMEOUT).await?;
             self.import_indexes.extend(indexes);
         }
         Ok(())
@@ -343,7 +348,7 @@ impl<'a> Copier<'a> {
     /// Returns whether this copier's share of the shards of `target` each have an intact leader with a majority, in the
     /// epoch of their imports. An import may be minutes old, and a switch to a lost shard would lose its documents.
     async fn confirm_majorities(&self, reindex: &Reindex, target: &CollectionEntry) -> bool {
-        let shards = (self.shard..target.routes.settings.shards).step_by(reindex.shards.len());
+        let shards = target.routes.shard_map.iter_shards().skip(self.shard as usize).step_by(reindex.shards.len());
         let deadline = self.member.runtime.now() + CONFIRMATION_TIMEOUT;
         let probe = |shard| {
             self.member.coordinator.call_leader(target.routes.get_group(shard), create_document_probe(), deadline)
@@ -356,7 +361,7 @@ impl<'a> Copier<'a> {
     /// Returns whether the local replicas of `target` would serve searches as fast as they will later.
     fn has_settled(&mut self, target: &CollectionEntry) -> bool {
         let (now, replicas) = (self.member.runtime.now(), target.replicas.load());
-        let list_shards = || (Vec::from_iter(0..target.routes.settings.shards), now + SETTLING_TIMEOUT);
+        let list_shards = || (Vec::from_iter(target.routes.shard_map.iter_shards()), now + SETTLING_TIMEOUT);
         let (shards, deadline) = self.settling.get_or_insert_with(list_shards);
         if now >= *deadline {
             return true;

@@ -93,7 +93,8 @@ impl<'a> Selection<'a> {
         if self.coordinator.get_cluster_version() >= FormatVersion::V4 {
             scan.request.filter = Some(Filter::Or(Vec::new()));
             scan.text_query = Some(query.clone());
-            scan.pending_shards = (0..routes.settings.shards).map(|shard| (shard, String::new())).collect();
+            let span = routes.find_search_span(&scan.request);
+            scan.pending_shards = span.get_shards().iter().map(|&shard| (shard, String::new())).collect();
         }
         let analyzer = routes.analyzer;
         scan.verifier = Arc::new(move |document| query.text.classify_document(analyzer, &document.content));

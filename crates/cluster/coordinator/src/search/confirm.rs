@@ -159,7 +159,7 @@ impl Search<'_> {
     /// saves a repetition for each one.
     fn list_shards_without_majority(&self) -> impl Iterator<Item = ShardId> {
         let now = self.coordinator.runtime.now();
-        (0..self.routes.settings.shards).filter(move |&shard| {
+        self.span.get_shards().iter().copied().filter(move |&shard| {
             let nodes = &self.routes.get_group(shard).get_placement().nodes;
             nodes.iter().filter(|&&node| self.coordinator.is_responsive(node, now)).count() * 2 <= nodes.len()
         })

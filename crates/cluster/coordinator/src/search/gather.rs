@@ -92,7 +92,7 @@ impl Search<'_> {
         let usual_call_count = gathering.calls.sent.len();
         for (node, shards) in page_grouping.into_iter().flatten() {
             if gathering.search.coordinator.cluster.is_node_alive(node) {
-                let query = gathering.build_query(shards.len());
+                let query = gathering.build_query(&shards);
                 gathering.send_request(node, shards, query, None);
             }
         }
@@ -128,11 +128,12 @@ impl Search<'_> {
 impl Gathering<'_, '_> {
     fn is_complete(&self) -> bool {
         let covered_count: usize = self.search.parts.iter().map(|part| part.shards.len()).sum();
-        covered_count + self.search.abandoned_shards.len() == self.search.routes.shards.len()
+        covered_count + self.search.abandoned_shards.len() == self.search.span.get_shards().len()
     }
 
-    fn build_query(&mut self, shard_count: usize) -> Arc<Query> {
-        self.lookup_query.clone().unwrap_or_else(|| self.search.queries.build_query(shard_count))
+    fn build_query(&mut self, shards: &[ShardId]) -> Arc<Query> {
+        let share = self.search.routes.shard_map.compute_share(&self.search.span, shards);
+        self.lookup_query.clone().unwrap_or_else(|| self.search.queries.build_query(share))
     }
 
     /// Sends the precomputed requests, except to diverted nodes, and to those that are dead or penalized, which the next
@@ -141,10 +142,11 @@ impl Gathering<'_, '_> {
         let coordinator = self.search.coordinator;
         let now = coordinator.runtime.now();
         let cover = self.search.routes.get_cover(now);
+        let assignments = cover.select_assignments(&self.search.span);
         // A local request runs as soon as it is polled, so it goes last.
         let is_remote = |node: NodeId| node != coordinator.node_id;
-        let remote = cover.assignments.iter().filter(|(node, _)| is_remote(*node));
-        let local = cover.assignments.iter().filter(|(node, _)| !is_remote(*node));
+        let remote = assignments.iter().filter(|(node, _)| is_remote(*node));
+        let local = assignments.iter().filter(|(node, _)| !is_remote(*node));
         let shares = self.search.routes.shares.get_table();
         let slot = self.search.get_slot(now);
         let mut assigned_count = 0;
@@ -154,14 +156,14 @@ impl Gathering<'_, '_> {
                 self.diverted_nodes.push(*node);
             } else if coordinator.is_responsive(*node, now) {
                 assigned_count += shards.len();
-                let query = self.build_query(shards.len());
+                let query = self.build_query(shards);
                 self.send_request(*node, shards.clone(), query, None);
             } else {
                 let cause = if coordinator.cluster.is_node_alive(*node) { Cause::Late } else { Cause::Unavailable };
                 self.search.routes.avoid_replicas(*node, shards.iter().copied(), cause, now);
             }
         }
-        self.has_unassigned_shards = assigned_count < self.search.routes.shards.len();
+        self.has_unassigned_shards = assigned_count < self.search.span.get_shards().len();
     }
 
     fn send_request(&mut self, node: NodeId, shards: Arc<[ShardId]>, query: Arc<Query>, pin: Option<Pin>) {
@@ -204,7 +206,7 @@ impl Gathering<'_, '_> {
         for &shard in covered.chain(awaited).chain(&self.search.abandoned_shards) {
             is_missing[shard as usize] = false;
         }
-        (0..).zip(is_missing).filter_map(|(shard, is_missing)| is_missing.then_some(shard)).collect()
+        self.search.span.get_shards().iter().copied().filter(|&shard| is_missing[shard as usize]).collect()
     }
 
     fn is_hedged(&self, shard: ShardId, is_match: impl Fn(NodeId) -> bool) -> bool {
@@ -232,7 +234,7 @@ impl Gathering<'_, '_> {
             Some(3 * u32::from(is_avoided) + cost)
         });
         for (node, shards) in assignments {
-            let query = self.build_query(shards.len());
+            let query = self.build_query(&shards);
             self.send_request(node, shards, query, None);
         }
         if !exhausted_shards.is_empty() {

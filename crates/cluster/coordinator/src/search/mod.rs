@@ -32,6 +32,7 @@ use raftsearch_model::{
     Consistency, EPOCH_SHIFT, Error, ErrorCode, History, LeadershipId, LogIndex, NO_LEADERSHIP, NodeId, Result,
     SearchRequest, SearchResponse, ShardId, get_epoch,
 };
+use raftsearch_routing::Span;
 use raftsearch_runtime::{Instant, Pool};
 use smallvec::SmallVec;
 
@@ -99,6 +100,8 @@ struct Search<'a> {
     coordinator: &'a Coordinator,
     routes: &'a CollectionRoutes,
     request: &'a SearchRequest,
+    /// The shards that can hold the searched tenants. No other shard is asked.
+    span: Span,
     batch: Option<Batch>,
     /// The requests of an earlier page, which replace the usual ones.
     page_grouping: Option<Vec<Assignment>>,
@@ -131,7 +134,7 @@ impl Drop for Search<'_> {
 }
 
 impl Coordinator {
-    /// Searches every shard from this node. Its first requests share the frames of `batch`.
+    /// Searches the span of `request` from this node. Its first requests share the frames of `batch`.
     pub(crate) async fn coordinate_search(
         &self,
         routes: &CollectionRoutes,
@@ -162,7 +165,7 @@ impl Coordinator {
         search.batch = batch;
         let search_hash = hash_paged_search(routes, request);
         if let Some(hash) = search_hash.filter(|_| request.offset > 0) {
-            search.page_grouping = Box::pin(self.fetch_page_grouping(routes, hash, deadline)).await;
+            search.page_grouping = Box::pin(self.fetch_page_grouping(routes, &search.span, hash, deadline)).await;
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
         let mut response = search.build_response().await?;
@@ -194,6 +197,7 @@ impl Coordinator {
         queries: QueryBuilder,
         deadline: Instant,
     ) -> Result<Search<'a>> {
+        let span = routes.find_search_span(request);
         Ok(Search {
             coordinator: self,
             routes,
@@ -204,7 +208,8 @@ impl Coordinator {
             resources: SearchResources::new(self, routes, request, deadline),
             queries,
             parts: Vec::new(),
-            minimum_indexes: collect_minimum_indexes(routes, request, self.runtime.now())?,
+            minimum_indexes: collect_minimum_indexes(routes, request, &span, self.runtime.now()),
+            span,
             current_shards: BTreeSet::new(),
             abandoned_shards: BTreeSet::new(),
             failures: BTreeMap::new(),
@@ -214,23 +219,22 @@ impl Coordinator {
     }
 }
 
-/// Returns the log indexes that the request's tokens and the shards' recovery epochs demand.
+/// Returns the log indexes that the request's translated tokens and the shards' recovery epochs demand.
 fn collect_minimum_indexes(
     routes: &CollectionRoutes,
     request: &SearchRequest,
+    span: &Span,
     now: Instant,
-) -> Result<BTreeMap<(ShardId, LeadershipId), LogIndex>> {
-    let epochs = &routes.get_cover(now).epochs;
+) -> BTreeMap<(ShardId, LeadershipId), LogIndex> {
+    let cover = routes.get_cover(now);
+    let epochs = cover.epochs.iter().filter(|&&(shard, _)| span.has_shard(shard));
     let mut indexes: BTreeMap<_, _> =
-        epochs.iter().map(|&(shard, epoch)| ((shard, NO_LEADERSHIP), epoch << EPOCH_SHIFT)).collect();
+        epochs.map(|&(shard, epoch)| ((shard, NO_LEADERSHIP), epoch << EPOCH_SHIFT)).collect();
     for token in &request.tokens {
-        if !token.is_from(routes.id) || token.shard >= routes.settings.shards {
-            return Err(routes.create_foreign_token_error(token));
-        }
         let index = indexes.entry((token.shard, token.get_position(routes.id).leadership)).or_default();
         *index = token.index.max(*index);
     }
-    Ok(indexes)
+    indexes
 }
 
 impl Search<'_> {
@@ -242,7 +246,7 @@ impl Search<'_> {
     /// Returns the hits, the total and the facets, which all come from the final parts.
     async fn find_hits(&mut self) -> Result<SearchResponse> {
         if self.request.consistency == Consistency::Linearizable {
-            let shards: Vec<_> = (0..self.routes.settings.shards).collect();
+            let shards = self.span.get_shards().to_vec();
             let leaderless_shards = self.require_read_indexes(&shards).await?;
             self.abandon_shards(leaderless_shards)?;
         }
@@ -273,6 +277,7 @@ impl Search<'_> {
                 Evaluation::Window(window) => inexact_parts = self.change_window(window),
                 Evaluation::Page(page, response) => {
                     if let Some(hits) = self.confirm_page(&page, &mut batch_size).await? {
+                        self.check_coverage()?;
                         return Ok(SearchResponse { hits, ..response });
                     }
                     self.repeat_count += 1;
@@ -284,7 +289,13 @@ impl Search<'_> {
     /// Removes the parts, and returns them with the queries for `window`.
     fn change_window(&mut self, window: usize) -> Vec<Part> {
         self.queries.set_window(window);
-        self.parts.drain(..).map(|part| Part { query: self.queries.build_query(part.shards.len()), ..part }).collect()
+        self.parts
+            .drain(..)
+            .map(|part| Part {
+                query: self.queries.build_query(self.routes.shard_map.compute_share(&self.span, &part.shards)),
+                ..part
+            })
+            .collect()
     }
 
     /// Returns the instant at which the current step gives up on the shards that have not answered. A partial search
@@ -423,10 +434,19 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// Proves that each key of the span is in the range of exactly one searched or abandoned shard.
+    fn check_coverage(&self) -> Result<()> {
+        let shards = self.parts.iter().flat_map(|part| part.shards.iter()).chain(&self.abandoned_shards);
+        self.routes.shard_map.check_coverage(&self.span, shards.copied()).map_err(|cause| Error {
+            unreachable_shards: self.span.get_shards().to_vec(),
+            ..cause.into_error(&self.routes.name)
+        })
+    }
+
     fn describe_coverage(&self, response: SearchResponse) -> SearchResponse {
         let positions = self.request.include_positions.then(|| list_positions(&self.parts));
         SearchResponse {
-            total_shards: self.routes.settings.shards,
+            total_shards: self.span.get_shards().len() as u32,
             unreachable_shards: self.abandoned_shards.iter().copied().collect(),
             positions,
             ..response

@@ -94,7 +94,6 @@ pub(super) struct QueryBuilder {
     pub text: Option<TextQuery>,
     /// The keyword terms, by index, whose documents a hybrid search puts first.
     pub identifiers: Vec<Identifier<usize>>,
-    shard_count: usize,
     /// The query that asks for the whole window.
     full_query: Arc<Query>,
     /// The last query with shorter candidate lists, and its vector limit.
@@ -151,18 +150,11 @@ impl QueryBuilder {
             version,
             options: resolver.resolve_options(request)?,
         };
-        Ok(Self { text, identifiers, ..Self::from_query(routes, query, window) })
+        Ok(Self { text, identifiers, ..Self::from_query(query, window) })
     }
 
-    pub fn from_query(routes: &CollectionRoutes, query: Query, window: usize) -> Self {
-        Self {
-            window,
-            text: None,
-            identifiers: Vec::new(),
-            shard_count: routes.shards.len(),
-            full_query: Arc::new(query),
-            short_query: None,
-        }
+    pub fn from_query(query: Query, window: usize) -> Self {
+        Self { window, text: None, identifiers: Vec::new(), full_query: Arc::new(query), short_query: None }
     }
 
     /// Makes a document with one of `terms` match without the words that `operator` requires. Returns whether that
@@ -201,10 +193,9 @@ impl QueryBuilder {
         (self.window, self.short_query) = (window, None);
     }
 
-    /// Returns the query for a node that searches `shard_count` shards. Documents are hashed over the shards, so the
+    /// Returns the query for a node that searches `share` of a tenant. A hash assigns its documents to shards, so the
     /// node's share of the window is binomial. A list that turns out too short is detected when the parts are merged.
-    pub fn build_query(&mut self, shard_count: usize) -> Arc<Query> {
-        let share = shard_count as f64 / self.shard_count as f64;
+    pub fn build_query(&mut self, share: f64) -> Arc<Query> {
         if self.full_query.has_groups() {
             // The documents of a group are spread over the nodes, so each node may have any group of the window.
             let (mut query, document_count) = (Query::clone(&self.full_query), self.window * DOCUMENTS_PER_GROUP);

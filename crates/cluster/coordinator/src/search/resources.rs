@@ -13,24 +13,18 @@ pub(crate) struct SearchResources<'a> {
     budget: &'a MemoryBudget,
     /// That of the received candidates and documents.
     memory: Mutex<WorkingMemory>,
-    shard_count: u32,
+    routes: &'a CollectionRoutes,
 }
 
 impl<'a> SearchResources<'a> {
     pub fn new(
         coordinator: &'a Coordinator,
-        routes: &CollectionRoutes,
+        routes: &'a CollectionRoutes,
         request: &'a SearchRequest,
         deadline: Instant,
     ) -> Self {
         let runner = coordinator.cluster.get_executor().create_runner(routes.first_group, &request.tenant, deadline);
-        Self {
-            request,
-            runner,
-            budget: &coordinator.runtime.memory,
-            memory: Mutex::default(),
-            shard_count: routes.settings.shards,
-        }
+        Self { request, runner, budget: &coordinator.runtime.memory, memory: Mutex::default(), routes }
     }
 
     /// Runs `step` on `state`. If that takes more than a time slice, it is interrupted and called again on another thread.
@@ -57,7 +51,7 @@ impl<'a> SearchResources<'a> {
     fn describe_step_error(&self, error: ExecutionError) -> Error {
         let mut error = describe_execution_error(error);
         if error.code == ErrorCode::ShardsUnreachable {
-            error.unreachable_shards = (0..self.shard_count).collect();
+            error.unreachable_shards = self.routes.find_search_span(self.request).get_shards().to_vec();
         }
         error
     }

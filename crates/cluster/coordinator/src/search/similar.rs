@@ -32,7 +32,7 @@ impl Coordinator {
             .ok_or_else(|| Error::invalid_request(format!("`similar_to` is \"{id}\", which has no vector")))
     }
 
-    /// Searches every shard for `key`, so that an error lists the same shards as that of `request` would.
+    /// Searches every shard of its tenant for `key`, so that an error lists the same shards as that of `request` would.
     async fn search_document(
         &self,
         routes: &CollectionRoutes,
@@ -52,7 +52,7 @@ impl Coordinator {
         let mut response = self.find_candidates(routes, &request, deadline).await?;
         match response.hits.pop() {
             Some(hit) => Ok(hit.document),
-            None if response.unreachable_shards.contains(&key.compute_shard(routes.settings.shards)) => {
+            None if response.unreachable_shards.contains(&routes.shard_map.find_shard(key)) => {
                 Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, response.unreachable_shards))
             }
             // Only hits are validated, not their absence.

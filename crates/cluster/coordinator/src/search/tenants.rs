@@ -23,7 +23,7 @@ impl Coordinator {
         let extension =
             Extension { tenants: Some(TenantQuery { after: after.to_owned(), limit }), ..Extension::default() };
         let query = Query { extension: Some(Box::new(extension)), ..Query::default() };
-        let mut search = self.begin_search(routes, &request, QueryBuilder::from_query(routes, query, 0), deadline)?;
+        let mut search = self.begin_search(routes, &request, QueryBuilder::from_query(query, 0), deadline)?;
         search.find_hits().await?;
         // A tenant among the first `limit` of the cluster is among the first `limit` of every node that has it.
         let mut totals = BTreeMap::<&str, u64>::new();

@@ -29,7 +29,8 @@ fn create_version_3_log() -> Log {
         Command::Reindex(ReindexCommand::Begin { source: 910, target, max_documents_per_second: None, base_index })
     };
     let request = |id, plan, name| create_initial_state().create_request_command([id; 16], plan, 601, name);
-    let restored_generation = Collection { first_group: 1 << 52, ..create_generation(913) };
+    let mut restored_generation = create_generation(913);
+    restored_generation.assign_groups(1 << 52);
     let commands = [
         ("create_earlier_key", Command::CreateKey { key: create_key(), base_index: BASE_INDEX }),
         ("raise_with_key", create_raise(FormatVersion::V3)),

@@ -98,10 +98,22 @@ impl Node {
 
     /// Returns the leader and the replicas of each shard.
     pub async fn get_shards(&self, name: &str, with_digest: bool) -> Result<Vec<ShardStatus>> {
+        self.get_tenant_shards(name, None, with_digest).await
+    }
+
+    /// Like [`Self::get_shards`], but with a `tenant` only for the shards that can hold it.
+    pub async fn get_tenant_shards(
+        &self,
+        name: &str,
+        tenant: Option<&str>,
+        with_digest: bool,
+    ) -> Result<Vec<ShardStatus>> {
         let timeout = if with_digest { DIGEST_TIMEOUT } else { ADMINISTRATION_TIMEOUT };
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
         let describe = |entry: Arc<CollectionEntry>| async move {
-            let shards = member.coordinator.get_shards(&entry.routes, with_digest, deadline).await?;
+            tenant.map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
+            let span = entry.routes.shard_map.find_span(tenant);
+            let shards = member.coordinator.get_shards(&entry.routes, &span, with_digest, deadline).await?;
             // Only a confirmed leader shows that the collection still exists.
             let is_replaced = shards.iter().any(|shard| shard.leader.is_none())
                 && context.try_sync_catalog().await
@@ -179,9 +191,9 @@ impl Context<'_> {
 
     pub(super) async fn wait_for_leaders(&self, entry: &CollectionEntry) -> Result<()> {
         let Self { member, deadline, .. } = *self;
-        let mut follower_deadline = None;
+        let (span, mut follower_deadline) = (entry.routes.shard_map.get_full_span(), None);
         loop {
-            let shards = member.coordinator.get_shards(&entry.routes, false, deadline).await?;
+            let shards = member.coordinator.get_shards(&entry.routes, &span, false, deadline).await?;
             let now = member.runtime.now();
             let leaderless_count = shards.iter().filter(|shard| shard.leader.is_none()).count();
             if leaderless_count == 0 {

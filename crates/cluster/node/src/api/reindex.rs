@@ -9,17 +9,22 @@ use raftsearch_metadata::{
     ClusterState, Collection, Command, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
 use raftsearch_model::{
-    CollectionSettings, Error, ErrorCode, HashedToken, ReindexRequest, ReindexStatus, Result, SettingsUpdate, Token,
+    CollectionId, CollectionSettings, Error, ErrorCode, FeedCursor, HashedToken, Position, ReindexRequest,
+    ReindexStatus, Result, Routing, SettingsUpdate, Token,
 };
+use raftsearch_routing::{ShardMap, TenantSizes};
 
 use super::capacity::{check_copy_space, check_replica_memory};
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
 
+const TENANT_PAGE_SIZE: usize = 100_000;
+
 impl Node {
     /// Begins to copy a collection into new shards, unless it has the requested settings or is being copied to them.
-    /// Returns its current settings and the reindex in progress.
+    /// A request that names tenant routing also replaces ranges that no longer fit the tenants' sizes.
+    /// Returns the current settings and the reindex in progress.
     pub async fn begin_reindex(
         &self,
         name: &str,
@@ -32,29 +37,48 @@ impl Node {
             .try_for_each(|analyzer| Analyzer::new(analyzer, Analyzer::CURRENT_VERSION).map(drop))?;
         let context @ Context { member, .. } = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let (id, max_documents_per_second) = (member.runtime.random.generate_u64(), request.max_documents_per_second);
+        let sizes = Box::pin(context.measure_tenants(name, &request)).await?;
         let plan = |state: &ClusterState, source: &Collection| {
             let settings =
                 resolve_reindex_settings(&source.settings, &request, Analyzer::select_version(state.version));
             settings.check_vector_type(state.version)?;
+            settings.routing.check(settings.multi_tenant, state.version)?;
             let running = state.reindexes.get(&source.name);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
                 // The cluster version, and with it the latest analyzer version, may have risen since the reindex began.
                 Some((_, expected))
                     if *expected != resolve_reindex_settings(&source.settings, &request, expected.analyzer_version) =>
                 {
-                    let CollectionSettings { shards, analyzer, vector_type, .. } = expected;
+                    let CollectionSettings { shards, routing, analyzer, vector_type, .. } = expected;
                     let message = format!(
-                        "collection \"{name}\" is being reindexed to `shards` {shards}, `vector_type` {vector_type} and `analyzer` \"{analyzer}\"; \
-                         wait for the end or cancel that"
+                        "collection \"{name}\" is being reindexed to `shards` {shards} and `analyzer` \"{analyzer}\", \
+                         with `vector_type` {vector_type} and `routing` \"{routing}\"; wait for the end or cancel that"
                     );
                     return Err(Error::new(ErrorCode::AlreadyExists, message));
                 }
                 Some((reindex, _)) if reindex.max_documents_per_second == max_documents_per_second => return Ok(None),
                 Some((reindex, _)) => ReindexCommand::SetRate(reindex.target, max_documents_per_second),
-                None if settings == source.settings => return Ok(None),
+                None if settings == source.settings && request.routing != Some(Routing::Tenant) => return Ok(None),
                 None => {
-                    let target =
-                        plan_reindex(state, source, id, settings, |node| member.multiraft.is_node_alive(node))?;
+                    let shard_map = match (settings.routing, &sizes) {
+                        (Routing::Hash, _) => ShardMap::create_hashed(settings.shards),
+                        (Routing::Tenant, Some((measured_id, sizes))) if *measured_id == source.id => {
+                            let shard_map = sizes.create_shard_map(settings.shards);
+                            if settings == source.settings && !sizes.is_improvement(&source.shard_map, &shard_map) {
+                                return Ok(None);
+                            }
+                            shard_map
+                        }
+                        // A reindex has finished since `measure_tenants`, so the ranges are new.
+                        (Routing::Tenant, _) if settings == source.settings => return Ok(None),
+                        (Routing::Tenant, _) => {
+                            let message = format!("collection \"{name}\" has changed while its tenants were counted");
+                            return Err(Error::new(ErrorCode::Overloaded, message));
+                        }
+                    };
+                    let target = plan_reindex(state, source, id, settings, shard_map.into(), |node| {
+                        member.multiraft.is_node_alive(node)
+                    })?;
                     check_replica_memory(&member.runtime.memory, state, &target)?;
                     check_copy_space(member, source, &target)?;
                     ReindexCommand::Begin {
@@ -93,7 +117,8 @@ impl Node {
         let plan = |state: &ClusterState, current: &Collection| {
             let settings = update.apply_to(&current.settings);
             if settings.replicas > current.settings.replicas {
-                let resized = plan_reindex(state, current, current.id, settings.clone(), |_| true)?;
+                let resized =
+                    plan_reindex(state, current, current.id, settings.clone(), current.shard_map.clone(), |_| true)?;
                 check_replica_memory(&context.member.runtime.memory, state, &resized)?;
             }
             let command =
@@ -164,6 +189,18 @@ impl Node {
         Ok(entry.routes.name.clone())
     }
 
+    /// Returns the shards that the positions of `cursor` belong to, if the collection or alias `name` has or had them.
+    pub async fn find_cursor_shards(&self, name: &str, cursor: &FeedCursor) -> Result<Option<Arc<ShardMap>>> {
+        let token = Token::new(cursor.collection, 0, Position::default());
+        let find_map = |entry: Arc<CollectionEntry>| entry.routes.get_translator().find_issuer(&token).cloned();
+        let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        let find_current = || context.member.catalog.find_by_name_or_alias(name).and_then(find_map);
+        if find_current().is_none() {
+            context.sync_catalog().await?;
+        }
+        Ok(find_current().filter(|shard_map| shard_map.get_id_limit() == cursor.positions.len()))
+    }
+
     async fn find_current_entry(&self, name: &str) -> Result<Arc<CollectionEntry>> {
         let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
@@ -182,6 +219,44 @@ fn create_no_reindex_error(name: &str) -> Error {
 }
 
 impl Context<'_> {
+    /// Returns the id and the tenants of the collection or alias `name`, if `request` may have to cut tenant ranges.
+    async fn measure_tenants(
+        &self,
+        name: &str,
+        request: &ReindexRequest,
+    ) -> Result<Option<(CollectionId, TenantSizes)>> {
+        let Self { member, deadline, .. } = *self;
+        self.sync_catalog().await?;
+        let needs_sizes = |entry: &CollectionEntry| {
+            let (state, current) = (member.catalog.get_state(), &entry.routes.settings);
+            let settings = resolve_reindex_settings(current, request, Analyzer::select_version(state.version));
+            settings.routing == Routing::Tenant
+                && settings.routing.check(settings.multi_tenant, state.version).is_ok()
+                && (request.routing.is_some() || settings != *current)
+                && !state.reindexes.contains_key(&entry.routes.name)
+        };
+        if !member.catalog.find_by_name_or_alias(name).is_some_and(|entry| needs_sizes(&entry)) {
+            return Ok(None);
+        }
+        let measure = |entry: Arc<CollectionEntry>| async move {
+            let (mut sizes, mut after) = (TenantSizes::default(), Some(String::new()));
+            while let Some(last_tenant) = after {
+                let page =
+                    member.coordinator.list_tenants(&entry.routes, &last_tenant, TENANT_PAGE_SIZE, deadline).await?;
+                after = page.get(TENANT_PAGE_SIZE - 1).map(|(tenant, _)| tenant.clone());
+                sizes.extend(page);
+            }
+            Ok(Some((entry.routes.id, sizes)))
+        };
+        self.run_on_collection(name, |_| false, measure).await.map_err(|error| match error.code {
+            ErrorCode::ShardsUnreachable => Error::new(
+                ErrorCode::NoQuorum,
+                format!("the reindex has not begun, because it cannot count the tenants: {error}"),
+            ),
+            _ => error,
+        })
+    }
+
     /// Commits what `plan` returns for the collection or alias `name`, and returns the collection's state afterwards.
     async fn change_collection(
         &self,

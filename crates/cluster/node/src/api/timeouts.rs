@@ -32,11 +32,12 @@ impl Context<'_> {
     fn has_live_majorities(&self, collection: &str, error: &Error) -> bool {
         let member = self.member;
         let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { return false };
-        let mut shards = 0..entry.routes.settings.shards;
+        let shard_map = &entry.routes.shard_map;
         let has_live_majority = |shard| member.coordinator.has_live_majority(entry.routes.get_group(shard));
         if error.unreachable_shards.is_empty() {
-            return member.coordinator.has_live_majority(&member.metadata_route) && shards.all(has_live_majority);
+            return member.coordinator.has_live_majority(&member.metadata_route)
+                && shard_map.iter_shards().all(has_live_majority);
         }
-        error.unreachable_shards.iter().all(|shard| shards.contains(shard) && has_live_majority(*shard))
+        error.unreachable_shards.iter().all(|shard| shard_map.has_shard(*shard) && has_live_majority(*shard))
     }
 }

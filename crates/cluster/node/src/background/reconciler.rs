@@ -10,7 +10,7 @@ use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
 use raftsearch_forced_recovery::REPLAY_POLL_INTERVAL;
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
-use raftsearch_model::{FormatVersion, NodeId, ShardId, get_epoch};
+use raftsearch_model::{FormatVersion, NodeId, get_epoch};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
 use crate::member::Member;
@@ -125,15 +125,15 @@ fn follow_target(member: &Member, handle: &ReplicaHandle, target: &Target) {
 /// Follows the replicas that appeared, changed or disappeared.
 fn follow_groups(member: &Member, snapshot: &Snapshot, groups: &BTreeSet<GroupId>) {
     for collection in snapshot.state.collections.values() {
-        let first_group = collection.first_group;
-        let range = GroupId(first_group)..GroupId(first_group + collection.shards.len() as u64);
-        let Some(entry) = snapshot.entries.get(&first_group) else { continue };
+        let bounds = collection.shard_map.get_group_bounds();
+        let Some(entry) = snapshot.entries.get(&collection.first_group) else { continue };
         // Most changes are of a leader or a configuration, and leave the list of replicas as it is.
         let (replicas, mut has_changed) = (entry.replicas.load_full(), false);
-        for &group in groups.range(range) {
-            let (shard, handle) = ((group.0 - first_group) as usize, member.multiraft.get_replica(group));
-            handle.iter().for_each(|handle| follow_target(member, handle, &collection.shards[shard].target));
-            let listed = replicas.find_replica(shard as ShardId).map(|replica| Arc::as_ptr(&replica.handle));
+        for &group in groups.range(GroupId(bounds.start)..GroupId(bounds.end)) {
+            let Some(shard) = collection.shard_map.find_group_shard(group.0) else { continue };
+            let handle = member.multiraft.get_replica(group);
+            handle.iter().for_each(|handle| follow_target(member, handle, &collection.shards[shard as usize].target));
+            let listed = replicas.find_replica(shard).map(|replica| Arc::as_ptr(&replica.handle));
             has_changed |= listed != handle.as_ref().filter(|handle| handle.get_reader().is_some()).map(Arc::as_ptr);
         }
         if has_changed {
@@ -181,19 +181,20 @@ fn update_entry(
     generation: Generation,
     old_entry: Option<&Arc<CollectionEntry>>,
 ) -> Option<Arc<CollectionEntry>> {
-    let Collection { id, name, first_group, settings, .. } = collection;
+    let Collection { id, name, shard_map, settings, .. } = collection;
     let routes = match old_entry {
         Some(old) if old.routes.settings == *settings && old.routes.generation == generation => {
             return Some(old.clone());
         }
         Some(old) => old.routes.derive_routes(settings.clone()),
-        None => CollectionRoutes::new(*id, name.clone(), *first_group, settings.clone()),
+        None => CollectionRoutes::new(*id, name.clone(), shard_map.clone(), settings.clone()),
     };
     let mut routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
     routes.generation = generation;
     let create_combined = || {
         Arc::new(CombinedIndex::new(
             settings.clone(),
+            shard_map.clone(),
             member.config.tuning.index.clone(),
             member.multiraft.get_scratch_directory(),
         ))

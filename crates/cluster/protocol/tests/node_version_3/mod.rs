@@ -1,10 +1,11 @@
 //! The health, upgrade and forced recovery messages that format versions 2 and 3 add.
 
 use raftsearch_fixture::Fixtures;
-use raftsearch_model::{Lineage, NodeVersions};
+use raftsearch_model::NodeVersions;
 use raftsearch_multiraft::NodeProblems;
 use raftsearch_protocol::recovery::{Progress, RecoveryRecord, ReplicaProgress};
 use raftsearch_protocol::{UpgradeCall, UpgradeReply, health};
+use raftsearch_routing::Lineage;
 
 use super::*;
 

@@ -50,6 +50,7 @@ fn open_machine(
         shards: 4,
         replicas: 3,
         multi_tenant: true,
+        routing: Default::default(),
         analyzer: "standard".into(),
         analyzer_version: 1,
         field_weights: Default::default(),

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use raftsearch_client::Client;
 use raftsearch_client::model::{
-    ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection, compute_tenant_digest, format_write_name,
+    ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection, Routing, compute_tenant_digest, format_write_name,
 };
 
 pub use self::documents::RestoredCollection;
@@ -42,6 +42,8 @@ pub struct RestoreOptions {
     pub excluded_tenants: Vec<String>,
     /// The shard count of a new collection. By default that of the backup.
     pub shards: Option<u32>,
+    /// Its routing. By default that of the backup.
+    pub routing: Option<Routing>,
     /// Its replicas per shard. By default those of the backup, or the node count if that is smaller.
     pub replicas: Option<u32>,
     /// Whether a collection may exist. Its documents that the backup also has are replaced, and its others stay.
@@ -125,7 +127,10 @@ impl Restore<'_> {
         loop {
             // The new id makes the cluster refuse the writes and the publication of every earlier attempt.
             let id = format!("{:016x}", rand::random::<u64>());
-            let request = RestoreRequest { replaces, ..self.plan.create_request(self.client, self.options).await? };
+            let request = RestoreRequest {
+                replaces,
+                ..self.plan.create_request(self.client, self.repository, self.options).await?
+            };
             self.client.begin_restore(&id, &request).await?;
             (replaces, attempt_count) = (Some(id.clone()), attempt_count + 1);
             match self.run_job(&id).await {

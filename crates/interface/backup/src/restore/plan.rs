@@ -1,16 +1,18 @@
 //! Selects the backup and the collections of a restore, and describes its job to the cluster.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Client;
 use raftsearch_client::model::{
-    CollectionRequest, CollectionSettings, ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection,
-    RestoreTargetRequest, RestoreTargetState, get_epoch,
+    CollectionRequest, CollectionSettings, Document, ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection,
+    RestoreTargetRequest, RestoreTargetState, Routing, get_epoch,
 };
+use raftsearch_routing::TenantSizes;
 
 use super::{RestoreOptions, TenantFilter, version_3};
-use crate::read::stores_tenant;
+use crate::read::{read_collection, stores_tenant};
 use crate::repository::compute_checksum;
 use crate::synonyms::read_synonyms;
 use crate::{CollectionBackup, ExcludedTenants, Repository, find_collection, list_aliases};
@@ -80,7 +82,12 @@ impl Plan {
     }
 
     /// Returns the request that begins a job. Fails if a collection exists that `options` may not write to.
-    pub async fn create_request(&self, client: &Client, options: &RestoreOptions) -> Result<RestoreRequest> {
+    pub async fn create_request(
+        &self,
+        client: &Client,
+        repository: &Repository,
+        options: &RestoreOptions,
+    ) -> Result<RestoreRequest> {
         let node_count = match client.get_nodes().await {
             Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => u32::MAX,
             result => result?.len() as u32,
@@ -96,8 +103,15 @@ impl Plan {
             }
             let object_names = Vec::from_iter(backup.iter_objects().map(|object| &object.name));
             let content = (object_names, &self.filter.tenant, self.filter.excluded_tenants.list_digests());
+            let mut settings = create_collection_request(backup, options, node_count);
+            if settings.routing == Routing::Tenant && existing.is_none() {
+                settings.check().with_context(|| format!("cannot restore collection \"{name}\""))?;
+                let sizes = self.count_tenant_documents(repository, backup, options.concurrency).await;
+                let sizes = sizes.with_context(|| format!("cannot read collection \"{name}\""))?;
+                settings.boundaries = sizes.compute_boundaries(options.shards.unwrap_or(backup.settings.shards));
+            }
             let target = RestoreTargetRequest {
-                settings: create_collection_request(backup, options, node_count),
+                settings,
                 source: if is_partial { rand::random() } else { backup.get_collection_id() },
                 content_hash: compute_checksum(&serde_json::to_vec(&content)?),
                 aliases: if may_set_aliases { backup.aliases.clone() } else { Vec::new() },
@@ -107,6 +121,27 @@ impl Plan {
         }
         let (backup, selection) = (self.backup_id.clone(), options.create_selection());
         Ok(RestoreRequest { backup, selection, collections, may_merge: options.may_merge, replaces: None })
+    }
+
+    /// Reads all of `backup`, and counts the documents that the restore writes.
+    async fn count_tenant_documents(
+        &self,
+        repository: &Repository,
+        backup: &CollectionBackup,
+        concurrency: usize,
+    ) -> Result<TenantSizes> {
+        let counts = RefCell::new(BTreeMap::<String, u64>::new());
+        let count_documents = async |documents: Vec<Document>| {
+            let mut counts = counts.borrow_mut();
+            documents.into_iter().for_each(|document| *counts.entry(document.key.tenant).or_default() += 1);
+            Ok(())
+        };
+        read_collection(repository, backup, self.filter.tenant.as_deref(), concurrency, count_documents).await?;
+        Ok(counts
+            .into_inner()
+            .into_iter()
+            .filter(|(tenant, _)| !self.filter.excluded_tenants.contains_tenant(tenant))
+            .collect())
     }
 }
 
@@ -154,6 +189,10 @@ fn check_merge(existing: &CollectionSettings, stored: &CollectionSettings, optio
         existing.vector_type,
         stored.vector_type,
     );
+    if let Some(requested) = options.routing.filter(|&requested| requested != existing.routing) {
+        let actual = existing.routing;
+        bail!("it exists with {actual} routing, which --routing {requested} cannot change; restore under another name");
+    }
     for (option, requested, actual) in
         [("shards", options.shards, existing.shards), ("replicas", options.replicas, existing.replicas)]
     {
@@ -184,6 +223,7 @@ fn create_collection_request(
         analyzer,
         field_weights,
         first_epoch: backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0) + 1,
-        restore: None,
+        routing: options.routing.unwrap_or(backup.settings.routing),
+        ..CollectionRequest::new(dimensions)
     }
 }

@@ -71,7 +71,7 @@ async fn find_unfinished_status(client: &Client, name: &str) -> Result<Option<Re
 impl Restore<'_> {
     /// Records a merge in the repository while it runs, because version 3 cannot mark a collection that exists.
     pub(super) async fn run_without_job(&self) -> Result<Outcomes> {
-        let request = self.plan.create_request(self.client, self.options).await?;
+        let request = self.plan.create_request(self.client, self.repository, self.options).await?;
         if !request.may_merge {
             return self.write_visible_collections(&request).await;
         }

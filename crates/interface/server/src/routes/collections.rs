@@ -27,6 +27,8 @@ pub(super) struct ShardsQuery {
     /// Whether each live replica adds a hash over its documents and indexes.
     #[serde(default)]
     digest: bool,
+    /// Lists only the shards that can hold this tenant.
+    tenant: Option<String>,
 }
 
 /// Lists the names of all collections.
@@ -114,7 +116,9 @@ pub(super) async fn get_shards(
     QueryParameters(query): QueryParameters<ShardsQuery>,
 ) -> ApiResult {
     caller.authorize_collection(INSPECTION, &collection)?;
-    Ok(JsonBody::encode(ShardListJson { shards: state.node.get_shards(&collection, query.digest).await? }))
+    let tenant = query.tenant.map(|tenant| json::parse_tenant(Some(tenant))).transpose()?;
+    let shards = state.node.get_tenant_shards(&collection, tenant.as_deref(), query.digest).await?;
+    Ok(JsonBody::encode(ShardListJson { shards }))
 }
 
 /// Accepts a collection as its unfinished restore has left it, so that requests and backups find it.

@@ -259,10 +259,18 @@ pub(super) async fn write_bulk(
     let options = caller.isolate_bulk_options(options?, &state.node);
     let lines = body.parse_lines(&state.bodies).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
-    let empty_positions = empty_at.map(|cursor| cursor.positions).filter(|positions| !positions.is_empty());
+    // The cursor of another collection says nothing about the copies in this one.
+    let empty_positions = match empty_at {
+        Some(cursor) => {
+            Box::pin(state.node.find_cursor_shards(&collection, &cursor)).await?.zip(Some(cursor.positions))
+        }
+        None => None,
+    };
     let accept_operation = |operation: &mut Operation| {
-        if let (Change::Copied { empty_index, .. }, Some(positions)) = (&mut operation.change, &empty_positions) {
-            *empty_index = positions[operation.key.compute_shard(positions.len() as u32) as usize].version;
+        if let (Change::Copied { empty_index, .. }, Some((shard_map, positions))) =
+            (&mut operation.change, &empty_positions)
+        {
+            *empty_index = positions[shard_map.find_shard(&operation.key) as usize].version;
         }
         if let Change::Copied { generation, .. } = &mut operation.change {
             *generation = query.copy_generation;

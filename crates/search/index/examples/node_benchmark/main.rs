@@ -19,6 +19,7 @@ use raftsearch_index::{
 };
 use raftsearch_model::json::decode_filter;
 use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::Runtime;
 use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
 
@@ -138,6 +139,7 @@ impl Shard {
 struct Benchmark {
     arguments: Arguments,
     workload: Workload,
+    shard_map: ShardMap,
     shards: Vec<Shard>,
     write_count: u64,
 }
@@ -156,6 +158,7 @@ impl Benchmark {
             shards: self.arguments.collection_shards.unwrap_or(self.arguments.shards),
             replicas: 1,
             multi_tenant: !self.arguments.single_tenant,
+            routing: Default::default(),
             analyzer: self.arguments.analyzer.clone(),
             analyzer_version: self.arguments.analyzer_version,
         }
@@ -227,7 +230,7 @@ impl Benchmark {
             operation.change = Change::Put(self.workload.adapt_content(content, !self.write_count));
         }
         self.write_count += 1;
-        let shard = &mut self.shards[operation.key.compute_shard(self.arguments.shards) as usize];
+        let shard = &mut self.shards[self.shard_map.find_shard(&operation.key) as usize];
         measure_time(total_time, || shard.apply_entry([operation]))?;
         // At real write rates, most builds finish before the next seal.
         shard.wait_until(|index| !index.has_pending_builds());
@@ -251,7 +254,13 @@ impl Benchmark {
     }
 
     fn create_combined_index(&self) -> CombinedIndex {
-        CombinedIndex::new(self.get_settings(), IndexOptions::default(), self.arguments.directory.join("combined"))
+        let shard_map = ShardMap::create_hashed(self.get_settings().shards).into();
+        CombinedIndex::new(
+            self.get_settings(),
+            shard_map,
+            IndexOptions::default(),
+            self.arguments.directory.join("combined"),
+        )
     }
 
     /// Returns a combined index that has finished its builds. It has no rows unless there are many small shards.
@@ -329,9 +338,10 @@ fn load_shards(arguments: &Arguments, workload: &Workload, shards: &mut [Shard])
         shard.wait_until(|index| index.get_backlog() == Backlog::Normal);
         measure_time(&mut apply_time, || shard.apply_entry(entry.drain(..)))
     };
+    let shard_map = ShardMap::create_hashed(arguments.shards);
     for document in (0..arguments.documents).map(|position| workload.corpus.get_load_index(position)) {
         let key = workload.corpus.get_key(document);
-        let slot = key.compute_shard(arguments.shards).wrapping_sub(shards[0].number) as usize;
+        let slot = shard_map.find_shard(&key).wrapping_sub(shards[0].number) as usize;
         let Some(entry) = entries.get_mut(slot) else { continue };
         let content = workload.adapt_content(workload.corpus.generate_content(document), document);
         entry.push(Operation { key, change: Change::Put(content), if_version: None });
@@ -383,7 +393,13 @@ fn main() -> anyhow::Result<()> {
         arguments.text.as_deref(),
         Analyzer::new(&arguments.analyzer, arguments.analyzer_version)?,
     )?;
-    let mut benchmark = Benchmark { arguments, workload, shards: Vec::new(), write_count: 0 };
+    let mut benchmark = Benchmark {
+        shard_map: ShardMap::create_hashed(arguments.shards),
+        arguments,
+        workload,
+        shards: Vec::new(),
+        write_count: 0,
+    };
 
     let start_time = Instant::now();
     if benchmark.open_shards(&runtime)? {

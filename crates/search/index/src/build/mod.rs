@@ -19,6 +19,7 @@ use std::sync::Arc;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::ReadScope;
 use raftsearch_model::FormatVersion;
+use raftsearch_routing::ShardMap;
 use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
 
 pub(crate) use memory::MemoryEstimate;
@@ -47,8 +48,8 @@ pub(crate) struct Builder {
     pub analyzer: Analyzer,
     /// The version of the output. The inputs may have earlier ones.
     pub format_version: FormatVersion,
-    /// The collection's shard count, if the segments are those of a combined index. Their documents have no text.
-    pub combined_shard_count: Option<u32>,
+    /// The collection's shards, if the segments are those of a combined index. Their documents have no text.
+    pub combined_shard_map: Option<Arc<ShardMap>>,
     /// Whether no other replica can repair the files.
     pub is_only_replica: bool,
 }
@@ -101,7 +102,7 @@ impl Builder {
         let mut rows = RowsWriter::new(
             &order,
             self.format_version,
-            self.combined_shard_count.is_none(),
+            self.combined_shard_map.is_none(),
             compresses_text,
             &mut writer,
         )?;
@@ -157,8 +158,8 @@ impl Builder {
         let segment = Segment::open(file, self.space)?;
         // Every search of the index turns to the segment at once, and all would wait for this work.
         segment.blocks.preload_replacement(|| !is_cancelled())?;
-        if let Some(shard_count) = self.combined_shard_count {
-            segment.load_row_shards(shard_count)?;
+        if let Some(shard_map) = &self.combined_shard_map {
+            segment.load_row_shards(shard_map)?;
         }
         Ok(Some(BuiltSegment { segment, row_maps: order.row_maps }))
     }

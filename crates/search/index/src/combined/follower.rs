@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use raftsearch_model::{CollectionSettings, DocumentKey, LogIndex, ShardId};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::MemoryUse;
 
 use super::CombinedView;
@@ -21,6 +22,7 @@ const POLICY_SHARD_COUNT: u32 = 12;
 pub(super) struct Follower {
     index: Index,
     pub builder: Builder,
+    shard_map: Arc<ShardMap>,
     /// By shard, the revision whose documents `index` has.
     revisions: Vec<Option<Revision>>,
     /// The shards whose rows have been added, and those whose segments are being built.
@@ -39,10 +41,12 @@ impl Follower {
         let policy_settings = CollectionSettings { shards: POLICY_SHARD_COUNT, ..settings.clone() };
         let options =
             IndexOptions { min_compressed_tokens: u64::MAX, min_combined_shards: u32::MAX, ..options.clone() };
+        let shard_map = builder.combined_shard_map.clone().expect("the builder is that of a combined index");
         Self {
             index: Index::create_empty(builder.clone(), &policy_settings, options),
             builder,
-            revisions: vec![None; settings.shards as usize],
+            revisions: vec![None; shard_map.get_id_limit()],
+            shard_map,
             added_shard_count: 0,
             pending_shard_count: 0,
             compacted_shard_count: 0,
@@ -135,7 +139,7 @@ impl Follower {
         }
         if is_removed.contains(&true) {
             self.compacted_shard_count = self.compacted_shard_count.min(self.added_shard_count);
-            self.index.delete_shards(&is_removed)?;
+            self.index.delete_shards(&self.shard_map, &is_removed)?;
             self.entry_count += 1;
             self.index.finish_entry(self.entry_count);
         }
@@ -145,7 +149,12 @@ impl Follower {
     pub fn publish(&mut self) -> CombinedView {
         self.index.publish(self.entry_count);
         let view = self.index.get_reader().get_view();
-        CombinedView { view, revisions: self.revisions.clone(), shard_count: self.added_shard_count }
+        CombinedView {
+            view,
+            shard_map: self.shard_map.clone(),
+            revisions: self.revisions.clone(),
+            shard_count: self.added_shard_count,
+        }
     }
 
     /// Copies what `change` may have changed from `view`, which may reflect later changes of the document as well.

@@ -114,7 +114,7 @@ impl CombinedIndex {
         let (departed_shards, change_count, may_build) = {
             let mut schedule = self.schedule.lock();
             schedule.intervals_until_build = schedule.intervals_until_build.saturating_sub(1);
-            let departed_shards = schedule.list_departed_shards(&revisions, self.settings.shards);
+            let departed_shards = schedule.list_departed_shards(&revisions, self.shard_map.get_id_limit() as u32);
             (departed_shards, schedule.count_new_changes(revisions), schedule.intervals_until_build == 0)
         };
         let saved_changes = self.search_count.swap(0, Ordering::Relaxed) * views.len() as u64 / SHARDS_PER_CHANGE;
@@ -185,7 +185,7 @@ impl CombinedIndex {
             directory,
             space: *space,
             analyzer: *analyzer,
-            combined_shard_count: Some(self.settings.shards),
+            combined_shard_map: Some(self.shard_map.clone()),
         };
         let mut directories = self.directories.lock();
         directories.retain(|directory| directory.strong_count() > 0);

@@ -20,6 +20,7 @@ use arc_swap::ArcSwapOption;
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
 use raftsearch_model::CollectionSettings;
+use raftsearch_routing::ShardMap;
 
 use crate::files::Directory;
 use crate::history::Revision;
@@ -31,6 +32,7 @@ use maintenance::Schedule;
 /// An immutable state of a combined index.
 struct CombinedView {
     view: Arc<View>,
+    shard_map: Arc<ShardMap>,
     /// By shard, the revision whose documents `view` has.
     revisions: Vec<Option<Revision>>,
     /// The shards of which `view` may have rows.
@@ -41,6 +43,7 @@ struct CombinedView {
 /// of large ones only their quantized vectors. See journal/design/combined-index.md and journal/design/vector-copy.md.
 pub struct CombinedIndex {
     settings: CollectionSettings,
+    shard_map: Arc<ShardMap>,
     options: IndexOptions,
     directory_path: PathBuf,
     /// It is replaced only under the lock of `follower`.
@@ -63,10 +66,16 @@ pub struct CombinedIndex {
 impl CombinedIndex {
     /// Creates an index that has no rows until [`CombinedIndex::start_maintenance`] finds that they pay off. Its files
     /// go to `directory_path`, which other combined indexes may share, and which the caller removes after a crash.
-    pub fn new(settings: CollectionSettings, options: IndexOptions, directory_path: PathBuf) -> Self {
+    pub fn new(
+        settings: CollectionSettings,
+        shard_map: Arc<ShardMap>,
+        options: IndexOptions,
+        directory_path: PathBuf,
+    ) -> Self {
         Self {
             vector_copy: Arc::new(VectorCopy::new(options.min_copied_segment_rows)),
             settings,
+            shard_map,
             options,
             directory_path,
             published: ArcSwapOption::empty(),

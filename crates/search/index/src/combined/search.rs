@@ -138,19 +138,19 @@ impl CombinedView {
             covered_shards.resize(self.revisions.len(), false);
             shards.iter().for_each(|&shard| covered_shards[shard as usize] = true);
             direct_indexes.iter().for_each(|&index| covered_shards[shards[index] as usize] = false);
-            plan.restrict_first_view(&covered_shards);
+            plan.restrict_first_view(&self.shard_map, &covered_shards);
         }
         let mut candidates = plan.execute_with(join)?;
 
         let mut view_indexes = vec![None; self.revisions.len()];
         (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = Some(index));
-        let tenant = HashedTenant::new(&query.tenant);
+        let (tenant, router) = (HashedTenant::new(&query.tenant), self.shard_map.select_tenant(&query.tenant));
         for hit in candidates.iterate_hits_mut() {
             if let Some(index) = hit.view.checked_sub(1) {
                 hit.view = direct_indexes[index as usize] as u32;
                 continue;
             }
-            let shard = HashedKey::new(tenant, &hit.id).compute_shard(view_indexes.len() as u32);
+            let shard = router.find_shard(HashedKey::new(tenant, &hit.id).hash);
             let create_error = || Corruption::new(format!("hit \"{}\" belongs to no searched shard", hit.id));
             (hit.view, hit.row) = (view_indexes[shard as usize].ok_or_else(create_error)?, RowAddress::UNKNOWN);
         }

@@ -23,6 +23,7 @@ use std::sync::LazyLock;
 use raftsearch_blockfile::{ReadScope, prefetch_slice};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{Filter, FormatVersion};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use smallvec::SmallVec;
@@ -62,7 +63,7 @@ pub struct SearchPlan<'a> {
     extended_views: Vec<&'a View>,
     scopes: Scopes<'a>,
     /// See [`SearchPlan::restrict_first_view`].
-    first_view_shards: Option<&'a [bool]>,
+    first_view_shards: Option<(&'a ShardMap, &'a [bool])>,
     vector_copy: Option<&'a TenantCopy>,
     /// Pins what `scopes` has borrowed.
     read_scope: ReadScope,
@@ -90,8 +91,8 @@ impl<'a> SearchPlan<'a> {
     }
 
     /// Leaves out the documents of the first view whose shards are false in `shards`, which has every shard.
-    pub(crate) fn restrict_first_view(&mut self, shards: &'a [bool]) {
-        self.first_view_shards = Some(shards);
+    pub(crate) fn restrict_first_view(&mut self, shard_map: &'a ShardMap, shards: &'a [bool]) {
+        self.first_view_shards = Some((shard_map, shards));
     }
 
     /// Lets the vector ranking use the tenant's rows among `copies`.
@@ -134,7 +135,7 @@ impl<'a> SearchPlan<'a> {
             return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
         }
         scopes.compute_live_masks()?;
-        first_view_shards.map_or(Ok(()), |shards| scopes.restrict_first_view(shards))?;
+        first_view_shards.map_or(Ok(()), |(shard_map, shards)| scopes.restrict_first_view(shard_map, shards))?;
         if let Some(term) = &query.language_term {
             language::restrict_to_language(&mut scopes, term)?;
         }

@@ -9,6 +9,7 @@ use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
 use raftsearch_model::ShardId;
 use raftsearch_model::limits::MAX_SHARDS;
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
 
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
@@ -214,8 +215,8 @@ impl<'a> Scopes<'a> {
     }
 
     /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.
-    pub fn restrict_first_view(&mut self, shards: &[bool]) -> Result<(), Corruption> {
-        let shard_count = shards.len() as u32;
+    pub fn restrict_first_view(&mut self, shard_map: &ShardMap, shards: &[bool]) -> Result<(), Corruption> {
+        let router = shard_map.select_tenant(self.tenant.name);
         let mut flags = [false; MAX_SHARDS];
         flags[..shards.len()].copy_from_slice(shards);
         for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0 && !should_stop(scope.rows.len())) {
@@ -231,14 +232,14 @@ impl<'a> Scopes<'a> {
             let mut removed = vec![0; word_count];
             match scope.tenant_rows {
                 TenantRows::Segment(segment, _) => {
-                    let row_shards = &segment.load_row_shards(shard_count)?[scope.rows.start as usize..];
+                    let row_shards = &segment.load_row_shards(shard_map)?[scope.rows.start as usize..];
                     for ((removed, live), chunk) in removed.iter_mut().zip(&*words).zip(row_shards.chunks(64)) {
                         *removed = live & !look_up_flags(&flags, chunk);
                     }
                 }
                 TenantRows::Memtable(memtable, _) => {
                     for row in iterate_bits(words) {
-                        let shard = HashedKey::new(self.tenant, &memtable.get_row(row).id).compute_shard(shard_count);
+                        let shard = router.find_shard(HashedKey::new(self.tenant, &memtable.get_row(row).id).hash);
                         removed[row as usize / 64] |= u64::from(!shards[shard as usize]) << (row % 64);
                     }
                 }

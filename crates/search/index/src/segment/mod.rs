@@ -22,6 +22,7 @@ use std::sync::OnceLock;
 use raftsearch_blockfile::{BlockFile, Corruption, Priority, ReadScope, Section, prefetch_lines};
 use raftsearch_columns::ColumnsReader;
 use raftsearch_model::{FormatVersion, ShardId};
+use raftsearch_routing::ShardMap;
 use raftsearch_vector::{SegmentVectors, VectorSpace};
 
 use crate::files::SegmentFile;
@@ -244,17 +245,18 @@ impl Segment {
         values.find_map(|value| tagged_slot::decode(value, key.hash))
     }
 
-    /// Returns the shard of each row. They are computed at the first call, so `shard_count` must not change.
-    pub fn load_row_shards(&self, shard_count: u32) -> Result<&[ShardId], Corruption> {
+    /// Returns the shard of each row. They are computed at the first call, so `shard_map` must not change.
+    pub fn load_row_shards(&self, shard_map: &ShardMap) -> Result<&[ShardId], Corruption> {
         let _scope = ReadScope::enter();
         let compute_shards = || {
             let mut shards = vec![0; self.row_count as usize];
             for partition in self.iterate_tenants() {
                 let partition = partition?;
                 let tenant = HashedTenant::new(self.read_tenant_name(partition)?);
+                let router = shard_map.select_tenant(tenant.name);
                 for row in partition.get_tenant_rows() {
                     let id = self.read_id(row, self.read_row_header(row)?)?;
-                    shards[row as usize] = HashedKey::new(tenant, &id).compute_shard(shard_count);
+                    shards[row as usize] = router.find_shard(HashedKey::new(tenant, &id).hash);
                 }
             }
             Ok(shards.into())

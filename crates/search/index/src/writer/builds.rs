@@ -72,7 +72,7 @@ impl State {
     /// Returns whether this is a combined index whose seals have fallen behind. With a backlog it would stop following
     /// its shards, and the direct searches of those would leave its builds even less CPU time.
     fn is_delaying_searches(&self) -> bool {
-        self.builder.combined_shard_count.is_some()
+        self.builder.combined_shard_map.is_some()
             && self.snapshots.iter().filter_map(Snapshot::as_memtable).count() >= MIN_URGENT_MEMTABLES
     }
 

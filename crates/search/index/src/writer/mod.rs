@@ -18,6 +18,7 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, FormatVersion, LogIndex, Metadata};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::{MemoryUse, Runtime};
 use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
 
@@ -81,7 +82,7 @@ impl Index {
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric).with_vector_type(settings.vector_type),
             directory: Directory::open(runtime, options.block_cache.clone(), directory)?,
-            combined_shard_count: None,
+            combined_shard_map: None,
             is_only_replica: settings.replicas == 1,
         };
         let index = Self::create_empty(builder, settings, options);
@@ -133,8 +134,8 @@ impl Index {
     }
 
     /// Deletes the documents of the shards that are true in `is_deleted`, which has a flag for each of the collection's.
-    pub(crate) fn delete_shards(&mut self, is_deleted: &[bool]) -> Result<()> {
-        Ok(self.lock_intact_state()?.delete_shards(is_deleted)?)
+    pub(crate) fn delete_shards(&mut self, shard_map: &ShardMap, is_deleted: &[bool]) -> Result<()> {
+        Ok(self.lock_intact_state()?.delete_shards(shard_map, is_deleted)?)
     }
 
     /// Replaces the metadata of the document with `key`, if it exists, and sets its version to 0.

@@ -36,7 +36,7 @@ impl View {
 impl State {
     pub(super) fn report_space_usage(&mut self) {
         // A combined index is discarded when space is low.
-        if self.builder.combined_shard_count.is_some() {
+        if self.builder.combined_shard_map.is_some() {
             return;
         }
         let (mut stored_bytes, mut pending_bytes, mut garbage_bytes, mut live_bytes) = (0, 0, 0, 0);

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_model::{Content, DocumentKey, FormatVersion, LogIndex, Metadata};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::SpaceAccount;
 use serde::{Deserialize, Serialize};
 
@@ -148,10 +149,10 @@ impl State {
         Ok(true)
     }
 
-    pub fn delete_shards(&mut self, is_deleted: &[bool]) -> Result<(), Corruption> {
+    pub fn delete_shards(&mut self, shard_map: &ShardMap, is_deleted: &[bool]) -> Result<(), Corruption> {
         for index in 0..self.snapshots.len() {
             let snapshot = self.snapshots[index].clone();
-            let row_shards = snapshot.list_row_shards(is_deleted.len() as u32)?;
+            let row_shards = snapshot.list_row_shards(shard_map)?;
             for ((row, is_live), &shard) in (0..).zip(snapshot.list_live_flags()).zip(row_shards.iter()) {
                 if is_live && is_deleted[shard as usize] {
                     self.delete_row(index, row)?;

@@ -89,7 +89,7 @@ pub(super) fn plan_step(
             file_bytes = estimate_output_bytes(input);
             // One build of a segment from 0.1.0 or from a higher limit could abort the process at every start.
             let is_rewrite = input.as_segment().is_some() && input.count_live_rows() > 0 && !is_finished(&step);
-            if is_rewrite && builder.combined_shard_count.is_none() && memory.total_bytes > limit_bytes / 2 {
+            if is_rewrite && builder.combined_shard_map.is_none() && memory.total_bytes > limit_bytes / 2 {
                 let memory = MemoryEstimate { total_bytes: max_bytes, ..MemoryEstimate::default() };
                 return Ok(Some(Step { memory, is_split: true, ..step }));
             }

@@ -12,6 +12,7 @@ use raftsearch_model::{
     Change, CollectionSettings, Content, Direction, DocumentKey, LogIndex, Metadata, ShardId, SortField, Syntax, Text,
     TextOptions,
 };
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::MemoryBudget;
 use raftsearch_textquery::TextQuery;
 use rand::Rng;
@@ -49,7 +50,12 @@ impl Node {
         let settings = CollectionSettings { shards: SHARD_COUNT, ..settings };
         let mut node = Self {
             host: Replica::new(seed, &options),
-            combined: Arc::new(CombinedIndex::new(settings.clone(), options, DIRECTORY.into())),
+            combined: Arc::new(CombinedIndex::new(
+                settings.clone(),
+                ShardMap::create_hashed(SHARD_COUNT).into(),
+                options,
+                DIRECTORY.into(),
+            )),
             settings,
             shards: Vec::new(),
             generator: Generator::new(seed, 300),
@@ -71,7 +77,8 @@ impl Node {
     fn apply_writes(&mut self, count: usize) {
         for _ in 0..count {
             let operation = self.generator.draw_operation();
-            let (index, model) = &mut self.shards[operation.0.compute_shard(SHARD_COUNT) as usize];
+            let (index, model) =
+                &mut self.shards[ShardMap::create_hashed(SHARD_COUNT).find_shard(&operation.0) as usize];
             let entry = Entry::Write(vec![operation]);
             self.log_index += 1;
             assert_eq!(apply_entry(index, self.log_index, &entry), model.apply_entry(self.log_index, &entry));
@@ -179,7 +186,12 @@ fn reopened_shards_are_searched_directly_until_their_rows_are_replaced() {
 fn shards_arrive_and_depart_without_a_rebuild() {
     let mut node = Node::new(9);
     let (mut views, _) = node.pin_shards(1.0);
-    node.combined = Arc::new(CombinedIndex::new(node.settings.clone(), node.host.options.clone(), DIRECTORY.into()));
+    node.combined = Arc::new(CombinedIndex::new(
+        node.settings.clone(),
+        ShardMap::create_hashed(SHARD_COUNT).into(),
+        node.host.options.clone(),
+        DIRECTORY.into(),
+    ));
     for shards in [0..20, 0..23, 10..40, 30..40, 0..40, 5..15, 0..40].into_iter().cycle().take(21) {
         for _ in 0..2 {
             node.combined.start_maintenance(|| views[shards.clone()].to_vec());
@@ -198,13 +210,18 @@ fn a_phrase_that_needs_the_stored_text_searches_the_shards() {
     let mut node = Node::with_settings(3, 32 << 30, CollectionSettings { analyzer_version: 2, ..create_settings() });
     for text in ["3个月", "3月份"] {
         let key = DocumentKey::new("tenant", text.to_owned());
-        let index = &mut node.shards[key.compute_shard(SHARD_COUNT) as usize].0;
+        let index = &mut node.shards[ShardMap::create_hashed(SHARD_COUNT).find_shard(&key) as usize].0;
         node.log_index += 1;
         let content = Content { text: Some(Text::Plain(text.into())), ..Content::default() };
         apply_entry(index, node.log_index, &Entry::Write(vec![(key, Change::Put(content))]));
         index.publish(node.log_index);
     }
-    node.combined = Arc::new(CombinedIndex::new(node.settings.clone(), node.host.options.clone(), DIRECTORY.into()));
+    node.combined = Arc::new(CombinedIndex::new(
+        node.settings.clone(),
+        ShardMap::create_hashed(SHARD_COUNT).into(),
+        node.host.options.clone(),
+        DIRECTORY.into(),
+    ));
     node.run_maintenance(5);
     assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize);
 
@@ -237,7 +254,7 @@ fn the_index_is_discarded_before_its_changes_crowd_out_the_shards() {
     let metadata = Metadata::from_stored_json(format!(r#"{{"k":"{}"}}"#, "x".repeat(500_000)));
     let keys = (0..).map(|id: u32| DocumentKey::new("tenant", id.to_string()));
     let index = &mut node.shards[0].0;
-    for key in keys.filter(|key| key.compute_shard(SHARD_COUNT) == 0).take(40) {
+    for key in keys.filter(|key| ShardMap::create_hashed(SHARD_COUNT).find_shard(key) == 0).take(40) {
         node.log_index += 1;
         let content = Content { metadata: metadata.clone(), ..Content::default() };
         apply_entry(index, node.log_index, &Entry::Write(vec![(key, Change::Put(content))]));

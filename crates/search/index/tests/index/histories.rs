@@ -6,6 +6,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use raftsearch_index::{IndexOptions, View};
 use raftsearch_model::Change;
+use raftsearch_routing::ShardMap;
 use rand::Rng;
 
 use crate::generator::{Generator, TENANTS, create_key};
@@ -110,7 +111,7 @@ fn search_of_many_shards_matches_the_model() {
     let mut shards: Vec<_> = (0..SHARD_COUNT).map(|shard| Replica::new(shard.into(), &options)).collect();
     for log_index in 1..15_000 {
         let operation = generator.draw_operation();
-        let shard = &mut shards[operation.0.compute_shard(SHARD_COUNT) as usize];
+        let shard = &mut shards[ShardMap::create_hashed(SHARD_COUNT).find_shard(&operation.0) as usize];
         let entry = Entry::Write(vec![operation]);
         assert_eq!(shard.apply_entry(log_index, &entry), model.apply_entry(log_index, &entry));
         shard.index.publish(log_index);

@@ -23,6 +23,7 @@ pub fn create_settings() -> CollectionSettings {
         shards: 4,
         replicas: 3,
         multi_tenant: true,
+        routing: Default::default(),
         analyzer: "standard".into(),
         analyzer_version: 1,
         field_weights: Default::default(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use raftsearch_index::{Candidate, CombinedIndex, Index, IndexOptions, Query, SearchPlan, VectorQuery, View};
 use raftsearch_model::{Change, CollectionSettings, DocumentKey, LogIndex, Metric, ShardId};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::{MemoryBudget, MemoryUse};
 use rand::Rng;
 
@@ -46,7 +47,12 @@ impl Node {
         };
         let mut node = Self {
             shards: (0..SHARD_COUNT).map(|shard| open_shard(shard).unwrap()).collect(),
-            combined: Arc::new(CombinedIndex::new(settings, options, "/combined".into())),
+            combined: Arc::new(CombinedIndex::new(
+                settings,
+                ShardMap::create_hashed(SHARD_COUNT).into(),
+                options,
+                "/combined".into(),
+            )),
             generator: Generator::new(seed, TENANT_SIZES[0]),
             host,
             log_index: 0,
@@ -76,7 +82,7 @@ impl Node {
         if let Change::Put(content) = &mut change {
             (content.text, content.vector) = (None, content.vector.take().map(|_| self.draw_vector().into()));
         }
-        self.apply_entry(key.compute_shard(SHARD_COUNT), Entry::Write(vec![(key, change)]));
+        self.apply_entry(ShardMap::create_hashed(SHARD_COUNT).find_shard(&key), Entry::Write(vec![(key, change)]));
         if self.log_index.is_multiple_of(500) {
             self.finish_builds();
         }

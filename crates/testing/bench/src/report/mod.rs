@@ -45,6 +45,8 @@ pub(crate) struct Setup {
     dimensions: u32,
     seed: u64,
     shards: u32,
+    #[serde(default)]
+    routing: raftsearch_model::Routing,
     replicas: u32,
     write_ratio: f64,
     instance_count: u64,
@@ -62,6 +64,7 @@ impl Setup {
             dimensions: settings.dimensions,
             seed: spec.seed,
             shards: settings.shards,
+            routing: settings.routing,
             replicas: settings.replicas,
             write_ratio: options.traffic.write_ratio,
             instance_count: options.traffic.share.count,

@@ -156,12 +156,22 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Setup { workload, documents, tenants, dimensions, shards, replicas, instance_count, instances, .. } =
-            &self.setup;
+        let Setup {
+            workload,
+            documents,
+            tenants,
+            dimensions,
+            shards,
+            routing,
+            replicas,
+            instance_count,
+            instances,
+            ..
+        } = &self.setup;
         writeln!(
             formatter,
             "{workload}: {documents} documents, {tenants} tenants, {dimensions} dimensions, {shards} shards x {replicas} \
-             replicas, {} of {instance_count} driver instances",
+             replicas, {routing} routing, {} of {instance_count} driver instances",
             instances.len()
         )?;
         self.write_phases(formatter)?;

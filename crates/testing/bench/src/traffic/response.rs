@@ -5,7 +5,7 @@ use raftsearch_workload::{Corpus, Search, WriteKind};
 use serde::Deserialize;
 
 use crate::http::Failure;
-use crate::reindexing::ShardCounts;
+use crate::reindexing::Generations;
 use crate::write_log::WriteLog;
 
 #[derive(Deserialize)]
@@ -56,11 +56,11 @@ impl<'a> Response<'a> {
         search: &Search,
         corpus: &Corpus,
         write_log: &WriteLog,
-        shard_counts: &ShardCounts,
+        generations: &Generations,
         start_time: u64,
     ) -> Result<(), Violation> {
         let Self { hits, total_shards, unreachable_shards } = self;
-        if !shard_counts.contains_count(*total_shards) || !unreachable_shards.is_empty() {
+        if !generations.has_span_size(&search.request.tenant, *total_shards) || !unreachable_shards.is_empty() {
             return Err((
                 "partial_search",
                 format!("{total_shards} shards, of which {unreachable_shards:?} are unreachable"),
@@ -110,8 +110,8 @@ mod tests {
             write_log
                 .settle_write(&Write { index: 0, kind, document, tenant: 0, agent: 0, has_follow_up: false }, Some(9));
         }
-        let shard_counts = ShardCounts::default();
-        shard_counts.add_generation(0, 4);
+        let generations = Generations::default();
+        generations.set_generation(0, Some(raftsearch_routing::ShardMap::create_hashed(4)));
         let check = |pointer: &str, value: Value| {
             let hit =
                 |id| json!({"id": id, "tenant": "t0000", "version": 9, "score": 1.0, "metadata": {"status": "open"}});
@@ -122,7 +122,7 @@ mod tests {
                 &search,
                 &corpus,
                 &write_log,
-                &shard_counts,
+                &generations,
                 write_log.get_time(),
             );
             result.err().map(|(name, _)| name)

@@ -67,7 +67,7 @@ impl Driver {
             recorder.record_tenant_latency(self.get_size_class(search.tenant), scheduled);
         }
         match Response::parse(&body)
-            .map(|response| response.check(&search, &self.corpus, &self.write_log, &self.shard_counts, start_time))
+            .map(|response| response.check(&search, &self.corpus, &self.write_log, &self.generations, start_time))
         {
             Ok(Ok(())) => self.checks.lock().count("responses", 1),
             Ok(Err((name, cause))) => self.report_violation(name, format!("tenant {}: {cause}", search.request.tenant)),
@@ -91,7 +91,7 @@ impl Driver {
             .request
             .tokens
             .iter()
-            .any(|token| self.shard_counts.has_key(token, &key) && token.index >= before.version);
+            .any(|token| self.generations.has_key(token, &key) && token.index >= before.version);
         let Some(body) = self.send_search(RequestKind::Search, search, writer, Instant::now(), recorder).await else {
             return;
         };

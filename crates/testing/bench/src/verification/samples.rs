@@ -1,11 +1,15 @@
 //! Recomputes sampled searches by brute force, at the log positions that their responses name.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::Result;
 use raftsearch_model::json::decode_search_response;
-use raftsearch_model::{CollectionSettings, Document, FormatVersion, Hit, LogIndex, SearchRequest, Token};
+use raftsearch_model::{
+    CollectionSettings, Document, FormatVersion, Hit, LogIndex, SearchRequest, ShardId, Token, get_epoch,
+};
 use raftsearch_oracle::{Case, DocumentSource, Oracle};
+use raftsearch_routing::ShardMap;
 use raftsearch_workload::{Search, TenantIndex};
 use rayon::prelude::*;
 
@@ -37,8 +41,9 @@ impl Sample {
 struct DecodedSample {
     request: SearchRequest,
     hits: Vec<Hit>,
-    /// The log index of each shard.
-    positions: Vec<LogIndex>,
+    shard_map: Arc<ShardMap>,
+    /// The log index of each searched shard.
+    positions: BTreeMap<ShardId, LogIndex>,
 }
 
 impl Driver {
@@ -48,18 +53,25 @@ impl Driver {
         let mut tenants = BTreeMap::<TenantIndex, (Vec<DecodedSample>, Vec<u64>)>::new();
         for Sample { search, body } in std::mem::take(&mut *self.samples.lock()) {
             let response = decode_search_response(&body)?;
-            let (shards, positions): (Vec<_>, Vec<_>) = response.positions.into_iter().flatten().unzip();
-            if !shards.iter().copied().eq(0..self.shard_counts.get_count(positions.first().copied().unwrap_or(0))) {
+            let listed = response.positions.unwrap_or_default();
+            let first_index = listed.first().map_or(0, |&(_, index)| index);
+            let shards = Vec::from_iter(listed.iter().map(|&(shard, _)| shard));
+            let has_span = |map: &Arc<ShardMap>| map.find_span([search.request.tenant.as_str()]).get_shards() == shards;
+            let Some(shard_map) = self.generations.find_shard_map(first_index).filter(has_span) else {
                 self.report_violation("partial_search", format!("`positions` names only the shards {shards:?}"));
                 continue;
-            }
+            };
+            let positions = BTreeMap::from_iter(listed);
             // After a reindex, all positions are above the tokens of the old shards.
-            let get_position = |token: &Token| positions[token.shard as usize % positions.len()];
+            let get_position = |token: &Token| match get_epoch(token.index) == get_epoch(first_index) {
+                true => positions.get(&token.shard).copied().unwrap_or(LogIndex::MAX),
+                false => first_index,
+            };
             for token in search.request.tokens.iter().filter(|token| get_position(token) < token.index) {
                 let position = get_position(token);
                 self.report_violation("token_not_honored", format!("a search with {token:?} saw position {position}"));
             }
-            let sample = DecodedSample { request: search.request, hits: response.hits, positions };
+            let sample = DecodedSample { request: search.request, hits: response.hits, shard_map, positions };
             tenants.entry(search.tenant).or_default().0.push(sample);
         }
         for document in self.write_log.list_documents() {
@@ -120,8 +132,7 @@ impl TenantSource<'_> {
             return visit(&State::LOADED.generate_document(corpus, index), &|_| true);
         }
         let key = corpus.get_key(index);
-        let get_position =
-            |sample: &DecodedSample| sample.positions[key.compute_shard(sample.positions.len() as u32) as usize];
+        let get_position = |sample: &DecodedSample| sample.positions[&sample.shard_map.find_shard(&key)];
         let states = self.driver.write_log.list_states(index);
         let ends = states.iter().skip(1).map(|&(start, _)| start).chain([LogIndex::MAX]);
         for (&(start, state), end) in states.iter().zip(ends) {

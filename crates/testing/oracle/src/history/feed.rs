@@ -90,9 +90,11 @@ impl FeedReader {
 pub(super) fn check_expiries(history: &History, writes: &[Write], verdict: &mut Verdict) {
     for (event, Event { end, call, .. }) in history.events.iter().enumerate() {
         let Call::FeedExpiry { cursor } = call else { continue };
+        let last_index = cursor.positions.iter().map(|position| position.get_minimum_index()).max().unwrap_or(0);
         let has_unread_deletion = |write: &Write| {
             write.operations.iter().enumerate().any(|(line, operation)| {
-                let position = cursor.positions[operation.key.compute_shard(cursor.positions.len() as u32) as usize];
+                let shard = history.find_shard(&operation.key, last_index);
+                let Some(position) = shard.and_then(|shard| cursor.positions.get(shard as usize)) else { return false };
                 let read_order = position.get_order().max((position.start, u64::MAX));
                 let may_have_deleted = match &write.outcome {
                     Outcome::Refused => false,

@@ -8,6 +8,7 @@
 //! response reveals, may therefore take effect at any unused log index after its invocation. Such a write may explain
 //! more than one observation.
 
+mod classes;
 mod feed;
 mod order;
 mod outages;
@@ -17,15 +18,16 @@ mod searches;
 mod timeline;
 mod writes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionSettings, Document, DocumentKey, FeedCursor, LogIndex, Operation, Result, SearchRequest, SearchResponse,
-    ShardId, WriteResult, get_epoch,
+    CollectionSettings, Document, DocumentKey, FeedCursor, LogIndex, Operation, Result, RoutingKey, SearchRequest,
+    SearchResponse, WriteResult, get_epoch,
 };
 
+pub use classes::compute_routing_key;
 pub use feed::FeedReader;
 pub use outages::is_read_outage;
 
@@ -41,6 +43,8 @@ pub struct History {
     pub settings: CollectionSettings,
     /// The settings that each reindex has switched to, or may have. The log indexes after `n` of them are of epoch `n`.
     pub reindexes: Vec<CollectionSettings>,
+    /// By the number of earlier reindexes, the first key of each tenant range but the first. See [`Self::record_ranges`].
+    pub boundaries: BTreeMap<usize, Vec<RoutingKey>>,
     /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
     /// A request that began earlier may get the response of the previous version.
     pub upgrade_end: Duration,
@@ -56,6 +60,7 @@ impl History {
         Self {
             settings,
             reindexes: Vec::new(),
+            boundaries: BTreeMap::new(),
             upgrade_end: Duration::ZERO,
             previous_version_searches: BTreeSet::new(),
             events: Vec::new(),
@@ -70,25 +75,6 @@ impl History {
     /// Returns all settings that the collection has had, or may have.
     pub fn iterate_settings(&self) -> impl Iterator<Item = &CollectionSettings> {
         std::iter::once(&self.settings).chain(&self.reindexes)
-    }
-
-    /// Returns whether `key` belongs to `shard` under any of the collection's settings.
-    pub fn is_key_in_shard(&self, key: &DocumentKey, shard: ShardId) -> bool {
-        self.iterate_settings().any(|settings| key.compute_shard(settings.shards) == shard)
-    }
-
-    /// Returns the number of key classes, whose keys share a shard under all settings. Without a reindex these are the
-    /// shards. The checker treats the logs that a class passes through as one, because their indexes ascend.
-    fn count_classes(&self) -> u32 {
-        self.reindexes.iter().fold(self.settings.shards, |count, next| {
-            (1..).map(|factor| count * factor).find(|multiple| multiple % next.shards == 0).expect("a multiple exists")
-        })
-    }
-
-    /// Returns the classes that share the log which has `index` with `class`, which is one of them.
-    fn list_log_classes(&self, class: ShardId, index: LogIndex) -> impl Iterator<Item = usize> {
-        let shard_count = self.get_settings(index).shards;
-        ((class % shard_count) as usize..self.count_classes() as usize).step_by(shard_count as usize)
     }
 
     /// Appends `event`.
@@ -218,13 +204,14 @@ impl Verdict {
 /// Checks `history` against every promise about writes, reads and searches.
 pub fn check_history(history: &History) -> Verdict {
     let mut verdict = Verdict::default();
-    let mut writes = writes::collect_writes(history, &mut verdict);
-    let searches = searches::check_envelopes(history, &mut verdict);
-    let mut reads = reads::collect_reads(history, &searches, &mut verdict);
+    let classes = &classes::KeyClasses::new(history);
+    let mut writes = writes::collect_writes(classes, &mut verdict);
+    let searches = searches::check_envelopes(classes, &mut verdict);
+    let mut reads = reads::collect_reads(classes, &searches, &mut verdict);
     reads::locate_unknown_writes(&mut writes, &mut reads, &mut verdict);
     feed::check_expiries(history, &writes, &mut verdict);
-    let orders = order::build_orders(history, &writes, &reads, &searches, &mut verdict);
-    let timelines = timeline::replay_documents(history, &writes, &reads, &orders, &mut verdict);
+    let orders = order::build_orders(classes, &writes, &reads, &searches, &mut verdict);
+    let timelines = timeline::replay_documents(classes, &writes, &reads, &orders, &mut verdict);
     searches::check_answers(history, &searches, &orders, &timelines, &mut verdict);
     let (undecided_count, event_count) = (verdict.undecided_events.len(), history.events.len());
     if undecided_count * 100 > event_count * MAX_UNDECIDED_PERCENT {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use raftsearch_model::LogIndex;
 
+use super::classes::KeyClasses;
 use super::reads::Read;
 use super::searches::Search;
 use super::writes::{Outcome, Write};
-use super::{History, Verdict, ViolationKind};
+use super::{Verdict, ViolationKind};
 
 /// An event's proof about a log index at a time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,18 +67,19 @@ impl ShardOrder {
 
 /// Returns the order of each shard, and checks the log index of each write against it.
 pub(super) fn build_orders(
-    history: &History,
+    classes: &KeyClasses<'_>,
     writes: &[Write<'_>],
     reads: &[Read<'_>],
     searches: &[Search<'_>],
     verdict: &mut Verdict,
 ) -> Vec<ShardOrder> {
-    let mut orders = vec![ShardOrder::default(); history.count_classes() as usize];
+    let history = classes.history;
+    let mut orders = vec![ShardOrder::default(); classes.count_classes()];
     let create_commit = |event: usize, index| Evidence { time: history.events[event].end, index, event };
     let mut located: Vec<_> = writes.iter().filter_map(|write| Some((write.index?, write))).collect();
     located.sort_by_key(|&(index, write)| (write.shard, index));
     for &(index, write) in &located {
-        for class in history.list_log_classes(write.shard, index) {
+        for &class in classes.get_log_classes(write.shard, index) {
             orders[class].proposals.push(Evidence { time: write.start, index, event: write.event });
             if write.outcome != Outcome::Unknown {
                 orders[class].commits.push(Evidence { time: write.end, index, event: write.event });
@@ -90,7 +92,7 @@ pub(super) fn build_orders(
     }
     for read in reads.iter().filter(|read| read.position.is_none()) {
         let Some(document) = read.document else { continue };
-        for class in history.list_log_classes(read.key.compute_shard(history.count_classes()), document.version) {
+        for &class in classes.get_log_classes(classes.get_class(read.key), document.version) {
             orders[class].commits.push(create_commit(read.event, document.version));
         }
     }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use raftsearch_model::{Consistency, Document, DocumentKey, ErrorCode, LogIndex};
 
+use super::classes::KeyClasses;
 use super::outages::is_read_outage;
 use super::register::{describe_state, is_author};
 use super::searches::Search;
 use super::writes::{Outcome, Write};
-use super::{Call, History, Verdict, ViolationKind};
+use super::{Call, Verdict, ViolationKind};
 
 /// One document, or its absence, in a response.
 #[derive(Clone, Copy, Debug)]
@@ -22,8 +23,13 @@ pub(super) struct Read<'a> {
     pub is_current: bool,
 }
 
-/// Returns what the gets of `history` and the hits of `searches` showed.
-pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], verdict: &mut Verdict) -> Vec<Read<'a>> {
+/// Returns what the gets of the history and the hits of `searches` showed.
+pub(super) fn collect_reads<'a>(
+    classes: &KeyClasses<'a>,
+    searches: &[Search<'a>],
+    verdict: &mut Verdict,
+) -> Vec<Read<'a>> {
+    let history = classes.history;
     let mut reads = Vec::new();
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Get { key, result: Some(result) } = call else { continue };
@@ -47,7 +53,7 @@ pub(super) fn collect_reads<'a>(history: &'a History, searches: &[Search<'a>], v
                 event: search.event,
                 key: &document.key,
                 document: Some(document),
-                position: search.positions[document.key.compute_shard(history.count_classes()) as usize],
+                position: search.positions[classes.get_class(&document.key) as usize],
                 is_current: search.request.consistency != Consistency::Local,
             });
         }

@@ -1,12 +1,15 @@
 //! Checks searches: coverage, tokens, freshness, and the hits against the brute-force answer.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use raftsearch_model::{
-    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, get_epoch, hash_hit_id,
+    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, ShardId, get_epoch,
+    hash_hit_id,
 };
 
+use super::classes::KeyClasses;
 use super::order::ShardOrder;
 use super::outages::{has_shard_list, is_read_outage};
 use super::register::State;
@@ -24,26 +27,28 @@ pub(super) struct Search<'a> {
     pub event: usize,
     pub request: &'a SearchRequest,
     pub response: &'a SearchResponse,
-    /// By key class; `None` for that of an unreachable shard.
+    /// By key class; `None` for that of a shard which is unreachable or outside the span.
     pub positions: Vec<Option<LogIndex>>,
 }
 
 /// Checks what needs no knowledge of the writes, and returns the searches that pass.
-pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Search<'a>> {
+pub(super) fn check_envelopes<'a>(classes: &KeyClasses<'a>, verdict: &mut Verdict) -> Vec<Search<'a>> {
+    let history = classes.history;
     let mut searches = Vec::new();
     for (event, call) in history.events.iter().map(|event| &event.call).enumerate() {
         let Call::Search { request, result: Some(result) } = call else { continue };
         match result {
-            Ok(response) => match check_envelope(history, request, response) {
+            Ok(response) => match check_envelope(classes, request, response) {
                 Ok(positions) => searches.push(Search { event, request, response, positions }),
                 Err((kind, message)) => verdict.report(kind, event, message),
             },
             Err(error) => {
-                let is_shard = |shard| history.iterate_settings().any(|settings| shard < settings.shards);
+                let is_shard = |shard| iterate_spans(history, request).any(|(_, span)| span.contains(&shard));
                 // A token from before a reindex names other shards.
                 let has_token =
                     |shard| request.tokens.iter().any(|token| token.shard == shard || !history.reindexes.is_empty());
-                let is_lagging = error.code == ErrorCode::TokenNotReached && has_shard_list(error, has_token);
+                let is_lagging = error.code == ErrorCode::TokenNotReached
+                    && has_shard_list(error, |shard| is_shard(shard) && has_token(shard));
                 if !is_lagging && !is_read_outage(error, is_shard) {
                     verdict.report(ViolationKind::UnexpectedResponse, event, format!("the search returned {error:?}"));
                 }
@@ -53,42 +58,52 @@ pub(super) fn check_envelopes<'a>(history: &'a History, verdict: &mut Verdict) -
     searches
 }
 
+/// Returns each generation, with its shards that can hold the tenant of `request`.
+fn iterate_spans(history: &History, request: &SearchRequest) -> impl Iterator<Item = (usize, RangeInclusive<ShardId>)> {
+    (0..=history.reindexes.len())
+        .filter_map(|generation| Some((generation, history.find_span(&request.tenant, generation)?)))
+}
+
 fn check_envelope(
-    history: &History,
+    classes: &KeyClasses<'_>,
     request: &SearchRequest,
     response: &SearchResponse,
 ) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
     let SearchResponse { hits, total_shards, unreachable_shards, positions, .. } = response;
     let reported = positions.as_deref().unwrap_or_default();
-    // A search that reaches no shard does not show whether it followed a reindex.
-    let settings = match reported.first() {
-        Some(&(_, index)) => history.get_settings(index),
-        None => history.reindexes.iter().find(|next| next.shards == *total_shards).unwrap_or(&history.settings),
-    };
-    let (shard_count, class_count) = (settings.shards, history.count_classes());
+    let history = classes.history;
     let mut shards: Vec<_> = reported.iter().map(|&(shard, _)| shard).chain(unreachable_shards.clone()).collect();
     shards.sort_unstable();
-    let is_complete = *total_shards == shard_count && shards.into_iter().eq(0..shard_count);
-    if !is_complete || !(request.allow_partial || unreachable_shards.is_empty()) {
+    // A search that reaches no shard does not show whether it followed a reindex.
+    let is_searched = |generation| reported.iter().all(|&(_, index)| history.find_generation(index) == generation);
+    let spans = Vec::from_iter(iterate_spans(history, request).filter(|&(generation, _)| is_searched(generation)));
+    let is_allowed = *total_shards as usize == shards.len() && (request.allow_partial || unreachable_shards.is_empty());
+    let Some(&(generation, _)) = spans.iter().find(|(_, span)| is_allowed && span.clone().eq(shards.iter().copied()))
+    else {
         let message = format!(
             "the positions are {reported:?} and the unreachable shards {unreachable_shards:?} of {total_shards}, with \
-             {shard_count} shards and allow_partial {}",
+             the generations and spans {spans:?} and allow_partial {}",
             request.allow_partial
         );
         return Err((ViolationKind::ShardDropped, message));
-    }
-    let mut positions = vec![None; class_count as usize];
+    };
+    let (mut positions, mut is_in_span) = (vec![None; classes.count_classes()], vec![false; classes.count_classes()]);
+    shards
+        .iter()
+        .flat_map(|&shard| classes.get_shard_classes(generation, shard))
+        .for_each(|&class| is_in_span[class] = true);
     for &(shard, index) in reported {
-        history.list_log_classes(shard, index).for_each(|class| positions[class] = Some(index));
+        classes.get_shard_classes(generation, shard).iter().for_each(|&class| positions[class] = Some(index));
     }
     for token in &request.tokens {
-        let position = history.list_log_classes(token.shard, token.index).map(|class| positions[class]).min().flatten();
-        if position < Some(token.index) {
+        let token_classes = classes.get_shard_classes(history.find_generation(token.index), token.shard).iter();
+        let position = token_classes.filter(|&&class| is_in_span[class]).map(|&class| positions[class]).min();
+        if let Some(position) = position.filter(|&position| position < Some(token.index)) {
             return Err((ViolationKind::TokenIgnored, format!("the position of {token:?} is {position:?}")));
         }
     }
     for Document { key, version, .. } in hits.iter().map(|hit| &hit.document) {
-        let position = positions[key.compute_shard(class_count) as usize];
+        let position = positions[classes.get_class(key) as usize];
         if key.tenant != request.tenant {
             return Err((ViolationKind::ForeignDocument, format!("tenant {:?} got the hit {key:?}", request.tenant)));
         }

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use raftsearch_model::{Document, DocumentKey, ErrorCode, LogIndex, ShardId};
 
+use super::classes::KeyClasses;
 use super::order::{Evidence, ShardOrder};
 use super::reads::Read;
 use super::register::{State, UNKNOWN_VERSION, apply_operation, describe_state, erases_plain_text};
@@ -57,19 +58,20 @@ struct Records<'a> {
 
 /// Replays every document, and checks each write result and read against its states.
 pub(super) fn replay_documents<'a>(
-    history: &History,
+    classes: &KeyClasses<'_>,
     writes: &'a [Write<'a>],
     reads: &'a [Read<'a>],
     orders: &'a [ShardOrder],
     verdict: &mut Verdict,
 ) -> BTreeMap<&'a DocumentKey, Timeline<'a>> {
+    let history = classes.history;
     let mut records_by_key = BTreeMap::<&DocumentKey, Records>::new();
     for write in writes.iter().filter(|write| write.outcome != Outcome::Refused) {
         write.list_keys().into_iter().for_each(|key| records_by_key.entry(key).or_default().writes.push(write));
     }
     reads.iter().for_each(|read| records_by_key.entry(read.key).or_default().reads.push(read));
     let replay = |(key, records): (&'a DocumentKey, Records<'a>)| {
-        let shard = key.compute_shard(history.count_classes());
+        let shard = classes.get_class(key);
         let order = &orders[shard as usize];
         let mut timeline = Timeline { key, shard, order, points: Vec::new(), unlocated_writes: Vec::new() };
         timeline.replay_facts(history, &records, verdict);

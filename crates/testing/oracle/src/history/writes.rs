@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use raftsearch_model::{DocumentKey, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
 
+use super::classes::KeyClasses;
 use super::register::LineResult;
-use super::{Call, Event, History, Verdict, ViolationKind};
+use super::{Call, Event, Verdict, ViolationKind};
 
 /// What is known about a [`Write`].
 #[derive(Clone, Debug, PartialEq)]
@@ -66,18 +67,19 @@ impl<'a> Write<'a> {
     }
 }
 
-/// Returns the writes of `history`, with the attempts under one idempotency key merged.
-pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) -> Vec<Write<'a>> {
+/// Returns the writes of the history, with the attempts under one idempotency key merged.
+pub(super) fn collect_writes<'a>(classes: &KeyClasses<'a>, verdict: &mut Verdict) -> Vec<Write<'a>> {
+    let history = classes.history;
     let mut writes = Vec::<Write>::new();
     let mut writes_by_scope = BTreeMap::<_, Vec<usize>>::new();
     for (event, Event { start, end, call }) in history.events.iter().enumerate() {
         let Call::Write { operations, is_bulk, idempotency_key, result } = call else { continue };
         let mut lines_by_shard = BTreeMap::<ShardId, Vec<usize>>::new();
         for (line, operation) in operations.iter().enumerate() {
-            lines_by_shard.entry(operation.key.compute_shard(history.count_classes())).or_default().push(line);
+            lines_by_shard.entry(classes.get_class(&operation.key)).or_default().push(line);
         }
         for (shard, lines) in lines_by_shard {
-            let (outcome, index) = classify_lines(history, shard, &lines, result).unwrap_or_else(|message| {
+            let (outcome, index) = classify_lines(classes, shard, &lines, result).unwrap_or_else(|message| {
                 verdict.report(ViolationKind::UnexpectedResponse, event, message);
                 (Outcome::Unknown, None)
             });
@@ -113,7 +115,7 @@ pub(super) fn collect_writes<'a>(history: &'a History, verdict: &mut Verdict) ->
 
 /// Returns the outcome and the log index of the `lines` of one attempt that belong to `shard`.
 fn classify_lines(
-    history: &History,
+    classes: &KeyClasses<'_>,
     shard: ShardId,
     lines: &[usize],
     result: &Option<Result<Vec<Result<WriteResult>>>>,
@@ -136,7 +138,7 @@ fn classify_lines(
     let token = results.iter().flatten().map(|result| result.token).next();
     let is_evaluated = results.iter().all(|result| match result {
         Ok(result) => {
-            Some(result.token) == token && result.token.shard == shard % history.get_settings(result.token.index).shards
+            Some(result.token) == token && Some(result.token.shard) == classes.get_shard(shard, result.token.index)
         }
         Err(error) => {
             matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound | ErrorCode::InvalidRequest)

@@ -8,6 +8,7 @@ use raftsearch_model::{
     SearchRequest, SynonymRule, SynonymSet, WriteOptions,
 };
 use raftsearch_node::Node;
+use raftsearch_routing::ShardMap;
 
 use crate::harness::*;
 use crate::loading::call_node;
@@ -118,7 +119,7 @@ fn a_deletion_with_several_negated_keys_continues_after_a_partly_applied_last_wr
         node.create_collection("tickets", request).await?;
         for (shard, name) in (0..).zip(["hold", "pinned", "locked"]) {
             let mut keys = (0..100).map(|id| DocumentKey::new("", id.to_string()));
-            let key = keys.find(|key| key.compute_shard(3) == shard).unwrap();
+            let key = keys.find(|key| ShardMap::create_hashed(3).find_shard(key) == shard).unwrap();
             let change = Change::Put(decode_content(format!(r#"{{"metadata": {{"{name}": false}}}}"#).as_bytes())?);
             node.write("tickets", Operation { key, change, if_version: None }, WriteOptions::default()).await?;
         }

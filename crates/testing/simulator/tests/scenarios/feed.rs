@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raftsearch_model::{Change, ChangesPage, ChangesRequest, Content, ErrorCode, FeedStart, Operation, Result, Text};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::Pool;
 use raftsearch_simulator::SimulatedNode;
 
@@ -25,7 +26,8 @@ fn a_last_page_has_every_document_although_a_lagging_replica_serves_a_part() {
     run_scenario(0..1, (2, 3), async |harness| {
         let [leader, follower, third] = harness.list_roles().await;
         // One shard has more than its half of the page, so it is called twice.
-        let ids = Vec::from_iter((0..).filter(|&id| create_key(id).compute_shard(2) == 0).take(30));
+        let ids =
+            Vec::from_iter((0..).filter(|&id| ShardMap::create_hashed(2).find_shard(&create_key(id)) == 0).take(30));
         harness.commit(&leader, ids[..29].iter().map(|&id| create_put(id, "open"))).await;
         // The first call waits 500 ms for the follower, and then takes until 700 ms on another replica.
         let delay = Duration::from_millis(550);

@@ -55,6 +55,7 @@ impl Setting {
             (Self::Reindex, true) => {
                 let request = ReindexRequest {
                     shards: Some(2),
+                    routing: None,
                     analyzer: None,
                     vector_type: None,
                     max_documents_per_second: Some(1),
@@ -195,8 +196,13 @@ fn idempotency_keys_follow_an_alias_across_a_reindex_until_the_retention_ends() 
         };
         call_node(harness, async |node| node.set_alias("alias", "main").await).await.unwrap();
         let first_result = call_node(harness, write_ticket).await.unwrap();
-        let request =
-            ReindexRequest { shards: Some(3), analyzer: None, vector_type: None, max_documents_per_second: None };
+        let request = ReindexRequest {
+            shards: Some(3),
+            routing: None,
+            analyzer: None,
+            vector_type: None,
+            max_documents_per_second: None,
+        };
         harness.finish_reindex(&request, TIMEOUT).await.unwrap();
         let move_alias = async |node: Node| {
             node.create_collection(

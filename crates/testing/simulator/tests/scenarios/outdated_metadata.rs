@@ -183,6 +183,7 @@ fn repeated_creation_succeeds_during_switches() {
             for shard_count in 1..6 {
                 let request = ReindexRequest {
                     shards: Some(shard_count),
+                    routing: None,
                     analyzer: None,
                     vector_type: None,
                     max_documents_per_second: None,

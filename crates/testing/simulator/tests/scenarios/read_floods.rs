@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_model::ErrorCode;
 use raftsearch_node::Node;
+use raftsearch_routing::ShardMap;
 use raftsearch_simulation::LinkConditions;
 
 use crate::harness::*;
@@ -64,7 +65,8 @@ fn reads_with_tokens_that_time_out_in_a_flood_are_overloaded() {
 fn mgets_of_an_unreachable_shard_get_no_other_mget_refused() {
     run_scenario(0..1, (3, 1), async |harness| {
         let shards = harness.get_shards(&harness.cluster.get_member(1)).await.unwrap();
-        let local_id = (0..TICKET_COUNT).find(|&id| shards[create_key(id).compute_shard(3) as usize].leader == Some(1));
+        let local_id = (0..TICKET_COUNT)
+            .find(|&id| shards[ShardMap::create_hashed(3).find_shard(&create_key(id)) as usize].leader == Some(1));
         harness.isolate_node(3);
         let send_mgets = async |index: u32| {
             let delay = SECOND * index / 80;

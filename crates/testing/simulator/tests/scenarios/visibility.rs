@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_model::{Change, Consistency, ErrorCode, Operation, SearchRequest, WriteOptions};
+use raftsearch_routing::ShardMap;
 use raftsearch_runtime::Pool;
 
 use crate::harness::*;
@@ -87,7 +88,7 @@ fn search_names_the_shard_whose_replicas_are_all_stopped() {
             let request = SearchRequest { allow_partial: true, ..create_search(Consistency::Validated) };
             let response = harness.search(&other, request).await.unwrap().unwrap();
             assert_eq!(response.unreachable_shards, [0]);
-            let expected_ids = (0..30).filter(|&id| create_key(id).compute_shard(3) != 0);
+            let expected_ids = (0..30).filter(|&id| ShardMap::create_hashed(3).find_shard(&create_key(id)) != 0);
             assert_eq!(list_ids(&response.hits), Vec::from_iter(expected_ids));
         };
         harness.cluster.keep_stopped(&owner, searches).await;

@@ -1,0 +1,162 @@
+//! Assigns keys to shards, and groups the keys that share a shard in every generation.
+//!
+//! It takes only a key's routing key from the product, so that it notices a wrong comparison with a boundary.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use raftsearch_model::{
+    DocumentKey, KeyRange, LogIndex, Routing, RoutingKey, ShardId, ShardStatus, compute_tenant_digest, get_epoch,
+};
+use raftsearch_routing::KeyLayout;
+
+use super::{Call, History};
+
+impl History {
+    /// Records the ranges of the generation that `shards` describe.
+    pub fn record_ranges(&mut self, shards: &[ShardStatus]) {
+        let indexes = shards.iter().flat_map(|shard| &shard.replicas).map(|replica| replica.applied_index);
+        if let Some(index) = indexes.max().filter(|&index| index > 0) {
+            let boundaries = shards.iter().skip(1).filter_map(|shard| Some(shard.range?.first));
+            self.boundaries.entry(self.find_generation(index)).or_insert_with(|| boundaries.collect());
+        }
+    }
+
+    /// Returns whether the ranges of the last generation are known, or not needed.
+    pub fn has_current_ranges(&self) -> bool {
+        self.find_span("", self.reindexes.len()).is_some()
+    }
+
+    /// Returns the shard of `key` among those whose logs have `index`, unless their ranges are unknown.
+    pub fn find_shard(&self, key: &DocumentKey, index: LogIndex) -> Option<ShardId> {
+        self.find_generation_shard(key, self.find_generation(index))
+    }
+
+    /// Returns whether `key` may belong to `shard` in any generation.
+    pub fn is_key_in_shard(&self, key: &DocumentKey, shard: ShardId) -> bool {
+        self.list_key_shards(key).into_iter().any(|found| found.is_none_or(|found| found == shard))
+    }
+
+    /// Returns a key of `shard` of the last generation whose id is `id_prefix` and a number. `tenants` must have every
+    /// tenant that a boundary divides. Under hash routing, the key has the first of them.
+    pub fn find_shard_key(&self, shard: ShardId, tenants: &[&str], id_prefix: &str) -> DocumentKey {
+        assert!(self.has_current_ranges(), "the ranges of the last generation are unknown");
+        let tenant_count = if self.get_settings(LogIndex::MAX).routing.is_hash() { 1 } else { usize::MAX };
+        let mut keys = (0..).flat_map(|number| {
+            let keys = tenants.iter().map(move |&tenant| DocumentKey::new(tenant, format!("{id_prefix}{number}")));
+            keys.chain([DocumentKey::new(format!("extra-{number}"), format!("{id_prefix}0"))]).take(tenant_count)
+        });
+        keys.find(|key| self.find_shard(key, LogIndex::MAX) == Some(shard)).expect("the keys are endless")
+    }
+
+    /// Returns the number of reindexes before the shards whose logs have `index`.
+    pub(super) fn find_generation(&self, index: LogIndex) -> usize {
+        self.reindexes.len().min(get_epoch(index) as usize)
+    }
+
+    /// Returns the shards of `generation` that can hold `tenant`.
+    pub(super) fn find_span(&self, tenant: &str, generation: usize) -> Option<RangeInclusive<ShardId>> {
+        let settings = self.iterate_settings().nth(generation)?;
+        let KeyRange { first, last } = KeyRange::from_prefix(compute_tenant_digest(tenant));
+        match settings.routing {
+            Routing::Hash => Some(0..=settings.shards - 1),
+            Routing::Tenant => {
+                Some(self.count_boundaries(first, generation)?..=self.count_boundaries(last, generation)?)
+            }
+        }
+    }
+
+    fn find_generation_shard(&self, key: &DocumentKey, generation: usize) -> Option<ShardId> {
+        let settings = self.iterate_settings().nth(generation)?;
+        match settings.routing {
+            Routing::Hash => Some((key.compute_hash() % u64::from(settings.shards)) as ShardId),
+            Routing::Tenant => self.count_boundaries(compute_routing_key(key), generation),
+        }
+    }
+
+    /// Counts the boundaries of `generation` through `key`.
+    fn count_boundaries(&self, key: RoutingKey, generation: usize) -> Option<ShardId> {
+        Some(self.boundaries.get(&generation)?.iter().filter(|&&boundary| boundary <= key).count() as ShardId)
+    }
+
+    fn list_key_shards(&self, key: &DocumentKey) -> Vec<Option<ShardId>> {
+        (0..=self.reindexes.len()).map(|generation| self.find_generation_shard(key, generation)).collect()
+    }
+}
+
+/// Returns the routing key of `key` under tenant routing.
+pub fn compute_routing_key(key: &DocumentKey) -> RoutingKey {
+    let routing_key = KeyLayout::Tenant.compute_key(Some(compute_tenant_digest(&key.tenant)), key.compute_hash());
+    routing_key.expect("the digest is given")
+}
+
+/// The classes of keys that share a shard in every generation. The checker treats the logs that a class passes through as
+/// one, because their indexes ascend.
+pub(super) struct KeyClasses<'a> {
+    pub history: &'a History,
+    /// By class and generation. A residue of the key hash is a class too, and has no shard under tenant routing.
+    shards: Vec<Vec<Option<ShardId>>>,
+    classes_by_key: BTreeMap<&'a DocumentKey, ShardId>,
+    /// By generation and shard.
+    classes_by_log: BTreeMap<(usize, ShardId), Vec<usize>>,
+}
+
+impl<'a> KeyClasses<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let moduli = Vec::from_iter(history.iterate_settings().map(|it| it.routing.is_hash().then_some(it.shards)));
+        let residue_count = moduli.iter().flatten().fold(1, |count, modulus| {
+            (1..).map(|factor| count * factor).find(|multiple| multiple % modulus == 0).expect("a multiple exists")
+        });
+        let list_residue_shards = |residue: u32| moduli.iter().map(|modulus| Some(residue % (*modulus)?)).collect();
+        let mut shards: Vec<Vec<_>> = (0..residue_count).map(list_residue_shards).collect();
+        let mut classes_by_key = BTreeMap::new();
+        for key in history.events.iter().flat_map(|event| list_keys(&event.call)) {
+            classes_by_key.entry(key).or_insert_with(|| {
+                let key_shards = history.list_key_shards(key);
+                let class = shards.iter().position(|other| *other == key_shards).unwrap_or(shards.len());
+                shards.extend((class == shards.len()).then_some(key_shards));
+                class as ShardId
+            });
+        }
+        let mut classes_by_log = BTreeMap::<_, Vec<_>>::new();
+        for (class, class_shards) in shards.iter().enumerate() {
+            let logs = class_shards.iter().enumerate().filter_map(|(generation, shard)| Some((generation, (*shard)?)));
+            logs.for_each(|log| classes_by_log.entry(log).or_default().push(class));
+        }
+        Self { history, shards, classes_by_key, classes_by_log }
+    }
+
+    pub fn count_classes(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// Returns the class of `key`, which an event must name.
+    pub fn get_class(&self, key: &DocumentKey) -> ShardId {
+        self.classes_by_key[key]
+    }
+
+    /// Returns the shard of `class` among those whose logs have `index`.
+    pub fn get_shard(&self, class: ShardId, index: LogIndex) -> Option<ShardId> {
+        self.shards[class as usize][self.history.find_generation(index)]
+    }
+
+    /// Returns the classes of `shard` of `generation`.
+    pub fn get_shard_classes(&self, generation: usize, shard: ShardId) -> &[usize] {
+        self.classes_by_log.get(&(generation, shard)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the classes that share the log which has `index` with `class`, which is one of them.
+    pub fn get_log_classes(&self, class: ShardId, index: LogIndex) -> &[usize] {
+        let generation = self.history.find_generation(index);
+        self.get_shard(class, index).map_or(&[], |shard| self.get_shard_classes(generation, shard))
+    }
+}
+
+fn list_keys(call: &Call) -> Vec<&DocumentKey> {
+    match call {
+        Call::Write { operations, .. } => operations.iter().map(|operation| &operation.key).collect(),
+        Call::Get { key, .. } => vec![key],
+        Call::Search { result: Some(Ok(response)), .. } => response.hits.iter().map(|hit| &hit.document.key).collect(),
+        _ => Vec::new(),
+    }
+}

@@ -1,0 +1,177 @@
+"""Tenant routing gives the answers of hash routing, and needs only the shards that can hold the tenant."""
+
+import pytest
+
+from support.backups import back_up, restore_backup
+from support.cluster import Cluster
+from support.requests import encode_lines
+from support.system import run_checked_command, run_command, wait_until
+
+SIZES = {"large": 900, "shared": 40, **{f"small{number}": 20 for number in range(30)}}
+ROUTED = {"multi_tenant": True, "routing": "tenant"}
+
+
+def load_tenants(cluster, collection):
+    """Return one token of each shard."""
+    lines = [
+        {
+            "tenant": tenant,
+            "id": str(number),
+            "text": "refund " * (1 + number % 5) + "card " * (number % 11),
+            "vector": [1, number + size / 1000],
+            "metadata": {"priority": number % 3},
+        }
+        for tenant, size in SIZES.items()
+        for number in range(size)
+    ]
+    items = sorted(cluster.write_bulk(collection, lines), key=lambda item: item["version"])
+    return list({item["shard"]: item["token"] for item in items}.values())
+
+
+def list_span(cluster, collection, *tenants):
+    responses = [cluster.send_checked(1, "GET", f"{collection}/shards?tenant={tenant}") for tenant in tenants]
+    return sorted({shard["shard"] for response in responses for shard in response["shards"]})
+
+
+def read_answers(cluster, collection, tokens=()):
+    """Return the results of several kinds of request, after checking that each search has covered its span."""
+    answers = []
+    for tenant in ("large", "small3"):
+        for options in ({}, {"vector": [1, 2]}, {"shared_tenant": "shared"}, {"facets": ["priority"]}):
+            request = {"tenant": tenant, "text": "refund", "exact": True, "include_positions": True, **options}
+            request |= {"tokens": tokens} if tokens else {"consistency": "linearizable"}
+            response = cluster.send_checked(2, "POST", f"{collection}/search", request)
+            span = list_span(cluster, collection, tenant, options.get("shared_tenant", tenant))
+            assert (response["total_shards"], sorted(map(int, response["positions"]))) == (len(span), span)
+            answers.append([(hit["tenant"], hit["id"], hit["score"]) for hit in response["hits"]])
+            answers.append(response.get("facets"))
+        answers.append(list(cluster.scroll_documents(collection, tenant=tenant, consistency="linearizable")))
+    return [*answers, cluster.send_checked(1, "GET", f"{collection}/tenants")]
+
+
+def reindex(cluster, *options, name="tickets"):
+    run_checked_command("reindex", name, "--url", cluster.get_url(), *options)
+
+
+def send_line(cluster, collection, line):
+    """Return the error code of one bulk line, if it has one."""
+    body = cluster.send(1, "POST", f"{collection}/bulk", encode_lines([line])).body
+    return body.get("items", [body])[0].get("error", {}).get("code")
+
+
+def test_answers_tokens_and_records_survive_conversions_and_restores(tmp_path):
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=3, multi_tenant=True)
+        tokens = load_tenants(cluster, collection)
+        records = [
+            {"tenant": tenant, "id": f"{field}{number}", field: 10}
+            for tenant in ("large", "small3")
+            for field in ("external_version", "source_version")
+            for number in range(4)
+        ]
+        cluster.write_bulk(collection, [{"op": "delete", **record} for record in records])
+        keyed_put = (1, "PUT", f"{collection}/documents/keyed?tenant=large", {"text": "keyed"})
+        first_result = cluster.send_checked(*keyed_put, headers={"Idempotency-Key": "1"})
+        expected = read_answers(cluster, collection)
+        back_up(cluster, tmp_path / "hash")
+        for options, span_sizes in [
+            (("--routing=tenant", "--shards=8"), [range(4, 7), [1]]),
+            (("--shards=5",), [range(3, 5), [1]]),
+            (("--routing=hash",), [[5], [5]]),
+            (("--routing=tenant",), [range(3, 5), [1]]),
+        ]:
+            reindex(cluster, *options)
+            for tenant, sizes in zip(("large", "small3"), span_sizes, strict=True):
+                assert len(list_span(cluster, collection, tenant)) in sizes
+            assert read_answers(cluster, collection, tokens) == expected
+            assert cluster.send_checked(*keyed_put, headers={"Idempotency-Key": "1"}) == first_result
+            for record in records:
+                late_put = {name: 5 if value == 10 else value for name, value in record.items()}
+                assert send_line(cluster, collection, late_put) == "version_conflict", (options, record)
+        back_up(cluster, tmp_path / "tenant")
+        for source, routing, large_sizes in [
+            ("hash", ["--routing=tenant"], range(4, 7)),
+            ("tenant", [], range(4, 7)),
+            ("tenant", ["--routing=hash"], [8]),
+        ]:
+            cluster.send_checked(1, "DELETE", collection)
+            restore_backup(cluster, tmp_path / source, "--shards=8", *routing)
+            assert len(list_span(cluster, collection, "large")) in large_sizes
+            assert read_answers(cluster, collection) == expected
+            for record in filter(lambda record: "external_version" in record, records):
+                assert send_line(cluster, collection, record | {"external_version": 5}) == "version_conflict"
+
+
+def test_reindex_cuts_new_ranges_only_if_the_current_ones_are_uneven():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(shards=8, **ROUTED)
+        load_tenants(cluster, collection)
+        assert len(list_span(cluster, collection, "large")) == 1
+        reindex(cluster, "--routing=tenant")
+        assert len(list_span(cluster, collection, "large")) >= 4
+        assert "reindex" not in cluster.send_checked(1, "POST", f"{collection}/reindex", {"routing": "tenant"})
+
+
+def test_lost_shards_affect_only_their_own_tenants():
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=12, replicas=1, tenant_sizes=SIZES, **ROUTED)
+        tokens = load_tenants(cluster, collection)
+        spans = {tenant: set(list_span(cluster, collection, tenant)) for tenant in SIZES}
+        leaders = [shard["leader"] for shard in cluster.list_shards(collection)]
+        victim = leaders[min(spans["large"])]
+        lost = {shard for shard, leader in enumerate(leaders) if leader == victim}
+        tenant = next(tenant for tenant, span in spans.items() if not span & lost)
+        node = min(set(cluster.nodes) - {victim})
+        cluster.stop_node(victim)
+        wait_until(lambda: cluster.read_json("/v1/collections", node))
+
+        def search(**request):
+            return cluster.send(node, "POST", f"{collection}/search", {"text": "refund", **request})
+
+        response = search(tenant=tenant, tokens=tokens, consistency="linearizable").require_success()
+        assert (response["total_shards"], response["unreachable_shards"], len(response["hits"])) == (1, [], 10)
+        expected = sorted(spans["large"] & lost)
+        assert search(tenant=tenant, shared_tenant="large").error["unreachable_shards"] == expected
+        assert search(tenant="large", allow_partial=True).require_success()["unreachable_shards"] == expected
+
+        page = cluster.send_checked(node, "GET", f"{collection}/changes?tenant={tenant}")
+        assert (len(page["changes"]), page["has_more"]) == (SIZES[tenant], False)
+        cluster.send_checked(node, "POST", f"{collection}/delete_by_query", {"tenant": tenant, "text": "card"})
+        remaining = cluster.scroll_documents(collection, node, tenant=tenant, consistency="linearizable")
+        assert sorted(map(int, remaining)) == list(range(0, SIZES[tenant], 11))
+        cluster.send_checked(node, "DELETE", f"{collection}/tenants/{tenant}")
+        page = cluster.send_checked(node, "GET", f"{collection}/changes?tenant={tenant}&cursor={page['cursor']}")
+        assert len(page["changes"]) == SIZES[tenant]
+
+
+def test_invalid_routing_settings_are_refused_with_their_cause(tmp_path):
+    low, high = "1" * 32, "2" * 32
+    with Cluster(1) as cluster:
+        for settings, cause in [
+            ({"routing": "tenant"}, "`multi_tenant` is false"),
+            ({"routing": "range"}, "routing"),
+            ({"multi_tenant": True, "tenant_sizes": {"a": 1}}, "need `routing`"),
+            ({**ROUTED, "tenant_sizes": {"a": -1}}, "tenant_sizes"),
+            ({**ROUTED, "tenant_sizes": {"a": 1}, "boundaries": [low]}, "exclude each other"),
+            ({**ROUTED, "boundaries": [high, low]}, "ascending"),
+            ({**ROUTED, "boundaries": ["12"]}, "32 hexadecimal digits"),
+            ({**ROUTED, "boundaries": [low], "shards": 3}, "make 2 shards"),
+        ]:
+            response = cluster.send(1, "PUT", "/v1/collections/tickets", {"dimensions": 2, **settings})
+            assert response.status == 400 and cause in response.error["message"], response
+        collection = cluster.create_collection()
+        assert cluster.send(1, "POST", f"{collection}/reindex", {"routing": "tenant"}).status == 400
+        assert cluster.send(1, "GET", f"{collection}/shards?tenant=a").status == 400
+        back_up(cluster, tmp_path)
+        cluster.send_checked(1, "DELETE", collection)
+        result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--routing=tenant")
+        assert result.returncode == 1 and "`multi_tenant` is false" in result.stderr
+
+
+@pytest.mark.parametrize("route", [("PUT", "routed"), ("POST", "tickets/reindex")])
+def test_tenant_routing_needs_cluster_version_4(route):
+    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version", "3")) as cluster:
+        cluster.create_collection(multi_tenant=True)
+        body = {"dimensions": 2, **ROUTED} if route[0] == "PUT" else {"routing": "tenant"}
+        response = cluster.send(1, route[0], f"/v1/collections/{route[1]}", body)
+        assert response.status == 400 and "needs cluster version 4" in response.error["message"], response
