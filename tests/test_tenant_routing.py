@@ -1,9 +1,12 @@
 """Tenant routing gives the answers of hash routing, and needs only the shards that can hold the tenant."""
 
+import signal
+
 import pytest
 
 from support.backups import back_up, restore_backup
 from support.cluster import Cluster
+from support.disks import find_files_containing
 from support.requests import encode_lines
 from support.system import run_checked_command, run_command, wait_until
 
@@ -142,6 +145,43 @@ def test_lost_shards_affect_only_their_own_tenants():
         cluster.send_checked(node, "DELETE", f"{collection}/tenants/{tenant}")
         page = cluster.send_checked(node, "GET", f"{collection}/changes?tenant={tenant}&cursor={page['cursor']}")
         assert len(page["changes"]) == SIZES[tenant]
+
+
+def test_forced_recovery_rebuilds_the_ranges_of_a_reindex_that_its_metadata_missed():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection(replicas=5, multi_tenant=True)
+        load_tenants(cluster, collection)
+        cluster.wait_until_green()
+        expected = read_answers(cluster, collection)
+        cluster.stop_node(1, signal.SIGTERM)
+        run_checked_command("reindex", "tickets", "--routing=tenant", "--shards=6", "--url", cluster.get_url(2))
+        ranges = [shard["range"] for shard in cluster.list_shards(collection, 2)]
+        wait_until(
+            lambda: all(
+                len({replica["applied_index"] for replica in shard["replicas"] if replica["node"] != 1}) == 1
+                for shard in cluster.list_shards(collection, 2)
+            )
+        )
+        for node in (3, 4, 5):
+            cluster.stop_node(node)
+        cluster.start_node(1)
+        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True}
+        wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
+        wait_until(lambda: all(cluster.read_json(collection, node) for node in (1, 2)))
+        assert [shard["range"] for shard in cluster.list_shards(collection)] == ranges
+        assert read_answers(cluster, collection) == expected
+
+
+def test_purge_erases_a_tenant_from_both_generations():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(shards=3, multi_tenant=True)
+        load_tenants(cluster, collection)
+        cluster.write_bulk(collection, [{"tenant": "large", "id": f"erasedmarker{number}"} for number in range(50)])
+        reindex(cluster, "--routing=tenant")
+        cluster.send_checked(1, "DELETE", f"{collection}/tenants/large")
+        assert find_files_containing(cluster.get_data_directory(1), "erasedmarker")
+        cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
+        assert not find_files_containing(cluster.get_data_directory(1), "erasedmarker")
 
 
 def test_invalid_routing_settings_are_refused_with_their_cause(tmp_path):
