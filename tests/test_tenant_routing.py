@@ -3,10 +3,11 @@
 import signal
 
 import pytest
+from raftsearch import ApiError, Client
 
 from support.backups import back_up, restore_backup
 from support.cluster import Cluster
-from support.disks import find_files_containing
+from support.disks import copy_stopped_directory, find_files_containing
 from support.requests import encode_lines
 from support.system import run_checked_command, run_command, wait_until
 
@@ -92,6 +93,8 @@ def test_answers_tokens_and_records_survive_conversions_and_restores(tmp_path):
                 late_put = {name: 5 if value == 10 else value for name, value in record.items()}
                 assert send_line(cluster, collection, late_put) == "version_conflict", (options, record)
         back_up(cluster, tmp_path / "tenant")
+        # Release 0.3.0 would restore a manifest of format 3 with hash routing.
+        assert find_files_containing(tmp_path / "tenant", '"format_version":4')
         for source, routing, large_sizes in [
             ("hash", ["--routing=tenant"], range(4, 7)),
             ("tenant", [], range(4, 7)),
@@ -170,6 +173,22 @@ def test_forced_recovery_rebuilds_the_ranges_of_a_reindex_that_its_metadata_miss
         wait_until(lambda: all(cluster.read_json(collection, node) for node in (1, 2)))
         assert [shard["range"] for shard in cluster.list_shards(collection)] == ranges
         assert read_answers(cluster, collection) == expected
+
+
+def test_session_keeps_a_lost_token_through_a_search_of_another_tenant():
+    with Cluster(1) as cluster, Client([cluster.get_url()]) as client:
+        collection = cluster.create_collection(shards=8, **ROUTED)
+        assert list_span(cluster, collection, "large") != list_span(cluster, collection, "shared")
+        session = client.open_collection("tickets").start_session()
+        copy_stopped_directory(cluster, cluster.get_data_directory(1), cluster.directory / "copy")
+        session.put("lost", tenant="large", text="refund")
+        copy_stopped_directory(cluster, cluster.directory / "copy", cluster.get_data_directory(1))
+        for number in range(5):
+            session.put(number, tenant="large", text="refund")
+        assert session.search("refund", tenant="shared").hits == []
+        assert session.count("refund", tenant="shared") == 0
+        with pytest.raises(ApiError, match="rollback"):
+            session.search("refund", tenant="large")
 
 
 def test_purge_erases_a_tenant_from_both_generations():

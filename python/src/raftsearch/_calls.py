@@ -583,8 +583,8 @@ class CollectionCalls:
                     raise (resolution_error if resolution_error.is_transient else error) from None
                 self._session.replace_tokens(tokens, resolved)
             else:
-                if self._session:
-                    self._session.remove_superseded_tokens(tokens)
+                if self._session and route == "search":
+                    self._session.remove_superseded_tokens(tokens, response.get("unchecked_shards", ()))
                 return response
             # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.
             previous_tokens, tokens = tokens, resolved

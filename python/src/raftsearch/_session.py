@@ -3,7 +3,7 @@
 import base64
 import os
 import threading
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from operator import itemgetter
 
 _TOKEN_CHECKSUM_BYTES = 4
@@ -58,13 +58,13 @@ class SessionTokens:
             self._newest = {key: value for key, value in self._newest.items() if value[1] not in removed}
             self.add_tokens(new_tokens)
 
-    def remove_superseded_tokens(self, accepted_tokens: list[str]) -> None:
+    def remove_superseded_tokens(self, accepted_tokens: list[str], unchecked_shards: Container[int] = ()) -> None:
         """Keep only the newest of each shard's `accepted_tokens`, which a search has found in one history."""
         accepted, shards = set(accepted_tokens), set()
         with _LOCK:
             items = [item for item in self._newest.items() if item[1][1] in accepted]
             for (issuer, shard), _ in sorted(items, key=itemgetter(1), reverse=True):
-                if (issuer >> _LEADERSHIP_BITS, shard) in shards:
+                if (issuer >> _LEADERSHIP_BITS, shard) in shards and shard not in unchecked_shards:
                     del self._newest[issuer, shard]
                 shards.add((issuer >> _LEADERSHIP_BITS, shard))
 

@@ -224,7 +224,7 @@ impl Hit {
 pub struct SearchResponse {
     /// The hits, best first.
     pub hits: Vec<Hit>,
-    /// The collection's shard count.
+    /// The number of shards that can hold the searched tenants. Under `hash` routing, all can.
     pub total_shards: u32,
     /// The shards that the search does not cover, in ascending order.
     pub unreachable_shards: Vec<ShardId>,
@@ -236,4 +236,7 @@ pub struct SearchResponse {
     pub facets: Vec<Facet>,
     /// In a search by relevance, the `search_after` of the next page.
     pub cursor: Option<Cursor>,
+    /// The shards with tokens of several leaderships that the search has ignored. No peer message has them.
+    #[serde(skip)]
+    pub unchecked_shards: Vec<ShardId>,
 }

@@ -116,6 +116,7 @@ fn searches_round_trip() {
         cursor: request.search_after,
         facets: vec![Facet { key: "tags".into(), counts: vec![(Scalar::Integer(1), 7)] }],
         total_shards: 12,
+        unchecked_shards: Vec::new(),
         unreachable_shards: vec![3],
         positions: Some(vec![(2, 5), (10, 6)]),
     };

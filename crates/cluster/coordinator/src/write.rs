@@ -87,7 +87,9 @@ impl Coordinator {
         let scope = IdempotencyScope::Lookup { scoped_key: [0; 16], fingerprint: None, shared_keys: [None; 2] };
         let identity =
             (Idempotency { key: String::new(), scope }, WriteOrigin::default().with_restore_resolution(metadata_index));
-        let lookups = (0..routes.settings.shards)
+        let lookups = routes
+            .shard_map
+            .iter_shards()
             .map(|shard| self.write_shard(routes, shard, &[], Some(identity.clone()), true, deadline));
         join_all(lookups).await.into_iter().filter(|result| !is_fenced(result)).try_for_each(|result| result.map(drop))
     }

@@ -10,7 +10,8 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-/// Version 3 has no base64 vectors, and is written if it suffices, so that release 0.3.0 reads a backup of its cluster.
+/// Version 3 has no base64 vectors and no tenant routing. It is written if it suffices, so that release 0.3.0 reads a
+/// backup of its cluster.
 /// Version 2 also has no versions of deleted documents, and version 1 also has no aliases and no synonyms.
 const FORMAT_VERSION: u32 = 4;
 
@@ -127,7 +128,10 @@ impl Manifest {
         let checksum = compute_checksum(backup.get().as_bytes());
         let mut chunks = self.collections.values().flat_map(|backup| &backup.shards).flat_map(|shard| &shard.chunks);
         let needs_version_4 = chunks.any(|chunk| chunk.has_base64)
-            || self.collections.values().any(|backup| !backup.settings.vector_type.is_f32());
+            || self
+                .collections
+                .values()
+                .any(|backup| !backup.settings.vector_type.is_f32() || !backup.settings.routing.is_hash());
         let format_version = if needs_version_4 { 4 } else { 3 };
         Ok(serde_json::to_vec(&ManifestFile { format_version, checksum, backup })?)
     }

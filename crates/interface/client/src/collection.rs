@@ -167,7 +167,7 @@ impl Collection {
             let request = Request::new(Method::POST, format!("{}/search", self.path), body, search.timeout);
             async move { send_idempotent(&self.transport, &request, json::decode_search_response).await }
         };
-        self.send_with_tokens(search, send).await
+        self.send_with_tokens(search, send, |response| Some(&response.unchecked_shards)).await
     }
 
     /// Returns the page at `cursor` of a shard's documents, or else the first page of a new export. Documents that have

@@ -183,7 +183,7 @@ impl Collection {
                 self.send_request(request, is_mutation, decode_body).await
             }
         };
-        self.send_with_tokens(selection, send).await
+        self.send_with_tokens(selection, send, |_| None).await
     }
 
     async fn call<T>(

@@ -35,11 +35,13 @@ impl Collection {
     }
 
     /// Calls `send` with `request` and the session's tokens. If an alias has moved, the session forgets the tokens of its
-    /// earlier collection, and reads linearizably from then on.
+    /// earlier collection, and reads linearizably from then on. `get_unchecked_shards` returns `None` if a response does not
+    /// show which tokens were checked.
     pub(crate) async fn send_with_tokens<T, F: Future<Output = Result<T>>>(
         &self,
         mut request: SearchRequest,
         send: impl Fn(&SearchRequest) -> F,
+        get_unchecked_shards: fn(&T) -> Option<&[ShardId]>,
     ) -> Result<T> {
         let (own_count, mut tokens) = (request.tokens.len(), self.get_tokens());
         request.tokens.extend(&tokens);
@@ -54,7 +56,10 @@ impl Collection {
         let (mut previous_tokens, mut unchanged_count) = (Vec::new(), 0);
         loop {
             let result = send(&mut request).await;
-            if let (Ok(_), Some(session_tokens)) = (&result, &self.session_tokens) {
+            if let Some(session_tokens) = &self.session_tokens
+                && let Some(unchecked_shards) = result.as_ref().ok().and_then(get_unchecked_shards)
+            {
+                tokens.retain(|token| !unchecked_shards.contains(&token.shard));
                 remove_superseded_tokens(&mut session_tokens.lock(), &mut tokens);
             }
             let is_refused = |error: &crate::ClientError| {

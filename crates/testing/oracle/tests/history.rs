@@ -138,6 +138,7 @@ impl Builder {
         let response = SearchResponse {
             hits: hits.collect(),
             total_shards: 1,
+            unchecked_shards: Vec::new(),
             unreachable_shards: vec![],
             positions,
             total_hits: None,

@@ -245,6 +245,7 @@ impl<'a> Client<'a> {
 
     /// Checks the record against every promise, and reports the violations to the cluster.
     pub fn check_history(&self) {
+        self.inspect_ranges();
         let mut history = self.history.borrow_mut();
         history.upgrade_end = self.cluster.upgrade_end.get();
         let verdict = check_history(&history);

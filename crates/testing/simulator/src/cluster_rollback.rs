@@ -81,7 +81,7 @@ impl Workload<'_> {
     /// Sends one of `tokens` in each kind of request that takes one.
     async fn check_tokens(&self, tokens: &[(DocumentKey, Token)], is_valid: bool) -> Result<(), String> {
         let (key, token) = choose(&mut self.client.cluster.get_generator(), tokens);
-        let request = SearchRequest { tokens: vec![token], ..self.create_search() };
+        let request = SearchRequest { tokens: vec![token], ..self.create_covering_search(&key) };
         let search = |node: Node| async move { node.search(COLLECTION_NAME, request).await };
         let resolve = move |node: Node| async move { node.resolve_tokens(COLLECTION_NAME, vec![token]).await };
         let change = Change::Put(self.create_content());

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, Consistency, Document, DocumentKey, ErrorCode, NodeState, Operation, ReplicaState, Result, SearchRequest,
-    Token, WriteOptions, WriteResult,
+    Change, Consistency, Document, DocumentKey, ErrorCode, NodeState, Operation, ReplicaState, Result, Routing,
+    SearchRequest, Token, WriteOptions, WriteResult,
 };
 use raftsearch_node::Node;
 
@@ -127,6 +127,15 @@ impl Workload<'_> {
         let operation =
             Operation { key: self.find_key(shard), change: Change::Put(self.create_content()), if_version: None };
         self.client.write(member, operation, WriteOptions::default()).await
+    }
+
+    /// Returns a random search that must cover the shard of `key`.
+    pub fn create_covering_search(&self, key: &DocumentKey) -> SearchRequest {
+        let search = self.create_search();
+        match self.client.get_settings().routing {
+            Routing::Hash => search,
+            Routing::Tenant => SearchRequest { tenant: key.tenant.clone(), ..search },
+        }
     }
 
     /// Returns a key of `shard` that the clients did not use.

@@ -144,7 +144,7 @@ impl Workload<'_> {
     async fn check_old_token(&self, old: Token, new: Token, emptied_shards: &BTreeSet<ShardId>) -> Result<(), String> {
         let cluster = self.client.cluster;
         let search = async || {
-            let request = SearchRequest { tokens: vec![old], ..self.create_search() };
+            let request = SearchRequest { tokens: vec![old], ..self.create_covering_search(&self.find_key(old.shard)) };
             match self.client.search(&cluster.choose_member(), request).await {
                 Some(Err(error)) if error.code == ErrorCode::InvalidToken => Ok(false),
                 result => require_success(result).map(|_| true),

@@ -1,6 +1,7 @@
 //! Looks into the nodes' Raft groups, to aim faults, to detect convergence and to describe a failure.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use raftsearch_metadata::{ClusterState, MetadataReader};
@@ -225,5 +226,24 @@ impl Cluster {
             }
         }
         lines.join("\n")
+    }
+}
+
+impl crate::Client<'_> {
+    /// Tells the history the ranges of a reindex that has stopped with the cluster, from the newest metadata of any node.
+    pub(crate) fn inspect_ranges(&self) {
+        let history = &mut *self.history.borrow_mut();
+        let read_member = |member: Rc<SimulatedNode>| {
+            read_state(self.cluster.get_multiraft(member.id)?.get_replica(GroupId::METADATA)?)
+        };
+        let newest = self.cluster.list_members().into_iter().filter_map(read_member).max_by_key(|state| state.index);
+        let generations = newest.iter().flat_map(|state| state.collections.values());
+        for generation in generations.filter(|it| it.name == COLLECTION_NAME && !it.is_dropping) {
+            let map = &generation.shard_map;
+            let list_boundaries = || map.iter_shards().skip(1).map(|shard| map.get_range(shard).first).collect();
+            if generation.first_epoch as usize == history.reindexes.len() {
+                history.boundaries.entry(history.reindexes.len()).or_insert_with(list_boundaries);
+            }
+        }
     }
 }

@@ -99,6 +99,11 @@ impl Workload<'_> {
         }
         let request =
             SearchRequest { consistency: Consistency::Linearizable, tokens: Vec::new(), ..self.create_search() };
+        let span = {
+            let history = self.client.history.borrow();
+            history.find_span(&request.tenant, history.reindexes.len()).expect("the last reindex has finished")
+        };
+        let lost_shards = &Vec::from_iter(lost_shards.iter().copied().filter(|shard| span.contains(shard)));
         let Some(result) = self.client.search(member, request).await else { return };
         let named_shards =
             result.as_ref().map_or_else(|error| &error.unreachable_shards, |page| &page.unreachable_shards);
@@ -114,8 +119,11 @@ impl Workload<'_> {
     /// but no answer may lack an acknowledged write.
     pub async fn check_stopped_cluster(&self) {
         let (client, cluster) = (self.client, self.client.cluster);
+        client.inspect_ranges();
         for member in &cluster.list_members() {
-            join_all((0..client.get_settings().shards).map(|shard| self.write_to_shard(member, shard))).await;
+            if client.history.borrow().has_current_ranges() {
+                join_all((0..client.get_settings().shards).map(|shard| self.write_to_shard(member, shard))).await;
+            }
             join_all(self.keys.iter().map(|key| client.get_document(member, key.clone(), REQUEST_TIMEOUT))).await;
             let (consistency, tokens) = (Consistency::Linearizable, Vec::new());
             client

@@ -80,7 +80,7 @@ impl Client<'_> {
                 shards: Some(shards),
                 // Every type holds the small integers of the workload exactly.
                 vector_type: cluster.has_latest_version().then_some(VectorType::ALL[shards as usize % 3]),
-                routing: changes_routing
+                routing: (changes_routing && cluster.has_latest_version())
                     .then(|| choose(&mut generator, &[Routing::Hash, Routing::Tenant, Routing::Tenant])),
                 analyzer: (shards == settings.shards || cluster.sample_event(0.3)).then(|| analyzer.to_owned()),
                 max_documents_per_second: choose(&mut generator, &[None, None, Some(20)]),

@@ -73,7 +73,7 @@ pub fn decode_scroll_request(body: &[u8]) -> Result<SearchRequest> {
 pub struct CountJson {
     /// The matching documents.
     pub count: u64,
-    /// The collection's shard count.
+    /// The number of shards that can hold the searched tenants. Under `hash` routing, all can.
     pub total_shards: u32,
     /// The shards that the count does not cover. It is empty unless the request has `allow_partial`.
     pub unreachable_shards: Vec<u32>,

@@ -83,10 +83,14 @@ pub struct SearchResponseJson<'a> {
     /// The hits, best first. Ties go to the smaller `id`.
     #[serde(borrow)]
     hits: Vec<HitJson<'a>>,
-    /// The collection's shard count.
+    /// The number of shards that can hold the searched tenants. Under `hash` routing, all can.
     total_shards: u32,
     /// The shards that the search does not cover. It is empty unless the search has `allow_partial`.
     unreachable_shards: Vec<u32>,
+    /// The shards that cannot hold the searched tenants, and of which `tokens` names several leaderships. The search has not
+    /// checked that their newest token stands for the others. It is omitted if there are none.
+    #[serde(default)]
+    unchecked_shards: Vec<u32>,
     /// The time that the node spent on the search.
     #[expect(dead_code, reason = "a `SearchResponse` has no duration")]
     took_ms: f64,
@@ -120,11 +124,21 @@ pub fn split_search_response(mut response: SearchResponse, elapsed: Duration) ->
 }
 
 fn encode_envelope(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
-    let SearchResponse { hits: _, total_shards, unreachable_shards, total_hits, facets, positions, cursor } = response;
+    let SearchResponse {
+        hits: _,
+        total_shards,
+        unreachable_shards,
+        total_hits,
+        facets,
+        positions,
+        cursor,
+        unchecked_shards,
+    } = response;
     let mut body = Vec::with_capacity(ENVELOPE_BYTES);
     let output = &mut body;
     append_field(r#"{"hits":[],"total_shards":"#, Some(total_shards), output);
     append_field(r#","unreachable_shards":"#, Some(unreachable_shards), output);
+    append_field(r#","unchecked_shards":"#, Some(unchecked_shards).filter(|shards| !shards.is_empty()), output);
     append_field(r#","took_ms":"#, Some(elapsed.as_micros() as f64 / 1000.0), output);
     let positions = positions.as_ref().map(|positions| BTreeMap::from_iter(positions.iter().copied()));
     append_field(r#","positions":"#, positions, output);
@@ -174,6 +188,7 @@ pub fn decode_search_response(body: &[u8]) -> Result<SearchResponse> {
         hits: json.hits.into_iter().map(HitJson::into_hit).collect::<Result<_>>()?,
         total_shards: json.total_shards,
         unreachable_shards: json.unreachable_shards,
+        unchecked_shards: json.unchecked_shards,
         total_hits: json.total_hits,
         cursor: json.cursor.as_deref().map(parse_cursor).transpose()?,
         facets: json.facets.map(parse_facets).unwrap_or_default(),

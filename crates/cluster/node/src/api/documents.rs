@@ -162,7 +162,8 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
-            member.coordinator.search(&entry.routes, request, deadline).await
+            let response = member.coordinator.search(&entry.routes, request, deadline).await?;
+            Ok(SearchResponse { unchecked_shards: entry.routes.list_unchecked_shards(request), ..response })
         };
         let search = || context.run_on_collection(collection, |_| false, search);
         let result = context.search_with_current_settings(collection, request, search).await;

@@ -41,6 +41,7 @@ fn messages_keep_their_bytes() {
     let result = Ok(SearchResponse {
         hits: vec![hit],
         total_shards: 20,
+        unchecked_shards: Vec::new(),
         unreachable_shards: vec![21],
         positions: Some(vec![(22, 373)]),
         total_hits: Some(374),

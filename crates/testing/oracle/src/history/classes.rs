@@ -54,8 +54,8 @@ impl History {
         self.reindexes.len().min(get_epoch(index) as usize)
     }
 
-    /// Returns the shards of `generation` that can hold `tenant`.
-    pub(super) fn find_span(&self, tenant: &str, generation: usize) -> Option<RangeInclusive<ShardId>> {
+    /// Returns the shards that can hold `tenant` after `generation` reindexes, unless their ranges are unknown.
+    pub fn find_span(&self, tenant: &str, generation: usize) -> Option<RangeInclusive<ShardId>> {
         let settings = self.iterate_settings().nth(generation)?;
         let KeyRange { first, last } = KeyRange::from_prefix(compute_tenant_digest(tenant));
         match settings.routing {

@@ -78,30 +78,16 @@ fn check_envelope(
     let is_searched = |generation| reported.iter().all(|&(_, index)| history.find_generation(index) == generation);
     let spans = Vec::from_iter(iterate_spans(history, request).filter(|&(generation, _)| is_searched(generation)));
     let is_allowed = *total_shards as usize == shards.len() && (request.allow_partial || unreachable_shards.is_empty());
-    let Some(&(generation, _)) = spans.iter().find(|(_, span)| is_allowed && span.clone().eq(shards.iter().copied()))
-    else {
-        let message = format!(
+    let describe_coverage = || {
+        format!(
             "the positions are {reported:?} and the unreachable shards {unreachable_shards:?} of {total_shards}, with \
              the generations and spans {spans:?} and allow_partial {}",
             request.allow_partial
-        );
-        return Err((ViolationKind::ShardDropped, message));
+        )
     };
-    let (mut positions, mut is_in_span) = (vec![None; classes.count_classes()], vec![false; classes.count_classes()]);
-    shards
-        .iter()
-        .flat_map(|&shard| classes.get_shard_classes(generation, shard))
-        .for_each(|&class| is_in_span[class] = true);
-    for &(shard, index) in reported {
-        classes.get_shard_classes(generation, shard).iter().for_each(|&class| positions[class] = Some(index));
-    }
-    for token in &request.tokens {
-        let token_classes = classes.get_shard_classes(history.find_generation(token.index), token.shard).iter();
-        let position = token_classes.filter(|&&class| is_in_span[class]).map(|&class| positions[class]).min();
-        if let Some(position) = position.filter(|&position| position < Some(token.index)) {
-            return Err((ViolationKind::TokenIgnored, format!("the position of {token:?} is {position:?}")));
-        }
-    }
+    let covered = spans.iter().filter(|(_, span)| is_allowed && span.clone().eq(shards.iter().copied()));
+    let results = covered.map(|&(generation, _)| check_tokens(classes, request, generation, &shards, reported));
+    let positions = results.reduce(Result::or).ok_or_else(|| (ViolationKind::ShardDropped, describe_coverage()))??;
     for Document { key, version, .. } in hits.iter().map(|hit| &hit.document) {
         let position = positions[classes.get_class(key) as usize];
         if key.tenant != request.tenant {
@@ -112,6 +98,32 @@ fn check_envelope(
         }
     }
     check_cursor(request, response)?;
+    Ok(positions)
+}
+
+/// Checks the tokens of a search of `shards` of `generation`, and returns its positions by key class.
+fn check_tokens(
+    classes: &KeyClasses<'_>,
+    request: &SearchRequest,
+    generation: usize,
+    shards: &[ShardId],
+    reported: &[(ShardId, LogIndex)],
+) -> Result<Vec<Option<LogIndex>>, (ViolationKind, String)> {
+    let (mut positions, mut is_in_span) = (vec![None; classes.count_classes()], vec![false; classes.count_classes()]);
+    shards
+        .iter()
+        .flat_map(|&shard| classes.get_shard_classes(generation, shard))
+        .for_each(|&class| is_in_span[class] = true);
+    for &(shard, index) in reported {
+        classes.get_shard_classes(generation, shard).iter().for_each(|&class| positions[class] = Some(index));
+    }
+    for token in &request.tokens {
+        let token_classes = classes.get_shard_classes(classes.history.find_generation(token.index), token.shard).iter();
+        let position = token_classes.filter(|&&class| is_in_span[class]).map(|&class| positions[class]).min();
+        if let Some(position) = position.filter(|&position| position < Some(token.index)) {
+            return Err((ViolationKind::TokenIgnored, format!("the position of {token:?} is {position:?}")));
+        }
+    }
     Ok(positions)
 }
 
