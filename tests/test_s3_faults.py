@@ -79,6 +79,62 @@ def test_deletion_is_not_retried_after_a_takeover(cluster):
         assert unused_key in s3.objects and "taken over" in result.stderr
 
 
+def create_deletion_delay(deletions):
+    """Return a handler that appends each deletion of objects to `deletions` instead of forwarding it."""
+
+    def delay_deletion(request, forward):
+        if request.method == "POST" and b"/objects/" in request.body:
+            deletions.append(request)
+            return ProxyResponse(403)  # Ends the backup without the minute of a takeover.
+        return forward(request)
+
+    return delay_deletion
+
+
+@pytest.mark.parametrize("last_options", [(), ("--full",)], ids=["incremental", "full"])
+def test_delayed_deletion_damages_no_later_backup(cluster, last_options):
+    deletions = []
+    with MockS3(create_deletion_delay(deletions)) as s3:
+        # The third backup has the same synonyms as the first, whose object the second deletes.
+        for term, options in [("credit", ()), ("return", KEEP_ONLY_NEWEST), ("credit", last_options)]:
+            cluster.send_checked(1, "PUT", "/v1/collections/tickets/synonyms", {"rules": [{"terms": ["refund", term]}]})
+            result = run_command("backup", LOCATION, "--url", cluster.get_url(), *options, environment=s3.environment)
+        s3.forward_request(deletions[0])
+        assert result.returncode == 0
+        run_checked_command("check-backup", LOCATION, environment=s3.environment)
+
+
+def test_no_backup_builds_on_a_manifest_that_was_stored_after_its_command_failed(cluster):
+    def delay_first_manifest(request, forward):
+        if request.method == "PUT" and "/manifests/" in request.path and not manifests:
+            manifests.append(request)
+            return ProxyResponse(403)
+        return create_deletion_delay(deletions)(request, forward)
+
+    manifests, deletions = [], []
+    create_tickets(cluster, "other")
+    write_tickets(cluster, "/v1/collections/other", "another text")
+    with MockS3(delay_first_manifest) as s3:
+        for options in [("--collection=tickets",), ("--collection=other", *KEEP_ONLY_NEWEST)]:
+            run_command("backup", LOCATION, "--url", cluster.get_url(), *options, environment=s3.environment)
+        s3.forward_request(manifests[0])
+        back_up(cluster, LOCATION, environment=s3.environment)
+        s3.forward_request(deletions[0])
+        run_checked_command("check-backup", LOCATION, environment=s3.environment)
+
+
+def test_unchanged_collection_adds_no_object_and_retention_frees_replaced_ones(cluster):
+    def back_up_and_list_objects(*options):
+        back_up(cluster, LOCATION, *options, environment=s3.environment)
+        return {key for key in s3.objects if "/objects/" in key}
+
+    with MockS3(lambda request, forward: forward(request)) as s3:
+        first_keys = back_up_and_list_objects()
+        assert back_up_and_list_objects() == first_keys
+        full_keys = back_up_and_list_objects("--full", *KEEP_ONLY_NEWEST)
+        assert len(full_keys) == len(first_keys) and not full_keys & first_keys
+
+
 def test_lost_responses_fail_no_backup(cluster):
     lost_requests = set()
 

@@ -92,10 +92,23 @@ The recorded upgrades and restores also passed after the fixes, with 20,849 writ
 Of 37 scripts that reproduce earlier bugs of backups and upgrades, 22 passed. Eleven need a cluster that serves at version 1, and two wait to see a partial restore. One expects `--keep` to delete at once,
 and passes with `--grace-hours 0`. One has an S3 mock that does not store the lock; its outage of 45 s passes with the tests' mock.
 
+## Delayed deletions
+
+S3 has no deletion that depends on another object. Objects were named by their content alone, so a deletion that was in transit for over a minute
+could remove one that the next holder of the lock had found or stored again.
+
+The rule is that a name which a deletion may have named is never written or referenced again. On S3, each backup appends a random suffix to the names that it stores.
+It reuses only the objects of each collection's newest backup, which retention keeps. A manifest that arrives after its command lost the lock would break that,
+because retention has not seen it. A manifest is therefore stored as unconfirmed, and again as confirmed once the lock has been renewed. Only confirmed ones lend objects.
+
+| Rejected option | Why |
+|---|---|
+| Record the names before deleting them, and drop the record once S3 has answered | Keeps the format, but misses a request that a proxy duplicates, and the deletions of earlier releases |
+| Keep those records forever | They grow with every backup |
+| A random field inside each object | Earlier releases would read it in gzip, but the fingerprints have no room for one |
+
+The costs are one more put for each backup, a repeated upload after an interruption, and manifest format 4 on S3.
+
 ## What remains
-
-Each has a row in the README and an expected failure in `tests/known_issues/test_backup_and_restore.py`.
-
-- S3 has no deletion that depends on another object. A deletion that is in transit for over a minute can remove an object that the next holder has stored again. `check-backup` finds that, and the next backup replaces it.
 
 A merge is visible while it runs. That is its documented behavior, since the collection keeps serving requests.

@@ -34,6 +34,19 @@ pub struct BackupResult {
     pub omitted_collections: Vec<String>,
 }
 
+/// The newest backup of a collection. Retention keeps it, so no deletion has named its objects. Any other object may
+/// have a deletion in transit, and a new backup never refers to it.
+struct Base {
+    backup: CollectionBackup,
+    is_reusable: bool,
+}
+
+impl Base {
+    fn get_reusable_backup(&self) -> Option<&CollectionBackup> {
+        self.is_reusable.then_some(&self.backup)
+    }
+}
+
 /// Adds a backup to `repository`. Each shard is a prefix of its log with every write acknowledged before the call.
 pub async fn create_backup(
     client: &Client,
@@ -58,30 +71,38 @@ pub async fn create_backup(
         "the API key allows no existing collection; name an alias with --collection"
     );
     let bases = find_bases(repository, &ids, &names, options.is_full).await?;
-    let existing_objects = if options.is_full { Vec::new() } else { repository.list_objects().await? };
-    let existing_objects = existing_objects.into_iter().collect();
-    let writer =
-        Writer { client, repository, existing_objects, added_bytes: 0.into(), progress, export_lock: ().into() };
+    let base_objects = bases.values().filter_map(Base::get_reusable_backup).flat_map(CollectionBackup::iter_objects);
+    let writer = Writer {
+        client,
+        repository,
+        reusable_objects: base_objects.map(|object| (object.get_checksum(), object)).collect(),
+        object_suffix: repository.create_object_suffix(),
+        added_bytes: 0.into(),
+        progress,
+        export_lock: ().into(),
+    };
     let mut collections = BTreeMap::new();
     for name in names {
         let base = bases.get(&name);
-        let backup = match back_up_collection(&writer, &name, base.filter(|_| !options.is_full), options.concurrency)
-            .await
-        {
-            Err(error)
-                if options.collections.is_empty() && get_error_code(&error) == Some(ErrorCode::CollectionNotFound) =>
+        let backup =
+            match back_up_collection(&writer, &name, base.and_then(Base::get_reusable_backup), options.concurrency)
+                .await
             {
-                continue;
-            }
-            result => result.with_context(|| format!("cannot back up collection \"{name}\""))?,
-        };
+                Err(error)
+                    if options.collections.is_empty()
+                        && get_error_code(&error) == Some(ErrorCode::CollectionNotFound) =>
+                {
+                    continue;
+                }
+                result => result.with_context(|| format!("cannot back up collection \"{name}\""))?,
+            };
         let Some(mut backup) = backup else {
             omitted_collections.push(name);
             continue;
         };
         let own_aliases = aliases.iter().flatten().filter(|(_, target)| **target == name);
         backup.aliases = own_aliases.map(|(alias, _)| alias.clone()).collect();
-        if let Some(base) = base {
+        if let Some(Base { backup: base, .. }) = base {
             let is_continued = match backup.restored_from {
                 Some(source) => {
                     base.restored_from == Some(source) || has_source(repository, &ids, &name, base, source).await
@@ -95,7 +116,7 @@ pub async fn create_backup(
     if collections.is_empty() && !omitted_collections.is_empty() {
         return Ok(BackupResult { manifest: None, omitted_collections });
     }
-    let manifest = Manifest { id, added_bytes: writer.added_bytes.into_inner(), collections };
+    let manifest = Manifest { id, added_bytes: writer.added_bytes.into_inner(), collections, is_unconfirmed: false };
     repository.add_manifest(&manifest).await?;
     Ok(BackupResult { manifest: Some(manifest), omitted_collections })
 }
@@ -136,19 +157,19 @@ async fn find_bases(
     repository: &Repository,
     ids: &[String],
     names: &[String],
-    skips_damage: bool,
-) -> Result<BTreeMap<String, CollectionBackup>> {
+    is_full: bool,
+) -> Result<BTreeMap<String, Base>> {
     let mut bases = BTreeMap::new();
     for id in ids.iter().rev() {
         if names.iter().all(|name| bases.contains_key(name)) {
             break;
         }
         let manifest = match repository.read_manifest(id).await {
-            Err(_) if skips_damage => continue,
+            Err(_) if is_full => continue,
             result => result.context("only a full backup is possible")?,
         };
         for (name, backup) in manifest.collections {
-            bases.entry(name).or_insert(backup);
+            bases.entry(name).or_insert(Base { backup, is_reusable: !is_full && !manifest.is_unconfirmed });
         }
     }
     Ok(bases)

@@ -10,16 +10,23 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-/// Version 3 has no base64 vectors and no tenant routing. It is written if it suffices, so that release 0.3.0 reads a
-/// backup of its cluster.
+/// Version 3 has no base64 vectors, no tenant routing and no suffixes in the names of objects. It is written if it
+/// suffices, so that release 0.3.0 reads a backup of its cluster.
 /// Version 2 also has no versions of deleted documents, and version 1 also has no aliases and no synonyms.
 const FORMAT_VERSION: u32 = 4;
+pub(crate) const SUFFIX_SEPARATOR: char = '-';
 
-/// A stored object, whose name is the SHA-256 of its content.
+/// A stored object. Its name is the SHA-256 of its content, on S3 with a suffix of the backup that stored it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ObjectReference {
     pub name: String,
     pub byte_count: u64,
+}
+
+impl ObjectReference {
+    pub fn get_checksum(&self) -> &str {
+        self.name.split_once(SUFFIX_SEPARATOR).map_or(&self.name, |(checksum, _)| checksum)
+    }
 }
 
 /// An object of documents.
@@ -112,6 +119,10 @@ pub struct Manifest {
     pub added_bytes: u64,
     /// The collections, by name.
     pub collections: BTreeMap<String, CollectionBackup>,
+    /// Whether the manifest may have been stored after a takeover of the lock. Retention may then have sent a deletion
+    /// of its objects, so no later backup refers to them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_unconfirmed: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +139,7 @@ impl Manifest {
         let checksum = compute_checksum(backup.get().as_bytes());
         let mut chunks = self.collections.values().flat_map(|backup| &backup.shards).flat_map(|shard| &shard.chunks);
         let needs_version_4 = chunks.any(|chunk| chunk.has_base64)
+            || self.iter_objects().any(|object| object.name.contains(SUFFIX_SEPARATOR))
             || self
                 .collections
                 .values()

@@ -16,7 +16,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig};
 
 use crate::Manifest;
-use crate::manifest::ObjectReference;
+use crate::manifest::{ObjectReference, SUFFIX_SEPARATOR};
 
 const MANIFESTS: &str = "manifests";
 const OBJECTS: &str = "objects";
@@ -24,6 +24,7 @@ const MANIFEST_SUFFIX: &str = ".json";
 /// `LocalFileSystem` writes a file as `NAME#N` before it renames it.
 const TEMPORARY_MARK: char = '#';
 const CHECKSUM_LENGTH: usize = 64;
+const SUFFIX_LENGTH: usize = 16;
 /// The default of `AWS_TIMEOUT`, which bounds the transfer of a whole object. TCP detects a dead server much sooner.
 const S3_REQUEST_TIMEOUT: &str = "30m";
 /// The time after a request's first attempt within which it is retried.
@@ -151,15 +152,28 @@ impl Repository {
     /// Adds the manifest of a new backup. Fails if another process took the lock over before it was stored, because
     /// the retention of that process may have deleted its objects.
     pub(crate) async fn add_manifest(&self, manifest: &Manifest) -> Result<()> {
+        let is_unconfirmed = self.directory.is_none();
         let add = async {
-            self.write_manifest(manifest).await?;
+            self.write_manifest(&Manifest { is_unconfirmed, ..manifest.clone() }).await?;
             self.retry_request(|| self.renew_lock()).await
         };
         let result = add.await;
         if result.is_err() {
             self.store.delete(&get_manifest_path(&manifest.id)).await.ok();
+        } else if is_unconfirmed {
+            // The backup is complete. After a failure here, the next one stores all of its objects again.
+            self.write_manifest(manifest).await.ok();
         }
         result
+    }
+
+    /// Returns the suffix for the names of the objects that one backup stores. A deletion can reach S3 at any later
+    /// time, so no two backups store the same name there. A directory's deletions end before its lock is released.
+    pub(crate) fn create_object_suffix(&self) -> String {
+        match self.directory {
+            Some(_) => String::new(),
+            None => format!("{SUFFIX_SEPARATOR}{:0SUFFIX_LENGTH$x}", rand::random::<u64>()),
+        }
     }
 
     pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
@@ -190,7 +204,7 @@ impl Repository {
 
     /// Returns the verified content of `object`.
     pub(crate) async fn read_object(&self, object: &ObjectReference) -> Result<Bytes> {
-        let (path, expected) = (get_object_path(&object.name), object.name.clone());
+        let (path, expected) = (get_object_path(&object.name), object.get_checksum().to_owned());
         let content =
             self.read_file(&path).await?.with_context(|| format!("the backup is damaged: {path} is missing"))?;
         crate::run_blocking(move || {
@@ -216,7 +230,7 @@ impl Repository {
     /// Returns the names of the objects.
     pub(crate) async fn list_objects(&self) -> Result<Vec<String>> {
         let mut names = self.list_directory(OBJECTS).await?;
-        names.retain(|name| name.len() == CHECKSUM_LENGTH && name.bytes().all(|byte| byte.is_ascii_hexdigit()));
+        names.retain(|name| is_object_name(name));
         Ok(names)
     }
 
@@ -255,6 +269,14 @@ impl Repository {
             self.retry_under_lock(|| delete().map(ignore_missing).try_collect::<()>()).await?;
         }
         Ok(())
+    }
+}
+
+fn is_object_name(name: &str) -> bool {
+    let is_hexadecimal = |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    match name.split_once(SUFFIX_SEPARATOR) {
+        Some((checksum, suffix)) => is_hexadecimal(checksum, CHECKSUM_LENGTH) && is_hexadecimal(suffix, SUFFIX_LENGTH),
+        None => is_hexadecimal(name, CHECKSUM_LENGTH),
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Contents are compared, because log positions and versions repeat after a cluster has returned to a copy of its disks.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -29,8 +29,9 @@ const MAX_SMALL_CHUNKS: u64 = 100;
 pub(crate) struct Writer<'a> {
     pub client: &'a Client,
     pub repository: &'a Repository,
-    /// The objects that need not be written again if they are intact.
-    pub existing_objects: HashSet<String>,
+    /// By checksum, the objects that need not be written again if they are intact.
+    pub reusable_objects: HashMap<&'a str, &'a ObjectReference>,
+    pub object_suffix: String,
     pub added_bytes: AtomicU64,
     pub progress: Progress<'a>,
     /// A repeated export holds it exclusively, because a node ends concurrent exports that retain too much memory.
@@ -176,10 +177,14 @@ impl Writer<'_> {
     }
 
     pub async fn write_object(&self, EncodedObject { reference, content }: EncodedObject) -> Result<ObjectReference> {
-        if !self.existing_objects.contains(&reference.name) || self.repository.read_object(&reference).await.is_err() {
-            self.repository.write_object(&reference.name, content).await?;
-            self.added_bytes.fetch_add(reference.byte_count, Ordering::Relaxed);
+        if let Some(&existing) = self.reusable_objects.get(reference.get_checksum())
+            && self.repository.read_object(existing).await.is_ok()
+        {
+            return Ok(existing.clone());
         }
+        let reference = ObjectReference { name: reference.name + &self.object_suffix, ..reference };
+        self.repository.write_object(&reference.name, content).await?;
+        self.added_bytes.fetch_add(reference.byte_count, Ordering::Relaxed);
         Ok(reference)
     }
 }

@@ -247,7 +247,7 @@ fn create_progress_bar() -> Result<ProgressBar> {
 }
 
 fn format_backups<'a>(manifests: impl IntoIterator<Item = &'a Manifest>) -> String {
-    let rows = manifests.into_iter().map(|Manifest { id, added_bytes, collections }| {
+    let rows = manifests.into_iter().map(|Manifest { id, added_bytes, collections, .. }| {
         [
             id.clone(),
             collections.keys().cloned().collect::<Vec<_>>().join(","),
