@@ -157,6 +157,7 @@ def test_no_row_of_a_single_column_is_taken_for_the_header(convert_file, content
     lines, error = convert_file(content)
     assert not lines and "the header may be line 1 or line" in error
     assert len(convert_file(content, "--text-column", "channel")[0]) == 3
+    assert len(convert_file("sep=,\ntext\nhello\n")[0]) == 1
     assert len(convert_file("Tickets\ntext\nhello\n", "--text-column", "text")[0]) == 1
 
 
@@ -189,3 +190,12 @@ def test_empty_parent_of_text_columns_in_a_patch_removes_their_fields(convert_fi
     content = "\n".join(map(json.dumps, rows))
     assert convert_file(content, "--text-column", "s.a,s.b")[0][1]["text"] == {"a": None, "b": None}
     assert "`s.a` is null" in convert_file(content, "--text-column", "s.a")[1]
+
+
+def test_keyword_in_a_vector_cell_is_not_base64(convert_file):
+    assert [line.get("vector") for line in convert_file("id,vector\n1,NULL\n2,None\n3,AQID\n")[0]] == [
+        None,
+        None,
+        "AQID",
+    ]
+    assert "is not a list of numbers" in convert_file("id,vector\n1,TRUE\n")[1]

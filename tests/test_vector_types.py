@@ -179,10 +179,10 @@ def test_client_stays_right_when_an_alias_moves_to_another_type(cluster, client)
             live.put("1", vector=[3, 4])
 
 
-def test_reindex_changes_the_type_or_names_a_document_that_does_not_fit(cluster, client):
+def test_reindex_changes_the_type_unless_a_value_does_not_fit(cluster, client):
     collection = create_collection(client, "tickets", "f32", [[1, 2], [0.1, 3]])
     first_result = collection.put(2, vector=[5, 6], idempotency_key="key")
-    with pytest.raises(RaftsearchError, match=r'document "1".*`vector\[0\]` is 0.1'):
+    with pytest.raises(RaftsearchError, match=r"cancelled: a stored vector does not fit `vector_type` int8$"):
         client.reindex("tickets", vector_type="int8")
     assert client.get_collection("tickets").vector_type == "f32"
     run_checked(cluster.get_url(1), "reindex", "tickets", "--vector-type", "f16")

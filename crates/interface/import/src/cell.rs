@@ -115,7 +115,9 @@ impl ColumnType {
             Self::FormattedDate(format) => {
                 (parse_formatted_date(format, cell).and_then(|text| append_json(&text, json)), format.as_str())
             }
-            Self::Vector if cell.parse::<f64>().is_err() && cell.parse::<Vector>().is_ok() => {
+            Self::Vector
+                if cell.parse::<f64>().is_err() && parse_boolean(cell).is_none() && cell.parse::<Vector>().is_ok() =>
+            {
                 (append_json(&cell, json), "base64")
             }
             Self::Vector => (parse_vector(cell).and_then(|vector| append_json(&vector, json)), "a list of numbers"),

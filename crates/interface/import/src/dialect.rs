@@ -92,7 +92,9 @@ impl Candidate {
     /// Returns whether this record has as many names as `later`, and is no title such as `Tickets, March 2024`.
     fn has_layout_of(&self, later: &Self) -> bool {
         let is_prose = |record: &Self| record.cells.iter().skip(1).all(|cell| cell.starts_with(b" "));
-        self.cells.len() >= later.cells.len()
+        // Excel's `sep=;` names the delimiter.
+        !self.cells.as_slice().starts_with(b"sep=")
+            && self.cells.len() >= later.cells.len()
             && self.count_names() >= later.count_names()
             && (!is_prose(self) || is_prose(later))
     }

@@ -49,5 +49,5 @@ pub use strings::replace_lone_surrogates;
 pub use text::TextSchema;
 pub use tokens::*;
 pub use value::check_value_count;
-pub use vector::VectorSchema;
+pub use vector::{VectorSchema, round_component};
 pub use write::*;

@@ -75,12 +75,18 @@ impl<'de> Deserialize<'de> for Component {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let value = f64::deserialize(deserializer)?;
-        let is_midpoint = value.to_bits().trailing_zeros() == EXTRA_MANTISSA_BITS - 1;
-        // Halfway between two `f32` values, a second rounding may go the wrong way, and the decimal digits decide.
-        let component = if is_midpoint { value.to_string().parse().unwrap_or(f32::NAN) } else { value as f32 };
+        let component = round_component(value);
         if !component.is_finite() {
             return Err(de::Error::custom(format_args!("{value:e} is outside the range of a 32-bit float")));
         }
         Ok(Self(component))
     }
+}
+
+/// Returns the `f32` nearest to the JSON number that was parsed as `value`.
+#[inline]
+pub fn round_component(value: f64) -> f32 {
+    let is_midpoint = value.to_bits().trailing_zeros() == EXTRA_MANTISSA_BITS - 1;
+    // Halfway between two `f32` values, a second rounding may go the wrong way, and the decimal digits decide.
+    if is_midpoint { value.to_string().parse().unwrap_or(f32::NAN) } else { value as f32 }
 }

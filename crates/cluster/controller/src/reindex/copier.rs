@@ -69,16 +69,17 @@ fn get_shard_rate(reindex: &Reindex) -> Option<f64> {
     reindex.max_documents_per_second.map(|rate| f64::from(rate) / reindex.shards.len() as f64)
 }
 
-/// Converts the vectors of `changes` to the type of `settings`. The error names the first document that does not fit.
+/// Converts the vectors of `changes` to the type of `settings`. The error names no document and no value, because
+/// the metadata keeps it beyond a purge, and shows it to other tenants.
 fn convert_vectors(changes: &mut [DocumentChange], settings: &CollectionSettings) -> Result<(), String> {
     for change in changes {
         if let DocumentChange::Written(document) = change
             && let Some(vector) = &mut document.content.vector
             && vector.as_slice().get_type() != settings.vector_type
         {
-            let converted = settings.convert_vector(vector, settings.vector_type).map_err(|error| {
-                format!("in the document {:?} of tenant {:?}, {}", document.key.id, document.key.tenant, error.message)
-            })?;
+            let converted = settings
+                .convert_vector(vector, settings.vector_type)
+                .map_err(|_| format!("a stored vector does not fit `vector_type` {}", settings.vector_type))?;
             *vector = converted.into_owned();
         }
     }
