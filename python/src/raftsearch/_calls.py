@@ -237,7 +237,11 @@ class ClusterCalls:
         yield from self._delete_resource("collection", _format_collection_path(name))
 
     def _get_shards(self, name: str, *, digest: bool = False, tenant: str | None = None) -> Call[list[Json]]:
-        """Return the range, the leader and the replicas of each shard, or of those that can hold `tenant`."""
+        """Return the range, the leader and the replicas of each shard, or of those that can hold `tenant`.
+
+        A shard also has its `documents`, its `bytes`, and its `load` in CPU cores, unless the API key has a filter or
+        hidden fields.
+        """
         path = f"{_format_collection_path(name)}/shards"
         return list((yield from self._send("GET", path, digest=digest, tenant=tenant))["shards"])
 

@@ -58,7 +58,7 @@ pub struct ReplicaStatus {
 }
 
 /// One shard of a collection.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ShardStatus {
     /// The shard's number.
     #[schema(value_type = u32)]
@@ -71,6 +71,16 @@ pub struct ShardStatus {
     pub leader: Option<NodeId>,
     /// The replicas.
     pub replicas: Vec<ReplicaStatus>,
+    /// The number of documents. This, `bytes` and `load` are absent if no replica is ready, below cluster version 4, and
+    /// for an API key with `filter` or `hidden_fields`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub documents: Option<u64>,
+    /// The size of the largest replica: its segment files and memtables.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<u64>,
+    /// The CPU cores that searches, writes and index builds use, summed over the replicas and averaged over about 10 s.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<f64>,
 }
 
 /// How well a cluster is, from best to worst.

@@ -53,6 +53,9 @@ pub trait Clock: Send + Sync {
     /// Returns the wall-clock time in milliseconds since the Unix epoch. It may jump in either direction.
     fn get_unix_time_ms(&self) -> u64;
 
+    /// Returns the CPU time that the calling thread has used. It is a system call.
+    fn get_thread_cpu_time(&self) -> Duration;
+
     /// Completes at or after `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 }

@@ -9,6 +9,7 @@
 //! - no blocking wait for another task, because the simulator has one thread.
 
 mod clock;
+mod cpu_meter;
 mod disk;
 mod interruption;
 mod memory;
@@ -22,6 +23,7 @@ mod working_memory;
 use std::sync::Arc;
 
 pub use clock::{Clock, Instant, TimeoutError};
+pub use cpu_meter::{CpuMeter, CpuTimer};
 pub use disk::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
 pub use interruption::{

@@ -10,32 +10,34 @@ use crate::NodeHealth;
 use crate::tuning::hedging::*;
 use crate::tuning::node_health::MAX_HEDGE_DELAY;
 
-/// The calls of one step of a search, which should all take about as long.
+/// The calls of one step of a search. Each has a *weight*, which is proportional to its work.
 pub struct StepProgress {
     started_at: Instant,
-    call_count: u32,
-    response_count: u32,
-    /// When the step has taken twice the time in which half of its calls answered.
+    sent_weight: f32,
+    answered_weight: f32,
+    /// When the step has taken twice the time in which half of its work was answered.
     straggling_at: Option<Instant>,
 }
 
 impl StepProgress {
     /// Starts a step without calls.
     pub fn new(now: Instant) -> Self {
-        Self { started_at: now, call_count: 0, response_count: 0, straggling_at: None }
+        Self { started_at: now, sent_weight: 0.0, answered_weight: 0.0, straggling_at: None }
     }
 
     /// Counts a call that was sent.
-    pub fn record_call(&mut self) {
-        self.call_count += 1;
+    pub fn record_call(&mut self, weight: f32) {
+        self.sent_weight += weight;
     }
 
-    /// Counts a response that arrived at `now`.
-    pub fn record_response(&mut self, now: Instant) {
-        self.response_count += 1;
-        if self.response_count * 2 >= self.call_count {
-            self.straggling_at.get_or_insert(now + (now - self.started_at));
+    /// Counts a response that arrived at `now`. Returns whether it is the one that completes half of the work.
+    pub fn record_response(&mut self, weight: f32, now: Instant) -> bool {
+        self.answered_weight += weight;
+        let is_median = self.straggling_at.is_none() && self.answered_weight * 2.0 >= self.sent_weight;
+        if is_median {
+            self.straggling_at = Some(now + (now - self.started_at));
         }
+        is_median
     }
 
     fn has_stragglers(&self, now: Instant) -> bool {
@@ -52,7 +54,7 @@ pub enum Hedge {
 }
 
 impl NodeHealth {
-    /// Decides on the late call that was sent to the live `node` at `sent_at`. Calls `probe_node` if it is an outlier.
+    /// Decides on the late call to the live `node` that is awaited since `sent_at`. Calls `probe_node` if it is an outlier.
     /// `share` is the fraction of the collection that the call searches.
     pub fn decide_hedge(
         &self,
@@ -84,12 +86,22 @@ mod tests {
     fn calls_straggle_after_twice_the_time_of_the_first_half() {
         let get_instant = |milliseconds| Instant::default() + Duration::from_millis(milliseconds);
         let mut step = StepProgress::new(get_instant(100));
-        (0..4).for_each(|_| step.record_call());
-        step.record_response(get_instant(101));
+        (0..4).for_each(|_| step.record_call(1.0));
+        step.record_response(1.0, get_instant(101));
         assert!(!step.has_stragglers(get_instant(200)));
-        step.record_response(get_instant(110));
-        step.record_response(get_instant(119));
+        step.record_response(1.0, get_instant(110));
+        step.record_response(1.0, get_instant(119));
         assert!(!step.has_stragglers(get_instant(119)));
         assert!(step.has_stragglers(get_instant(120)));
+    }
+
+    #[test]
+    fn quick_answers_for_the_edges_of_a_tenant_make_no_straggler() {
+        let get_instant = |milliseconds| Instant::default() + Duration::from_millis(milliseconds);
+        let mut step = StepProgress::new(get_instant(100));
+        [0.1, 0.8, 0.1].into_iter().for_each(|weight| step.record_call(weight));
+        assert!(!step.record_response(0.1, get_instant(101)) && !step.record_response(0.1, get_instant(101)));
+        assert!(!step.has_stragglers(get_instant(130)));
+        assert!(step.record_response(0.8, get_instant(130)));
     }
 }

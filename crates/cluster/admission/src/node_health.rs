@@ -14,7 +14,7 @@ use crate::tuning::node_health::*;
 struct Observations {
     penalty: Penalty,
     last_response: AtomicU64,
-    /// When the first call after a response was sent.
+    /// The earliest start of the calls since the last response, or 0 if there was none.
     awaited_since: AtomicU64,
     mean_latency: AtomicU64,
 }
@@ -57,19 +57,27 @@ impl NodeHealth {
         self.get_observations(node).penalty.impose(Cause::Late, now);
     }
 
-    /// Records a call to a remote node. The time in which a node is not called does not count as its silence.
-    pub fn record_request(&self, node: NodeId, sent_at: Instant) {
-        let observations = self.get_observations(node);
-        if observations.awaited_since.load(Relaxed) <= observations.last_response.load(Relaxed) {
-            observations.awaited_since.store(sent_at.as_nanos(), Relaxed);
+    /// Returns how much later than usual a call may answer if such calls take `usual_latency`.
+    pub fn compute_allowance(&self, usual_latency: Duration) -> Duration {
+        let mean_latency = Duration::from_nanos(self.mean_latency_ns.load(Relaxed));
+        usual_latency.saturating_sub(mean_latency) * HEDGE_LATENCY_FACTOR as u32
+    }
+
+    /// Records a call to a remote node. `awaited_from` is its sending time plus its allowance. The time in which no call
+    /// is awaited does not count as the node's silence.
+    pub fn record_request(&self, node: NodeId, awaited_from: Instant) {
+        let awaited_since = &self.get_observations(node).awaited_since;
+        if !(1..=awaited_from.as_nanos()).contains(&awaited_since.load(Relaxed)) {
+            awaited_since.store(awaited_from.as_nanos(), Relaxed);
         }
     }
 
-    /// Records the response of a remote node.
-    pub fn record_response(&self, node: NodeId, sent_at: Instant, now: Instant) {
+    /// Records the response of a remote node. The call's `allowance` does not count against that node.
+    pub fn record_response(&self, node: NodeId, sent_at: Instant, allowance: Duration, now: Instant) {
         let observations = self.get_observations(node);
         observations.last_response.store(now.as_nanos(), Relaxed);
-        add_sample(&observations.mean_latency, now - sent_at);
+        observations.awaited_since.store(0, Relaxed);
+        add_sample(&observations.mean_latency, now - (sent_at + allowance));
         add_sample(&self.mean_latency_ns, now - sent_at);
         self.hedge_credits.deposit(1);
     }
@@ -153,7 +161,7 @@ mod tests {
         let health = NodeHealth::default();
         assert_eq!(std::iter::repeat_with(|| health.try_acquire_hedge()).take_while(|&paid| paid).count(), 1000);
         for _ in 0..HEDGE_COST {
-            health.record_response(1, Instant::default(), Instant::default());
+            health.record_response(1, Instant::default(), Duration::ZERO, Instant::default());
         }
         assert!(health.try_acquire_hedge());
         assert!(!health.try_acquire_hedge());
@@ -162,7 +170,9 @@ mod tests {
     #[test]
     fn a_busy_cluster_affords_a_tenth_of_the_hedges() {
         let health = NodeHealth::default();
-        (0..200).for_each(|_| health.record_response(1, Instant::default(), Instant::default() + MAX_HEDGE_DELAY));
+        (0..200).for_each(|_| {
+            health.record_response(1, Instant::default(), Duration::ZERO, Instant::default() + MAX_HEDGE_DELAY)
+        });
         assert_eq!(std::iter::repeat_with(|| health.try_acquire_hedge()).take_while(|&paid| paid).count(), 100);
     }
 
@@ -171,7 +181,7 @@ mod tests {
         let (health, now) = (NodeHealth::default(), Instant::default() + Duration::from_secs(1));
         let (responsive, silent, slow) = (1, 2, 3);
         for node in [responsive, slow] {
-            health.record_response(node, now, now);
+            health.record_response(node, now, Duration::ZERO, now);
         }
         [responsive, silent].into_iter().chain([slow; 30]).for_each(|node| health.record_late_call(node, now));
         assert_eq!([responsive, silent, slow].map(|node| health.is_penalized(node, now)), [false, true, true]);
@@ -181,11 +191,32 @@ mod tests {
     fn silence_counts_from_the_first_unanswered_call() {
         let get_instant = |milliseconds| Instant::default() + Duration::from_millis(milliseconds);
         let health = NodeHealth::default();
-        health.record_response(1, get_instant(100), get_instant(100));
+        health.record_response(1, get_instant(100), Duration::ZERO, get_instant(100));
         health.record_request(1, get_instant(500));
         assert!(!health.is_silent(1, get_instant(505)));
         health.record_request(1, get_instant(600));
         assert!(health.is_silent(1, get_instant(605)));
+    }
+
+    #[test]
+    fn call_within_its_allowance_makes_its_node_neither_silent_nor_slow() {
+        let (health, mut now) = (NodeHealth::default(), Instant::default() + Duration::from_secs(1));
+        let (large_node, small_node, latency) = (1, 2, Duration::from_millis(30));
+        for _ in 0..100 {
+            (0..50).for_each(|_| health.record_response(small_node, now, Duration::ZERO, now));
+            let allowance = health.compute_allowance(latency);
+            health.record_request(large_node, now + allowance);
+            assert!(!health.is_silent(large_node, now + latency));
+            health.record_response(large_node, now, allowance, now + latency);
+            now += latency;
+        }
+        health.record_late_call(large_node, now);
+        assert!(!health.is_penalized(large_node, now));
+
+        // A short call beside the long one reveals a stall as early as ever.
+        health.record_request(large_node, now + health.compute_allowance(latency));
+        health.record_request(large_node, now);
+        assert!(health.is_silent(large_node, now + latency));
     }
 
     #[test]

@@ -214,3 +214,13 @@ pub(crate) mod penalty {
     /// A fault within this time after the end of a penalty is the same fault.
     pub const RECURRENCE_INTERVAL: Duration = Duration::from_millis(200);
 }
+
+pub(crate) mod tenant_latencies {
+    use super::Duration;
+
+    pub const ENTRY_COUNT: usize = 4096;
+    /// The weight of a new sample is one over this. A coordinator sees few searches of most tenants.
+    pub const SMOOTHING: u32 = 4;
+    /// A sample counts as at most this, which bounds the wait for a node that has stalled.
+    pub const MAX_LATENCY: Duration = Duration::from_millis(100);
+}

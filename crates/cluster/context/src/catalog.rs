@@ -96,6 +96,8 @@ pub struct LocalReplicas {
     pub is_importing: bool,
     /// The `import_indexes` of the lineage. It is empty before the first reindex.
     pub import_indexes: Vec<LogIndex>,
+    /// Chooses the shard that is charged for the next search of several.
+    pub metering_sequence: std::sync::atomic::AtomicU32,
 }
 
 impl LocalReplicas {

@@ -43,6 +43,8 @@ pub struct Tuning {
     pub replacement_delay: Duration,
     /// The replicas that one node receives at once during rebalancing.
     pub max_incoming_replicas: usize,
+    /// The time over which a replica's CPU use is averaged, and between two surveys of all loads.
+    pub load_interval: Duration,
     /// The time in which the checksums of all local segments are verified once.
     pub scrub_interval: Duration,
     /// How long one step of a search may occupy a worker that serves connections.
@@ -66,6 +68,7 @@ impl Default for Tuning {
             index: IndexOptions::default(),
             replacement_delay: Duration::from_secs(600),
             max_incoming_replicas: 8,
+            load_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(6 * 3600),
             search_time_slice: SearchExecutor::DEFAULT_TIME_SLICE,
             slot_mode: SlotMode::default(),
@@ -93,6 +96,7 @@ impl Tuning {
                 ..IndexOptions::default()
             },
             replacement_delay: Duration::from_secs(3),
+            load_interval: Duration::from_millis(500),
             scrub_interval: Duration::from_secs(10),
             search_time_slice: Duration::from_nanos(1900),
             reindex_batch_size: 1,

@@ -3,6 +3,7 @@
 //! Each task compares two states and acts on the difference, so none keeps anything that a crash could lose.
 
 mod expiry;
+mod load_survey;
 mod move_pace;
 mod placement;
 mod reindex;
@@ -14,8 +15,11 @@ use raftsearch_replica::Service;
 
 /// Runs the tasks of the metadata leader, and this node's part of each reindex.
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {
+    let history = parking_lot::Mutex::default();
     futures::join!(
-        placement::control_cluster(member),
+        placement::control_cluster(member, &history),
+        load_survey::survey_loads(member, &history),
+        load_survey::update_local_rates(member),
         reindex::run_reindexes(member, service),
         expiry::expire_records(member),
     )

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
-use raftsearch_metadata::{ClusterState, Command, Liveness, plan_metadata_voters, plan_moves};
+use raftsearch_metadata::{ClusterState, Command, Liveness, LoadHistory, plan_metadata_voters, plan_moves};
 use raftsearch_model::NodeId;
 use raftsearch_multiraft::{Configuration, GroupId};
 use raftsearch_runtime::Instant;
@@ -14,7 +15,7 @@ use super::move_pace::MovePace;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) async fn control_cluster(member: &MemberContext) -> Infallible {
+pub(super) async fn control_cluster(member: &MemberContext, history: &Mutex<LoadHistory>) -> Infallible {
     let mut down_since = BTreeMap::<NodeId, Instant>::new();
     // The inputs of the last plan that was empty. Planning is skipped until one of them changes.
     let mut idle_inputs = None;
@@ -28,11 +29,11 @@ pub(super) async fn control_cluster(member: &MemberContext) -> Infallible {
         let state = member.catalog.get_state();
         let configuration = handle.get_configuration();
         let liveness = observe_liveness(member, &state, &configuration, &mut down_since);
-        if idle_inputs.as_ref() != Some(&(state.index, configuration.index, liveness.clone())) {
+        let inputs = (state.index, configuration.index, history.lock().get_survey_count(), liveness.clone());
+        if idle_inputs.as_ref() != Some(&inputs) {
             let move_count = pace.count_moves(member.runtime.now(), member.multiraft.get_last_read_backlog());
-            let commands = plan_commands(member, &state, &liveness, move_count, &configuration);
-            idle_inputs =
-                (commands.is_empty() && move_count > 0).then_some((state.index, configuration.index, liveness));
+            let commands = plan_commands(member, &state, &liveness, &mut history.lock(), move_count, &configuration);
+            idle_inputs = (commands.is_empty() && move_count > 0).then_some(inputs);
             for command in commands {
                 tracing::debug!(?command, "changing the cluster");
                 // A failed proposal is planned again from the state that follows it.
@@ -74,11 +75,16 @@ fn plan_commands(
     member: &MemberContext,
     state: &ClusterState,
     liveness: &Liveness,
+    history: &mut LoadHistory,
     move_count: usize,
     configuration: &Configuration,
 ) -> Vec<Command> {
     let mut commands = Vec::new();
-    let moves = plan_moves(state, liveness, member.config.tuning.max_incoming_replicas, move_count);
+    let moves = plan_moves(state, liveness, history, member.config.tuning.max_incoming_replicas, move_count);
+    let replica_moves = moves
+        .iter()
+        .filter(|it| state.find_placement(it.group).is_some_and(|placement| placement.target.voters != it.voters));
+    metrics::counter!("raftsearch_placement_moves_total").increment(replica_moves.count() as u64);
     if !moves.is_empty() {
         commands.push(Command::ApplyMoves(moves));
     }

@@ -59,9 +59,10 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let now = self.runtime.now();
+        routes.shares.expire_table(now);
         let is_cheap = request.get_page_end() <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
         let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always) && deadline - now >= MIN_REMAINING_TIME;
-        let batch = match is_suitable.then(|| self.choose_owner(routes, now)).flatten() {
+        let batch = match is_suitable.then(|| self.choose_owner(routes, request, now)).flatten() {
             None => None,
             Some((owner, slot)) if owner == self.node_id => Some(self.slots.schedule_search(slot, now)),
             Some((owner, slot)) => return Box::pin(self.forward_search(owner, slot, routes, request, deadline)).await,
@@ -86,12 +87,20 @@ impl Coordinator {
 
     /// Returns the first slot from `now` on whose owner is responsive and not too busy, unless slots do not pay. When
     /// most owners seem slow the whole zone is, and needs shared frames most, so any live owner will do.
-    fn choose_owner(&self, routes: &CollectionRoutes, now: Instant) -> Option<(NodeId, TimeSlot)> {
+    fn choose_owner(
+        &self,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        now: Instant,
+    ) -> Option<(NodeId, TimeSlot)> {
         let (cover, shares) = (routes.get_cover(now), routes.shares.get_table());
         let owners = if self.slots.mode == SlotMode::Always { &cover.nodes } else { &cover.zone_nodes };
         let is_bypassed = || cover.assignments.binary_search_by_key(&self.node_id, |&(node, _)| node).is_err();
         let count_calls = || self.cluster.count_search_calls();
-        if owners.is_empty() || !self.slots.should_forward(owners.len(), now, is_bypassed, count_calls) {
+        let count_asked_nodes = || self.count_asked_nodes(routes, request, now);
+        if owners.is_empty()
+            || !self.slots.should_forward(owners.len(), now, count_asked_nodes, is_bypassed, count_calls)
+        {
             return None;
         }
         let TimeSlot(first) = self.slots.get_current_slot(now);
@@ -102,6 +111,10 @@ impl Coordinator {
             let live_slots = slots.filter(|&(owner, _)| self.cluster.is_node_alive(owner));
             live_slots.min_by_key(|&(owner, _)| !self.is_responsive(owner, now))
         })
+    }
+
+    fn count_asked_nodes(&self, routes: &CollectionRoutes, request: &SearchRequest, now: Instant) -> usize {
+        routes.get_cover(now).select_assignments(&routes.find_search_span(request)).len()
     }
 
     async fn forward_search(
@@ -124,7 +137,7 @@ impl Coordinator {
         let mut outcome =
             self.runtime.timeout_at(half_time.min(now + hedge_delay.get_estimate()), &mut forwarded).await;
         hedge_delay.record_sample(outcome.is_err());
-        while outcome.is_err() && !self.should_hedge(owner, routes, half_time, deadline) {
+        while outcome.is_err() && !self.should_hedge(owner, routes, request, half_time, deadline) {
             let now = self.runtime.now();
             let recheck_at = (now + RECHECK_INTERVAL).min(if now < half_time { half_time } else { deadline });
             outcome = self.runtime.timeout_at(recheck_at, &mut forwarded).await;
@@ -170,13 +183,20 @@ impl Coordinator {
     /// Decides on a late search. When the whole cluster stalls, all are late, and hedges would double its load. So the
     /// hedge of a live owner pays for all of its calls, or from `half_time` on with the credits of timely searches. At
     /// `deadline`, the hedge only reports the failure.
-    fn should_hedge(&self, owner: NodeId, routes: &CollectionRoutes, half_time: Instant, deadline: Instant) -> bool {
+    fn should_hedge(
+        &self,
+        owner: NodeId,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        half_time: Instant,
+        deadline: Instant,
+    ) -> bool {
         let now = self.runtime.now();
         self.cluster.probe_node(owner);
         now >= deadline
             || !self.cluster.is_node_alive(owner)
             || (now >= half_time && self.forwarding.credits.try_withdraw(LATE_HEDGE_COST))
-            || self.health.try_acquire_hedges(routes.get_cover(now).assignments.len())
+            || self.health.try_acquire_hedges(self.count_asked_nodes(routes, request, now))
     }
 
     async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {

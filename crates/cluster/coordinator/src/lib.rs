@@ -120,6 +120,7 @@ pub struct Coordinator {
     session: u64,
     attempt_sequence: attempts::Sequence,
     health: NodeHealth,
+    tenant_latencies: raftsearch_admission::TenantLatencies,
     /// Keeps the backoff short for requests whose replicas have all failed.
     retry_budget: WorkBudget,
     slots: slots::TimeSlots,
@@ -145,6 +146,7 @@ impl Coordinator {
             node_id,
             attempt_sequence: attempts::Sequence::default(),
             health: NodeHealth::default(),
+            tenant_latencies: Default::default(),
             slots: slots::TimeSlots::new(slot_mode),
             forwarding: forward::Forwarding::new(),
             page_groupings: page_groupings::PageGroupings::new(),

@@ -1,7 +1,7 @@
 //! Takes work away from the nodes that answer later than the rest of their zone. See `journal/design/load-balancing.md`.
 //!
-//! The nodes of a zone are equally far away and get equal parts of a search, so their latencies differ by their speed and
-//! their queues. A slow node first loses its time slots and its votes, which costs nothing. Only a node with a long queue is also left
+//! The nodes of a zone are equally far away and only calls with equal parts of a search are compared, so latencies
+//! differ by the nodes' speed and queues. A slow node first loses its time slots and its votes, which costs nothing. Only a node with a long queue is also left
 //! out of some searches, because its one request then becomes several.
 
 use std::sync::Arc;
@@ -52,6 +52,7 @@ impl Ramp {
 #[derive(Default)]
 pub(crate) struct ShareTable {
     slowness: HashMap<NodeId, f32>,
+    update_time: Instant,
 }
 
 impl ShareTable {
@@ -90,6 +91,14 @@ impl Shares {
         self.table.load()
     }
 
+    /// Forgets old observations. Searches of few nodes add none, so they would never show that a node has recovered.
+    pub fn expire_table(&self, now: Instant) {
+        let table = self.table.load();
+        if !table.slowness.is_empty() && now - table.update_time >= MAX_AGE {
+            self.table.store(Arc::default());
+        }
+    }
+
     /// Records how long one step of a search has waited for each of some nodes that are equally far away.
     pub fn record_latencies(&self, latencies: &mut [(Duration, NodeId)], now: Instant) {
         let median = latencies.select_nth_unstable(latencies.len() / 2).1.0;
@@ -109,13 +118,16 @@ impl Shares {
         let mut slowness = HashMap::default();
         if now - interval.start < MAX_AGE {
             slowness.clone_from(&self.table.load().slowness);
+            for (_, value) in slowness.iter_mut().filter(|(node, _)| !interval.ratios.contains_key(node)) {
+                *value += (1.0 - *value) * (now - interval.start).div_duration_f32(MAX_AGE);
+            }
             for (&node, &(sum, count)) in &interval.ratios {
                 let value = slowness.entry(node).or_insert(1.0);
                 *value += (sum / count - *value) * SMOOTHING;
             }
         }
         metrics::gauge!("raftsearch_search_max_slowness").set(slowness.values().copied().fold(1.0, f32::max));
-        self.table.store(Arc::new(ShareTable { slowness }));
+        self.table.store(Arc::new(ShareTable { slowness, update_time: now }));
     }
 }
 
@@ -144,5 +156,22 @@ mod tests {
         assert!(matches!(count_slots(shares, now, 130, 100), (300..450, 0)));
         assert!(matches!(count_slots(shares, now, 900, 100), (830..920, 700..800)));
         assert_eq!(count_slots(shares, now, 10, 10), (0, 0));
+    }
+
+    #[test]
+    fn slowness_expires_without_comparable_calls() {
+        let (shares, now) = (&Shares::default(), &mut Instant::default());
+        count_slots(shares, now, 900, 100);
+        shares.expire_table(*now + MAX_AGE / 2);
+        assert!(shares.get_table().is_outlier(0));
+        shares.expire_table(*now + MAX_AGE);
+        assert!(!shares.get_table().is_outlier(0));
+
+        count_slots(shares, now, 900, 100);
+        for _ in 0..100 {
+            *now += UPDATE_INTERVAL;
+            shares.record_latencies(&mut Vec::from_iter((1..9).map(|node| (UPDATE_INTERVAL, node))), *now);
+        }
+        assert!(!shares.get_table().is_outlier(0));
     }
 }

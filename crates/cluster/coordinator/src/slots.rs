@@ -19,7 +19,9 @@ const MIN_GRACE_TIME: Duration = Duration::from_micros(100);
 const MAX_GRACE_TIME: Duration = Duration::from_millis(8);
 /// With fewer nodes in a zone, its connections carry enough messages to fill frames without slots.
 const MIN_OWNER_COUNT: usize = 12;
-/// Slots start when a zone has this many searches per second and a call takes this long. They end below half of either.
+/// Forwarding is a call itself, so a search of fewer nodes would save no frame, and only wait longer.
+const MIN_ASKED_NODE_COUNT: usize = 3;
+/// Slots start when a node gets this many search calls per second and a call takes this long. They end below half of either.
 const MIN_SEARCH_RATE: f64 = 2000.0;
 const MIN_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// How often the two are examined.
@@ -113,13 +115,15 @@ impl TimeSlots {
         self.round_trip.record_sample(latency > self.round_trip.get_estimate());
     }
 
-    /// Returns whether slots pay in a zone of `owner_count` nodes. Each search of the zone calls this node once, so
-    /// `count_calls` gives the zone's rate, whichever nodes its clients use. While `is_bypassed`, as in a zone that has
-    /// just restarted, searches avoid this node's replicas, and its own clients stand for those of every node.
+    /// Returns whether a search in a zone of `owner_count` nodes gains from slots. `count_asked_nodes` returns the nodes
+    /// that it asks. `count_calls` returns the calls that this node has received, whose rate stands for that of each peer,
+    /// whichever nodes the clients use. While `is_bypassed`, as in a zone that has just restarted, searches avoid this
+    /// node's replicas, and its own clients stand for those of every node.
     pub fn should_forward(
         &self,
         owner_count: usize,
         now: Instant,
+        count_asked_nodes: impl Fn() -> usize,
         is_bypassed: impl FnOnce() -> bool,
         count_calls: impl FnOnce() -> u64,
     ) -> bool {
@@ -127,7 +131,7 @@ impl TimeSlots {
             return self.mode == SlotMode::Always;
         }
         if is_bypassed() {
-            self.bypassing_search_count.fetch_add(owner_count as u64, Relaxed);
+            self.bypassing_search_count.fetch_add(count_asked_nodes().min(owner_count) as u64, Relaxed);
         }
         if let Some(mut review) = self.review.try_lock() {
             let search_count = count_calls() + self.bypassing_search_count.load(Relaxed);
@@ -141,7 +145,7 @@ impl TimeSlots {
                 self.is_active.store(true, Relaxed);
             }
         }
-        self.is_active.load(Relaxed)
+        self.is_active.load(Relaxed) && count_asked_nodes() >= MIN_ASKED_NODE_COUNT
     }
 
     /// Returns the batch of a search that has reached the owner of `slot` at `now`.
@@ -182,7 +186,7 @@ mod tests {
         let slots = TimeSlots::new(SlotMode::Automatic);
         (0..100).for_each(|_| slots.record_round_trip(2 * MIN_ROUND_TRIP));
         let should_forward = |&delay: &u64| {
-            slots.should_forward(30, get_instant(60_000 + delay), || is_bypassed, || delay * calls_per_ms)
+            slots.should_forward(30, get_instant(60_000 + delay), || 30, || is_bypassed, || delay * calls_per_ms)
         };
         (0..1000).step_by(4).find(should_forward)
     }
@@ -192,6 +196,14 @@ mod tests {
         assert_eq!(measure_start_delay(8, false), Some(16));
         assert_eq!(measure_start_delay(0, true), Some(16));
         assert_eq!(measure_start_delay(1, false), None);
+    }
+
+    #[test]
+    fn search_of_one_or_two_nodes_is_not_forwarded() {
+        let slots = TimeSlots::new(SlotMode::Automatic);
+        (0..100).for_each(|_| slots.record_round_trip(2 * MIN_ROUND_TRIP));
+        let should_forward = |node_count| slots.should_forward(30, get_instant(1000), || node_count, || false, || 9000);
+        assert_eq!([30, 1, 2, 3].map(should_forward), [true, false, false, true]);
     }
 
     #[test]

@@ -40,7 +40,15 @@ impl Coordinator {
                 let applied_index = report.map_or(0, |report| report.applied_index);
                 ReplicaStatus { node, state, applied_index, digest: report.and_then(|report| report.digest.clone()) }
             });
-            ShardStatus { shard, range: Some(routes.shard_map.get_range(shard)), leader, replicas: replicas.collect() }
+            ShardStatus {
+                shard,
+                range: Some(routes.shard_map.get_range(shard)),
+                leader,
+                replicas: replicas.collect(),
+                documents: None,
+                bytes: None,
+                load: None,
+            }
         });
         Ok(shards.collect())
     }

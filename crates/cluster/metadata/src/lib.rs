@@ -21,6 +21,8 @@ mod key_confirmation;
 mod key_markers;
 mod keys;
 pub mod legacy;
+mod load_history;
+mod load_table;
 mod placement;
 mod rebalance;
 mod reindex;
@@ -37,6 +39,7 @@ mod voters;
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
 pub use creation::{check_equal_settings, compute_index_offset, plan_collection};
 pub use key_markers::is_key_marker;
+pub use load_history::{LoadHistory, ShardLoad, is_placed_by_load};
 pub use rebalance::{Liveness, plan_moves};
 pub use reindex::{
     Phase, ProgressReport, Reindex, ReindexCommand, ShardProgress, plan_reindex, resolve_reindex_settings,

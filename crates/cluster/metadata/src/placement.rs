@@ -1,11 +1,12 @@
 //! The initial placement of a collection, and the load figures that rebalancing shares with it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use raftsearch_model::{CollectionSettings, NodeId};
 use raftsearch_multiraft::Target;
 
-use crate::{ClusterState, ShardPlacement, Topology};
+use crate::{ClusterState, Collection, ShardPlacement, Topology};
 
 /// With equal zones, a node shares its shards with at most this many nodes of each other zone. Fewer make a double
 /// failure less likely to cost a majority; more spread a dead node's load. See `journal/design/placement.md`.
@@ -19,10 +20,13 @@ pub(crate) struct Loads {
 }
 
 impl Loads {
-    /// Counts the nodes that `get_nodes` returns for each shard of every collection.
-    pub fn count_totals(state: &ClusterState, get_nodes: fn(&Target) -> &[NodeId]) -> Self {
+    /// Counts the nodes that `get_nodes` returns for each shard of `collections`.
+    pub fn count_totals<'a>(
+        collections: impl Iterator<Item = &'a Arc<Collection>>,
+        get_nodes: fn(&Target) -> &[NodeId],
+    ) -> Self {
         let mut loads = Self::default();
-        let placements = state.collections.values().flat_map(|collection| &collection.shards);
+        let placements = collections.flat_map(|collection| &collection.shards);
         for &node in placements.flat_map(|placement| get_nodes(&placement.target)) {
             *loads.total.entry(node).or_default() += 1;
         }
@@ -81,8 +85,8 @@ pub(crate) fn place_shards(
     let replica_count = settings.replicas as usize;
     let topology = Topology::new(state, |_| false);
     let domain_limit = topology.compute_domain_limit(replica_count);
-    let mut replica_loads = Loads::count_totals(state, get_voters);
-    let mut leader_loads = Loads::count_totals(state, get_leaders);
+    let mut replica_loads = Loads::count_totals(state.collections.values(), get_voters);
+    let mut leader_loads = Loads::count_totals(state.collections.values(), get_leaders);
     let is_up = |node: &NodeId| is_alive(*node);
     let place_shard = |_| {
         let mut voters = Vec::with_capacity(replica_count);

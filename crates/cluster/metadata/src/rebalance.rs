@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_model::NodeId;
+use raftsearch_model::{NodeId, Routing};
+use raftsearch_multiraft::GroupId;
 
+use crate::load_table::{END_TOLERANCE, LoadTable, START_TOLERANCE, Transfer};
 use crate::placement::{Loads, get_leaders, get_voters};
-use crate::{ClusterState, Collection, Move, ShardPlacement, Topology};
+use crate::{ClusterState, Collection, LoadHistory, Move, ShardPlacement, Topology, is_placed_by_load};
+
+/// A node that is receiving this many replicas gets no further one for load, which is less urgent than a repair.
+const MAX_INCOMING_FOR_LOAD: usize = 2;
 
 /// What the planner's failure detector reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,12 +35,34 @@ impl Liveness {
         let voter_count = placement.current_nodes.len().min(placement.target.voters.len());
         self.count_down_nodes(&placement.current_nodes) * 2 < voter_count
     }
+
+    /// Returns whether the running `node` may get a replica for load.
+    fn can_receive(&self, node: NodeId) -> bool {
+        !self.degraded_nodes.contains(&node)
+    }
+
+    /// Returns whether the shard has all its replicas and no move, so that it can afford an optional one.
+    pub(crate) fn is_at_rest(&self, placement: &ShardPlacement) -> bool {
+        !placement.is_moving() && self.count_down_nodes(&placement.target.voters) == 0
+    }
+}
+
+/// The shard that is being planned.
+#[derive(Clone, Copy)]
+struct Shard<'a> {
+    group: GroupId,
+    placement: &'a ShardPlacement,
+    /// The most replicas that one domain may have.
+    domain_limit: usize,
+    is_placed_by_load: bool,
 }
 
 struct Planner<'a> {
     liveness: &'a Liveness,
     topology: Topology,
+    /// The replica counts of the hashed collections.
     replica_loads: Loads,
+    load_table: LoadTable<'a>,
     leader_loads: Loads,
     /// The replicas that each node is receiving.
     incoming_counts: BTreeMap<NodeId, usize>,
@@ -46,13 +73,23 @@ struct Planner<'a> {
 }
 
 /// Returns the next moves. Each adds, removes or replaces at most one replica of its shard, and no node receives more than
-/// `max_incoming_count` replicas at once. At most `max_count` change one. Repeated calls converge to an empty plan.
-pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count: usize, max_count: usize) -> Vec<Move> {
+/// `max_incoming_count` replicas at once. At most `max_count` change one, or one more to complete an exchange. Repeated
+/// calls converge to an empty plan.
+pub fn plan_moves(
+    state: &ClusterState,
+    liveness: &Liveness,
+    history: &mut LoadHistory,
+    max_incoming_count: usize,
+    max_count: usize,
+) -> Vec<Move> {
+    let topology = Topology::new(state, |node| liveness.dead_nodes.contains(&node));
+    let hashed_collections = state.collections.values().filter(|it| it.settings.routing == Routing::Hash);
     let mut planner = Planner {
         liveness,
-        topology: Topology::new(state, |node| liveness.dead_nodes.contains(&node)),
-        replica_loads: Loads::count_totals(state, get_voters),
-        leader_loads: Loads::count_totals(state, get_leaders),
+        load_table: LoadTable::new(state, liveness, &topology, history),
+        topology,
+        replica_loads: Loads::count_totals(hashed_collections, get_voters),
+        leader_loads: Loads::count_totals(state.collections.values(), get_leaders),
         incoming_counts: BTreeMap::new(),
         max_incoming_count,
         remaining_count: max_count,
@@ -76,40 +113,74 @@ pub fn plan_moves(state: &ClusterState, liveness: &Liveness, max_incoming_count:
     if planner.moves.is_empty() {
         collections().for_each(|collection| planner.plan_collection(collection, Planner::choose_transfer));
     }
+    if history.needs_review() {
+        let mut placements = collections().filter(|it| is_placed_by_load(it)).flat_map(|it| &it.shards);
+        let tolerance = if history.is_balancing() { END_TOLERANCE } else { START_TOLERANCE };
+        let nodes =
+            planner.load_table.list_unbalanced_nodes(&planner.topology, tolerance, |node| liveness.can_receive(node));
+        history.record_review(nodes, placements.any(ShardPlacement::is_moving));
+    }
+    if planner.moves.is_empty() && history.is_balancing() {
+        let transfers = planner.plan_load_transfers();
+        transfers.iter().for_each(|transfer| history.start_cooldown(transfer.group, transfer.destination));
+        let choose = |_: &Planner, shard: Shard| {
+            transfers.iter().find(|it| it.group == shard.group).map(|it| (it.source, it.destination))
+        };
+        collections().for_each(|collection| planner.plan_collection(collection, choose));
+    }
     planner.moves
 }
 
 impl Planner<'_> {
-    /// `choose` returns a shard's leaving and arriving node, given the collection's domain limit.
-    fn plan_collection(
-        &mut self,
-        collection: &Collection,
-        choose: fn(&Self, &ShardPlacement, usize) -> Option<(NodeId, NodeId)>,
-    ) {
+    fn plan_load_transfers(&mut self) -> Vec<Transfer> {
+        let max_incoming_count = self.max_incoming_count.min(MAX_INCOMING_FOR_LOAD);
+        let is_busy = |node| self.incoming_counts.get(&node).copied().unwrap_or(0) >= max_incoming_count;
+        let can_receive = |node| self.liveness.can_receive(node);
+        let transfers = self.load_table.plan_transfers(&self.topology, self.remaining_count, can_receive, is_busy);
+        self.remaining_count = transfers.len();
+        transfers
+    }
+
+    /// Returns a key that orders nodes by how unsuitable their load makes them for a replica of `shard`.
+    fn get_load(&self, shard: Shard, node: NodeId) -> (usize, usize) {
+        match shard.is_placed_by_load {
+            true => (self.load_table.compute_cost(shard.group, node), 0),
+            false => self.replica_loads.get_load(node),
+        }
+    }
+
+    fn add_replicas(&mut self, shard: Shard, node: NodeId, change: isize) {
+        self.load_table.add_replicas(shard.group, node, change);
+        if !shard.is_placed_by_load {
+            self.replica_loads.add(node, change);
+        }
+    }
+
+    /// `choose` returns a shard's leaving and arriving node.
+    fn plan_collection(&mut self, collection: &Collection, choose: impl Fn(&Self, Shard) -> Option<(NodeId, NodeId)>) {
         let targets = || collection.shards.iter().map(|placement| &placement.target);
         self.replica_loads.select_collection(targets().flat_map(get_voters).copied());
         self.leader_loads.select_collection(targets().flat_map(get_leaders).copied());
         let replica_count = collection.settings.replicas as usize;
         let domain_limit = self.topology.compute_domain_limit(replica_count);
         for (group, placement) in collection.iter_groups() {
+            let shard = Shard { group, placement, domain_limit, is_placed_by_load: is_placed_by_load(collection) };
             let mut voters = placement.target.voters.clone();
             if self.remaining_count > 0
                 && (placement.is_moving() || self.liveness.has_majority(placement))
-                && let Some((source, destination)) =
-                    self.choose_resize(placement, replica_count, domain_limit).or_else(|| {
-                        choose(self, placement, domain_limit)
-                            .map(|(source, destination)| (Some(source), Some(destination)))
-                    })
+                && let Some((source, destination)) = self
+                    .choose_resize(shard, replica_count)
+                    .or_else(|| choose(self, shard).map(|(source, destination)| (Some(source), Some(destination))))
             {
                 self.remaining_count -= 1;
                 if let Some(source) = source {
                     voters.retain(|&node| node != source);
-                    self.replica_loads.add(source, -1);
+                    self.add_replicas(shard, source, -1);
                 }
                 if let Some(destination) = destination {
                     voters.push(destination);
                     voters.sort_unstable();
-                    self.replica_loads.add(destination, 1);
+                    self.add_replicas(shard, destination, 1);
                     *self.incoming_counts.entry(destination).or_default() += 1;
                 }
             } else if placement.is_moving() {
@@ -124,32 +195,29 @@ impl Planner<'_> {
 
     /// Adds or removes one replica of a shard that does not have `replica_count`. A removal takes a down node's first
     /// and then a degraded node's, so that the remaining ones keep a majority.
-    fn choose_resize(
-        &self,
-        placement: &ShardPlacement,
-        replica_count: usize,
-        domain_limit: usize,
-    ) -> Option<(Option<NodeId>, Option<NodeId>)> {
+    fn choose_resize(&self, shard: Shard, replica_count: usize) -> Option<(Option<NodeId>, Option<NodeId>)> {
+        let Shard { placement, domain_limit, .. } = shard;
         let voters = &placement.target.voters;
         let removes_down_node = voters.len() > replica_count && self.liveness.count_down_nodes(voters) > 0;
         if (placement.is_moving() && !removes_down_node) || voters.len() == replica_count {
             return None;
         }
         if voters.len() < replica_count {
-            return Some((None, Some(self.choose_destination(voters, None, domain_limit)?)));
+            return Some((None, Some(self.choose_destination(shard, None)?)));
         }
         let source = voters.iter().copied().max_by_key(|&node| {
             let is_misplaced = !self.topology.is_allowed(node, &list_others(voters, node), domain_limit);
             let is_degraded = self.liveness.degraded_nodes.contains(&node);
             let shares_domain = !self.topology.is_within_limit(node, &list_others(voters, node), 1);
             let is_down = self.liveness.down_nodes.contains(&node);
-            (is_down, is_degraded, is_misplaced, shares_domain, self.replica_loads.get_load(node))
+            (is_down, is_degraded, is_misplaced, shares_domain, self.get_load(shard, node))
         });
         Some((source, None))
     }
 
     /// Moves a replica that is on a draining or dead node, or in a crowded domain.
-    fn choose_repair(&self, placement: &ShardPlacement, domain_limit: usize) -> Option<(NodeId, NodeId)> {
+    fn choose_repair(&self, shard: Shard) -> Option<(NodeId, NodeId)> {
+        let Shard { placement, domain_limit, .. } = shard;
         let voters = &placement.target.voters;
         let is_misplaced = |&node: &NodeId| {
             // A move in progress is redirected only if it may never finish, as to a node that is drained for lack of
@@ -158,47 +226,45 @@ impl Planner<'_> {
             (!placement.is_moving() || self.liveness.dead_nodes.contains(&node) || is_leaving)
                 && !self.topology.is_allowed(node, &list_others(voters, node), domain_limit)
         };
-        let source =
-            voters.iter().copied().filter(is_misplaced).max_by_key(|&node| self.replica_loads.get_load(node))?;
+        let source = voters.iter().copied().filter(is_misplaced).max_by_key(|&node| self.get_load(shard, node))?;
         // The node that the move was to replace needs no transfer, so it waits for no other move.
         let previous_node = placement.current_nodes.iter().copied().find(|node| {
             !voters.contains(node)
                 && !self.liveness.down_nodes.contains(node)
                 && self.topology.is_allowed(*node, &list_others(voters, source), domain_limit)
         });
-        Some((source, previous_node.or_else(|| self.choose_destination(voters, Some(source), domain_limit))?))
+        Some((source, previous_node.or_else(|| self.choose_destination(shard, Some(source)))?))
     }
 
-    /// Moves a replica to a node that has fewer, unless the shard is already short of one.
-    fn choose_transfer(&self, placement: &ShardPlacement, domain_limit: usize) -> Option<(NodeId, NodeId)> {
-        let voters = &placement.target.voters;
-        if placement.is_moving() || voters.iter().any(|node| self.liveness.down_nodes.contains(node)) {
+    /// Moves a replica of a hashed shard to a node that has fewer, unless the shard is already short of one.
+    fn choose_transfer(&self, shard: Shard) -> Option<(NodeId, NodeId)> {
+        let voters = &shard.placement.target.voters;
+        if shard.is_placed_by_load || !self.liveness.is_at_rest(shard.placement) {
             return None;
         }
-        let transfers = voters
-            .iter()
-            .filter_map(|&source| Some((source, self.choose_destination(voters, Some(source), domain_limit)?)));
+        let transfers =
+            voters.iter().filter_map(|&source| Some((source, self.choose_destination(shard, Some(source))?)));
         transfers
             .filter(|&(source, destination)| self.replica_loads.is_improvement(source, destination))
             .max_by_key(|&(source, _)| self.replica_loads.get_load(source))
     }
 
-    /// Returns the least loaded node that can join `voters`, in place of `source` if there is one, or `None` while that node is busy receiving.
-    fn choose_destination(&self, voters: &[NodeId], source: Option<NodeId>, domain_limit: usize) -> Option<NodeId> {
+    /// Returns the least loaded node that can join `shard`, in place of `source` if there is one, or `None` while that node is busy receiving.
+    fn choose_destination(&self, shard: Shard, source: Option<NodeId>) -> Option<NodeId> {
+        let (voters, domain_limit) = (&shard.placement.target.voters, shard.domain_limit);
         let others = source.map_or_else(|| voters.to_vec(), |source| list_others(voters, source));
-        let spans_groups = self.topology.spans_search_groups(voters);
         let is_candidate = |&node: &NodeId| {
-            Some(node) != source
-                && !self.liveness.down_nodes.contains(&node)
-                && self.topology.is_allowed(node, &others, domain_limit)
-                && (!spans_groups || self.topology.spans_search_groups(&[&others[..], &[node]].concat()))
+            !self.liveness.down_nodes.contains(&node) && self.topology.may_join(voters, &others, node, domain_limit)
         };
         let candidates = || self.topology.iter_nodes().filter(is_candidate);
         // A leaving replica stays in its zone until the shard's next move, and fails together with that zone.
-        let separate_nodes =
+        let mut separate_nodes =
             candidates().filter(|&node| !self.topology.is_domain_occupied(node, &others, domain_limit));
-        let destination = self.replica_loads.find_least_loaded(&self.topology, separate_nodes);
-        let destination = destination.or_else(|| self.replica_loads.find_least_loaded(&self.topology, candidates()));
+        let find_least_loaded = |nodes: &mut dyn Iterator<Item = NodeId>| match shard.is_placed_by_load {
+            true => nodes.min_by_key(|&node| self.get_load(shard, node)),
+            false => self.replica_loads.find_least_loaded(&self.topology, nodes),
+        };
+        let destination = find_least_loaded(&mut separate_nodes).or_else(|| find_least_loaded(&mut candidates()));
         destination.filter(|node| self.incoming_counts.get(node).copied().unwrap_or(0) < self.max_incoming_count)
     }
 
@@ -220,6 +286,6 @@ impl Planner<'_> {
     }
 }
 
-fn list_others(voters: &[NodeId], excluded: NodeId) -> Vec<NodeId> {
+pub(crate) fn list_others(voters: &[NodeId], excluded: NodeId) -> Vec<NodeId> {
     voters.iter().copied().filter(|&node| node != excluded).collect()
 }

@@ -112,6 +112,19 @@ impl Topology {
         self.domains.keys().copied()
     }
 
+    pub(crate) fn count_domains(&self) -> usize {
+        self.domain_sizes.len()
+    }
+
+    /// Returns whether `node` may join a shard that has `voters`, and keeps `others` of them.
+    pub(crate) fn may_join(&self, voters: &[NodeId], others: &[NodeId], node: NodeId, domain_limit: usize) -> bool {
+        !voters.contains(&node)
+            && self.is_allowed(node, others, domain_limit)
+            && (self.search_groups.is_empty()
+                || !self.spans_search_groups(voters)
+                || self.spans_search_groups(&[others, &[node]].concat()))
+    }
+
     /// Returns the fewest replicas per domain with which `replica_count` replicas fit.
     pub(crate) fn compute_domain_limit(&self, replica_count: usize) -> usize {
         let fits = |limit: &usize| self.domain_sizes.iter().map(|size| size.min(limit)).sum::<usize>() >= replica_count;

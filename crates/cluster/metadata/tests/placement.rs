@@ -44,7 +44,7 @@ fn create_collection(state: &mut ClusterState, shards: Option<u32>, replicas: Op
 fn settle(state: &mut ClusterState, liveness: &Liveness) -> usize {
     let mut moved_count = 0;
     for max_count in [2, usize::MAX].into_iter().cycle().take(10_000) {
-        let moves = plan_moves(state, liveness, MAX_INCOMING_COUNT, max_count);
+        let moves = plan_moves(state, liveness, &mut LoadHistory::default(), MAX_INCOMING_COUNT, max_count);
         if moves.is_empty() {
             return moved_count;
         }
@@ -147,7 +147,7 @@ fn lower_replica_count_removes_no_only_replica_of_a_zone() {
     register_node(&mut state, 8, get_zone(8, 3));
     create_collection(&mut state, Some(12), Some(5)).unwrap();
     Arc::make_mut(state.collections.get_mut("tickets").unwrap()).settings.replicas = 4;
-    let moves = plan_moves(&state, &Liveness::default(), MAX_INCOMING_COUNT, usize::MAX);
+    let moves = plan_moves(&state, &Liveness::default(), &mut LoadHistory::default(), MAX_INCOMING_COUNT, usize::MAX);
     apply(&mut state, Command::ApplyMoves(moves)).unwrap();
     assert!(get_shards(&state).iter().all(|shard| shard.target.voters.len() == 4));
     assert_domains_apart(&state);
@@ -272,7 +272,7 @@ fn drain_redirects_the_unfinished_moves_to_its_node() {
         (4..=node_count).for_each(|node| _ = register_node(&mut state, node, None));
         // The shards report their learners, which never catch up.
         let start_moves = |state: &mut ClusterState| {
-            let moves = plan_moves(state, &liveness, MAX_INCOMING_COUNT, usize::MAX);
+            let moves = plan_moves(state, &liveness, &mut LoadHistory::default(), MAX_INCOMING_COUNT, usize::MAX);
             apply(state, Command::ApplyMoves(moves)).unwrap();
             let reports = Vec::from_iter(state.collections["tickets"].iter_groups().map(|(group, shard)| {
                 let nodes = Vec::from_iter(BTreeSet::from_iter(shard.iter_nodes()));
@@ -293,7 +293,8 @@ fn drains_in_two_zones_keep_the_zones_apart_after_every_move() {
     create_collection(&mut state, Some(96), None).unwrap();
     [4, 5].into_iter().for_each(|node| _ = apply(&mut state, Command::DrainNode(node)).unwrap());
     for _ in 0..100 {
-        let moves = plan_moves(&state, &Liveness::default(), MAX_INCOMING_COUNT, usize::MAX);
+        let moves =
+            plan_moves(&state, &Liveness::default(), &mut LoadHistory::default(), MAX_INCOMING_COUNT, usize::MAX);
         let create_report =
             |it: &Move| ConfigurationReport { group: it.group, index: state.index, nodes: it.voters.clone() };
         let reports = moves.iter().map(create_report).collect();

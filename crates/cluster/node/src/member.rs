@@ -87,6 +87,7 @@ impl Member {
         });
         peers::register_services(&member);
         crate::health::register_service(&member);
+        member.register_load_service();
         crate::text_settings::register_service(&member);
         crate::upgrade::register_service(&member);
         member

@@ -10,6 +10,7 @@
 
 mod control;
 pub mod health;
+pub mod loads;
 mod messages;
 pub mod recovery;
 pub mod services;

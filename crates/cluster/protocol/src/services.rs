@@ -14,6 +14,8 @@ pub const HEALTH_SERVICE: ServiceId = 25;
 pub const REVOCATION_SERVICE: ServiceId = 26;
 /// Returns the index of the last change of synonyms or field weights that a node has applied. It needs version 4.
 pub const TEXT_SETTINGS_SERVICE: ServiceId = 27;
+/// Reports the sizes and the CPU use of a node's replicas. It needs version 4.
+pub const LOAD_SERVICE: ServiceId = 28;
 /// Reports a node's versions and prepares its disk for a higher one.
 pub const UPGRADE_SERVICE: ServiceId = 19;
 /// Receives the hashes by which replicas detect divergence.

@@ -6,6 +6,7 @@ mod confirm;
 mod describe;
 mod export;
 mod leader;
+mod metering;
 mod pins;
 mod purge;
 mod replies;

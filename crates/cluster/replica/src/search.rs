@@ -14,6 +14,7 @@ use raftsearch_runtime::{Instant, should_stop};
 use tokio::sync::oneshot;
 
 use super::confirm::cast_early_votes;
+use super::metering::start_search_timer;
 use super::pins::PinEntry;
 use super::views::{Omissions, take_views};
 use super::{DroppedError, Origin, Service, describe_execution_error};
@@ -87,7 +88,10 @@ impl Service {
                 Some(views) => (views, Vec::new()),
                 None => take_views(replicas, call).map_err(|DroppedError| SearchError::Dropped)?,
             };
-            let search_inline = || run_search(replicas, &views, call, &omissions, MAX_INLINE_COST);
+            let search_inline = || {
+                let _timer = start_search_timer(&self.runtime, replicas, &call.shards);
+                run_search(replicas, &views, call, &omissions, MAX_INLINE_COST)
+            };
             let mut shard_results = runner.try_inline(search_inline).unwrap_or(Ok(None))?;
             drop(slot);
             if shard_results.is_none() {
@@ -113,7 +117,11 @@ impl Service {
         let (eviction_signal, eviction) = oneshot::channel();
         let _pin = self.pin_views(call.collection, views.clone(), Some(eviction_signal), deadline);
         let (replicas, views, call, omissions) = (replicas.clone(), views.clone(), call.clone(), omissions.clone());
-        let search = runner.offload(Some(0), move || run_search(&replicas, &views, &call, &omissions, u64::MAX));
+        let runtime = self.runtime.clone();
+        let search = runner.offload(Some(0), move || {
+            let _timer = start_search_timer(&runtime, &replicas, &call.shards);
+            run_search(&replicas, &views, &call, &omissions, u64::MAX)
+        });
         tokio::select! {
             biased;
             result = search => result.map_err(SearchError::Execution)?,

@@ -14,7 +14,7 @@ use raftsearch_model::{
     HistoryHash, LogIndex, Operation, Position, ShardChanges, Token, decode_with_extensions, encode_with_extensions,
 };
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
-use raftsearch_runtime::{BoxFuture, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
+use raftsearch_runtime::{BoxFuture, CpuMeter, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::attempts::{AttemptState, AttemptTable};
@@ -39,6 +39,10 @@ use crate::{ShardDescriptor, feed};
 pub const MIN_RECLAIMED_BYTES: u64 = 128 << 10;
 
 const KEY_MEMORY_STEP_BYTES: u64 = 4 << 10;
+
+/// Of the entries below [`MIN_TIMED_ENTRY_BYTES`], one in this many is timed, and stands for the others.
+const TIMING_INTERVAL: u32 = 7;
+const MIN_TIMED_ENTRY_BYTES: usize = 16 << 10;
 
 /// Returns the memory of a nearly empty replica: its Raft group, its index and, unless it `is_dropped`, the first 64
 /// vectors of a memtable.
@@ -67,12 +71,18 @@ pub struct ShardReader {
     /// They may be ahead of the published view.
     pub(crate) tables: Mutex<DeduplicationTables>,
     has_key_memory: AtomicBool,
+    cpu_meter: Arc<CpuMeter>,
 }
 
 impl ShardReader {
     /// Returns the state after the last published entry.
     pub fn get_view(&self) -> Arc<View> {
         self.index.get_view()
+    }
+
+    /// Returns the meter of the replica's searches, applies and builds.
+    pub fn get_cpu_meter(&self) -> &CpuMeter {
+        &self.cpu_meter
     }
 
     /// Returns whether a drop or a retirement is published. Call it after [`ShardReader::get_view`]: it is true if
@@ -317,7 +327,8 @@ impl ShardStateMachine {
             ),
         };
         let ManifestExtension { running_hash, deletions, deleted_versions, reindex, front_offset } = extension;
-        let options = IndexOptions { initial_version: format_version, ..options };
+        let cpu_meter = Arc::<CpuMeter>::default();
+        let options = IndexOptions { initial_version: format_version, cpu_meter: cpu_meter.clone(), ..options };
         let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
         let replica_memory = runtime
             .memory
@@ -345,6 +356,7 @@ impl ShardStateMachine {
                 idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
             }),
             has_key_memory: AtomicBool::new(false),
+            cpu_meter,
         };
         let mut machine = Self {
             reindex,
@@ -605,6 +617,10 @@ fn has_valid_vector(content: Option<&Content>, settings: &CollectionSettings) ->
 
 impl StateMachine for ShardStateMachine {
     fn apply(&mut self, log_index: LogIndex, data: &Bytes) -> anyhow::Result<Bytes> {
+        let entry_count = if data.len() < MIN_TIMED_ENTRY_BYTES { TIMING_INTERVAL } else { 1 };
+        let is_timed = log_index.is_multiple_of(entry_count.into());
+        let timing = is_timed.then(|| (self.reader.cpu_meter.clone(), self.runtime.clock.clone()));
+        let _timer = timing.as_ref().map(|(meter, clock)| meter.start_timer(&**clock, entry_count));
         let (version, entry) = Entry::parse(data).with_context(|| {
             format!("entry {log_index} has an unknown format (version and kind {:?})", data.get(..2))
         })?;

@@ -5,6 +5,8 @@ import { Poller } from "./poller.js";
 
 /** A replica that is this many log entries behind the newest one counts as lagging. */
 const LAG_THRESHOLD = 100;
+/** A load bar is relative to the busiest shard, but to at least this, so that idle shards have none. */
+const MIN_FULL_BAR_CORES = 0.01;
 const SHARD_STATES = ["healthy", "lagging", "moving", "degraded", "leaderless"];
 
 const cluster = new Poller((signal) => fetchJson("/v1/cluster", { signal }), renderMap);
@@ -37,13 +39,25 @@ function classifyShard(shard) {
   return shard.replicas.some((replica) => computeLag(shard, replica) >= LAG_THRESHOLD) ? "lagging" : "healthy";
 }
 
+/** A node omits sizes and loads for some API keys, and for a shard without a ready replica. */
+const hasLoad = (shard) => shard.load !== undefined;
+
+/** Describes the bytes and the CPU use of `shards`, each of which counts with the fraction `getShare` of its load. */
+function describeLoad(shards, getShare = () => 1) {
+  const bytes = shards.reduce((sum, shard) => sum + shard.bytes, 0);
+  const cores = shards.reduce((sum, shard) => sum + shard.load * getShare(shard), 0);
+  const size = bytes < 2 ** 30 ? `${(bytes / 2 ** 20).toFixed(1)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
+  return `${size}, ${cores.toFixed(3)} cores`;
+}
+
 function describeShard(shard) {
   const replicas = shard.replicas.map((replica) => {
     const role = replica.node === shard.leader ? "leader" : replica.state;
     const lag = replica.state === "down" ? "" : `, ${computeLag(shard, replica)} entries behind`;
     return `node ${replica.node} (${role}${lag})`;
   });
-  return `Shard ${shard.shard}: ${replicas.join(", ")}`;
+  const size = hasLoad(shard) ? `; ${shard.documents.toLocaleString("en")} documents, ${describeLoad([shard])}` : "";
+  return `Shard ${shard.shard}: ${replicas.join(", ")}${size}`;
 }
 
 /** Makes the children of `parent` equal to `children`. A replaced button would lose the focus and a click in progress. */
@@ -71,7 +85,9 @@ function createNodeButton(node) {
     renderMap();
   };
   const counts = collection.value ? `, and leads ${leaderCount} of its ${replicaCount} replicas` : "";
-  const title = `Node ${node.id} is ${node.state}${counts}`;
+  const shards = listShards().filter((shard) => hasLoad(shard) && hasReplica(shard, node.id));
+  const load = shards.length > 0 ? `; ${describeLoad(shards, (shard) => 1 / shard.replicas.length)}` : "";
+  const title = `Node ${node.id} is ${node.state}${counts}${load}`;
   const summary = node.state === "up" && collection.value ? `${leaderCount}/${replicaCount}` : node.state;
   const properties = { className: node.state, title, onclick, ariaPressed: selectedNode === node.id };
   return createElement("button", properties, `${node.id} `, createElement("small", {}, summary));
@@ -89,6 +105,9 @@ function renderNodes() {
 
 function renderShards() {
   const states = listShards().map(classifyShard);
+  const measuredShards = listShards().filter(hasLoad);
+  const maxLoad = Math.max(MIN_FULL_BAR_CORES, ...measuredShards.map((shard) => shard.load));
+  const maxBytes = Math.max(1, ...measuredShards.map((shard) => shard.bytes));
   const createCell = (shard, index) => {
     const isDimmed = selectedNode !== null && !hasReplica(shard, selectedNode);
     const isPinned = shard.shard === getPinnedShard();
@@ -102,12 +121,16 @@ function renderShards() {
     };
     const properties = { className: `${states[index]} ${isDimmed ? "dimmed" : ""}`, ariaLabel: describeShard(shard) };
     const handlers = { onclick, onfocus: showDetails, onmouseenter: showDetails };
-    return createElement("button", { ...properties, ...handlers, ariaPressed: isPinned }, shard.leader ?? "–");
+    const createBar = (className, value) => createElement("progress", { className, value, ariaHidden: true });
+    const bars = hasLoad(shard) ? [createBar("size", shard.bytes / maxBytes), createBar("load", shard.load / maxLoad)] : [];
+    return createElement("button", { ...properties, ...handlers, ariaPressed: isPinned }, shard.leader ?? "–", ...bars);
   };
   const createLegendEntry = (state) =>
     createElement("span", { className: state }, `${states.filter((other) => other === state).length} ${state}`);
   setText("shards-error", collection.error);
   setText("shard-summary", collection.value ? `${states.length} in ${getCollectionName()}; each cell shows its leader` : "");
+  const bars = "A cell's upper bar shows its size, and the lower one its load.";
+  setText("shard-loads", measuredShards.length > 0 ? `In total: ${describeLoad(measuredShards)}. ${bars}` : "");
   getElement("shard-map").hidden = !collection.value;
   getElement("shard-panel").hidden = !getCollectionName();
   getElement("legend").replaceChildren(...SHARD_STATES.map(createLegendEntry));

@@ -58,6 +58,11 @@ impl Caller {
         self.get_grant().is_some_and(|grant| grant.filter.is_some())
     }
 
+    /// Returns whether the caller may see sizes, which would describe what a filter or hidden fields conceal.
+    pub fn may_read_sizes(&self) -> bool {
+        !self.has_filter() && self.get_grant().is_none_or(|grant| grant.extension.hidden_fields.is_empty())
+    }
+
     fn get_filter(&self, node: &Node) -> Option<Filter> {
         let Self::Key(key) = self else { return None };
         let filter = key.grant.filter.clone()?;

@@ -52,6 +52,7 @@ pub(crate) struct Process {
     pub(crate) host: Host,
     pub(crate) scheduler: Arc<Scheduler>,
     clock_offset_ns: AtomicU64,
+    cpu_time_ms: AtomicU64,
     memory: MemoryBudget,
     exit: OnceLock<Exit>,
     state: Mutex<State>,
@@ -62,7 +63,16 @@ impl Process {
         let clock_offset_ns = convert_to_nanos(scheduler.sample_duration(&(Duration::ZERO..=MAX_CLOCK_ORIGIN))).into();
         let (exit, state) = Default::default();
         let memory = MemoryBudget::new(MEMORY_LIMIT_BYTES);
-        Arc::new_cyclic(|this| Self { this: this.clone(), host, scheduler, clock_offset_ns, memory, exit, state })
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            host,
+            scheduler,
+            clock_offset_ns,
+            cpu_time_ms: 0.into(),
+            memory,
+            exit,
+            state,
+        })
     }
 
     pub(crate) fn get_shared(&self) -> Arc<Self> {
@@ -228,6 +238,11 @@ impl Clock for Process {
     fn get_unix_time_ms(&self) -> u64 {
         let true_time_ms = START_UNIX_TIME_MS + self.scheduler.get_time().as_millis() as u64;
         true_time_ms.saturating_add_signed(self.host.lock_conditions().wall_clock_offset_ms)
+    }
+
+    /// Jobs take no virtual time, so each reading is 1 ms after the previous one.
+    fn get_thread_cpu_time(&self) -> Duration {
+        Duration::from_millis(self.cpu_time_ms.fetch_add(1, Relaxed))
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -24,6 +24,10 @@ impl Clock for SystemClock {
         SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
     }
 
+    fn get_thread_cpu_time(&self) -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let deadline = self.origin.checked_add(Duration::from_nanos(deadline.as_nanos()));
         // The timer is created at the first poll, so it belongs to the executor that polls it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use raftsearch_admission::{Hedge, StepProgress};
+use raftsearch_admission::{Hedge, StepProgress, TenantLatency};
 use raftsearch_model::NodeId;
 use raftsearch_protocol::{CallTimes, Request, Response};
 use raftsearch_runtime::{BoxFuture, Instant};
@@ -13,6 +13,8 @@ use crate::{CallError, CollectionRoutes, Coordinator};
 
 /// The median latency of fewer calls says too little about a node's speed.
 const MIN_COMPARED_CALLS: usize = 6;
+/// A call is compared with the others only if its weight is within this factor of their median.
+const MAX_WEIGHT_RATIO: f32 = 1.4;
 
 /// The index of a call, and its result.
 type Completion = (usize, Result<Response, CallError>);
@@ -34,6 +36,10 @@ pub(super) struct Call<T> {
     sent_at: Instant,
     /// The fraction of the collection that the call searches.
     share: f64,
+    /// See [`StepProgress`].
+    weight: f32,
+    /// How much later than a usual call it may answer.
+    allowance: Duration,
     /// When the node returned a result. A quick refusal is no sign of speed.
     answered_at: Option<Instant>,
 }
@@ -57,6 +63,8 @@ pub(super) struct HedgedCalls<'a, T> {
     shard_count: u32,
     times: CallTimes,
     progress: StepProgress,
+    /// Present if the calls search a tenant of a collection with tenant routing.
+    pub tenant_latency: Option<&'a TenantLatency>,
     /// The further calls that hedges have paid for. It is `None` before the first hedge.
     prepaid_call_count: Option<u64>,
     responses: FuturesUnordered<BoxFuture<'a, Completion>>,
@@ -70,17 +78,27 @@ impl<'a, T> HedgedCalls<'a, T> {
             shard_count: routes.settings.shards,
             times,
             progress: StepProgress::new(now.max(times.send_by)),
+            tenant_latency: None,
             prepaid_call_count: None,
             responses: FuturesUnordered::new(),
         }
     }
 
-    /// Adds a call that is late after `hedge_delay`. It starts with the next [`HedgedCalls::wait_for_response`].
-    pub fn send_request(&mut self, node: NodeId, request: Request, work: T, now: Instant, hedge_delay: Duration) {
+    /// Adds a call that is late after `hedge_delay` and its allowance. It starts with the next [`HedgedCalls::wait_for_response`].
+    pub fn send_request(
+        &mut self,
+        node: NodeId,
+        request: Request,
+        work: T,
+        weight: f32,
+        now: Instant,
+        hedge_delay: Duration,
+    ) {
         let (Coordinator { cluster, health, .. }, times, index) = (self.coordinator, self.times, self.sent.len());
         let sent_at = now.max(times.send_by);
-        health.record_request(node, sent_at);
-        self.progress.record_call();
+        let allowance = self.tenant_latency.map_or(Duration::ZERO, |it| health.compute_allowance(it.get_latency()));
+        health.record_request(node, sent_at + allowance);
+        self.progress.record_call(weight);
         // The shards of one late node go to several others, and each of those calls costs as much as the hedge.
         match &mut self.prepaid_call_count {
             Some(0) => health.charge_hedge(),
@@ -91,10 +109,12 @@ impl<'a, T> HedgedCalls<'a, T> {
         let share = searched_count as f64 / f64::from(self.shard_count);
         self.sent.push(Call {
             node,
-            state: CallState::Active(sent_at + hedge_delay),
+            state: CallState::Active(sent_at + allowance + hedge_delay),
             work,
             sent_at,
             share,
+            weight,
+            allowance,
             answered_at: None,
         });
         self.responses.push(Box::pin(async move { (index, cluster.call_within(node, request, times).await) }));
@@ -120,9 +140,13 @@ impl<'a, T> HedgedCalls<'a, T> {
         let (call, now) = (&mut self.sent[index], runtime.now());
         call.state = CallState::Finished;
         call.answered_at = matches!(response, Ok(Response::Search(_) | Response::Confirm(_))).then_some(now);
-        self.progress.record_response(now);
+        if self.progress.record_response(call.weight, now)
+            && let Some(latency) = self.tenant_latency.filter(|_| call.answered_at.is_some())
+        {
+            latency.record_latency(call.get_latency(now));
+        }
         if response.is_ok() && call.node != *node_id {
-            health.record_response(call.node, call.sent_at, now);
+            health.record_response(call.node, call.sent_at, call.allowance, now);
             health.record_work(call.share);
         }
         Some(((index, response), now))
@@ -135,8 +159,11 @@ impl<'a, T> HedgedCalls<'a, T> {
         }
         let now = self.coordinator.runtime.now();
         let cover = routes.get_cover(now);
+        let mut weights: SmallVec<[f32; 32]> = self.sent[..call_count].iter().map(|call| call.weight).collect();
+        let median_weight = *weights.select_nth_unstable_by(call_count / 2, f32::total_cmp).1;
         let calls = self.sent[..call_count].iter().filter(|call| {
             call.node != self.coordinator.node_id
+                && (median_weight / MAX_WEIGHT_RATIO..=median_weight * MAX_WEIGHT_RATIO).contains(&call.weight)
                 && cover.zone_nodes.binary_search(&call.node).is_ok() == is_inside_zone
         });
         let mut latencies: SmallVec<[_; 32]> = calls.map(|call| (call.get_latency(now), call.node)).collect();
@@ -153,9 +180,14 @@ impl<'a, T> HedgedCalls<'a, T> {
             self.sent.iter_mut().filter(|call| matches!(call.state, CallState::Active(late_at) if late_at <= now))
         {
             let hedge = match cluster.is_node_alive(call.node) {
-                true => health.decide_hedge(call.node, call.sent_at, call.share, &self.progress, now, || {
-                    cluster.probe_node(call.node)
-                }),
+                true => health.decide_hedge(
+                    call.node,
+                    call.sent_at + call.allowance,
+                    call.share,
+                    &self.progress,
+                    now,
+                    || cluster.probe_node(call.node),
+                ),
                 false => Hedge::Now,
             };
             call.state = match hedge {

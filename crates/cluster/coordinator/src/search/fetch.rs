@@ -266,7 +266,7 @@ impl Fetching<'_, '_> {
         for (node, mut work) in std::mem::take(&mut self.planned) {
             work.pinned.sort_by_key(|&index| self.contents.shards[index as usize].part_index);
             let request = Request::Confirm(self.build_request(&work));
-            self.calls.send_request(node, request, work, now, hedge_delay);
+            self.calls.send_request(node, request, work, 1.0, now, hedge_delay);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::Query;
-use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, ShardId, Token};
+use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId, Token};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -85,6 +85,9 @@ impl Search<'_> {
             refusal_count: 0,
             was_interrupted: false,
         };
+        let Search { coordinator, routes, request, .. } = *gathering.search;
+        gathering.calls.tenant_latency = (routes.settings.routing == Routing::Tenant)
+            .then(|| coordinator.tenant_latencies.get_entry(routes.first_group, &request.tenant));
         let page_grouping = gathering.search.page_grouping.clone().filter(|_| is_first_step);
         if is_first_step && page_grouping.is_none() {
             gathering.send_usual_requests();
@@ -191,7 +194,18 @@ impl Gathering<'_, '_> {
             query: query.clone(),
             is_batched: self.search.batch.is_some_and(|batch| sent_at < batch.send_time),
         };
-        self.calls.send_request(node, Request::Search(call), Assignment { shards, query }, sent_at, hedge_delay);
+        let weight = match routes.settings.routing {
+            Routing::Hash => 1.0,
+            Routing::Tenant => routes.shard_map.compute_share(&self.search.span, &shards) as f32,
+        };
+        self.calls.send_request(
+            node,
+            Request::Search(call),
+            Assignment { shards, query },
+            weight,
+            sent_at,
+            hedge_delay,
+        );
     }
 
     fn scale_by_retries(&self, duration: Duration) -> Duration {

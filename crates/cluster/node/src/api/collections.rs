@@ -113,7 +113,8 @@ impl Node {
         let describe = |entry: Arc<CollectionEntry>| async move {
             tenant.map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
             let span = entry.routes.shard_map.find_span(tenant);
-            let shards = member.coordinator.get_shards(&entry.routes, &span, with_digest, deadline).await?;
+            let mut shards = member.coordinator.get_shards(&entry.routes, &span, with_digest, deadline).await?;
+            super::shard_loads::add_shard_loads(member, &entry.routes, &mut shards).await;
             // Only a confirmed leader shows that the collection still exists.
             let is_replaced = shards.iter().any(|shard| shard.leader.is_none())
                 && context.try_sync_catalog().await

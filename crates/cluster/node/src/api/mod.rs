@@ -13,6 +13,7 @@ mod progress;
 mod reindex;
 mod requests;
 mod restores;
+mod shard_loads;
 mod synonyms;
 mod text_settings;
 mod timeouts;

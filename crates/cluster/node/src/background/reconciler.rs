@@ -262,6 +262,7 @@ fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collec
         combined: Some(entry.combined.clone()),
         is_importing: generation.is_closed && generation.lineage.ancestors.is_empty(),
         import_indexes: generation.lineage.import_indexes.clone(),
+        metering_sequence: Default::default(),
     }));
     if entry.replicas.load().by_shard.iter().flatten().any(|replica| replica.handle.is_cold()) {
         member.catalog.cold_replica_found.notify(usize::MAX);

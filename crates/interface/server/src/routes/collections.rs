@@ -105,7 +105,7 @@ pub(super) async fn drop_collection(
     Ok(JsonBody::encode_success())
 }
 
-/// Returns the leader and the replicas of each shard.
+/// Returns the leader, the replicas, the size and the load of each shard.
 #[utoipa::path(get, path = "/v1/collections/{collection}/shards", tag = "collections",
     params(CollectionPath, ShardsQuery),
     responses((status = 200, description = "The shards.", body = ShardListJson)))]
@@ -117,7 +117,10 @@ pub(super) async fn get_shards(
 ) -> ApiResult {
     caller.authorize_collection(INSPECTION, &collection)?;
     let tenant = query.tenant.map(|tenant| json::parse_tenant(Some(tenant))).transpose()?;
-    let shards = state.node.get_tenant_shards(&collection, tenant.as_deref(), query.digest).await?;
+    let mut shards = state.node.get_tenant_shards(&collection, tenant.as_deref(), query.digest).await?;
+    if !caller.may_read_sizes() {
+        shards.iter_mut().for_each(|shard| (shard.documents, shard.bytes, shard.load) = (None, None, None));
+    }
     Ok(JsonBody::encode(ShardListJson { shards }))
 }
 

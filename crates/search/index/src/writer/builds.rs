@@ -217,6 +217,7 @@ impl BuildJob {
             (builder, state.options.clone(), inputs, build.compresses_text, build.is_bulk)
         };
         let runtime = &builder.directory.runtime;
+        let _timer = options.cpu_meter.start_timer(&*runtime.clock, 1);
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
         let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {

@@ -71,6 +71,8 @@ pub struct IndexOptions {
     pub block_cache: BlockCache,
     /// The budget of the node's disk.
     pub disk_budget: DiskBudget,
+    /// It is charged for the builds of segments. Each shard has its own.
+    pub cpu_meter: std::sync::Arc<raftsearch_runtime::CpuMeter>,
 }
 
 impl Default for IndexOptions {
@@ -86,6 +88,7 @@ impl Default for IndexOptions {
             build_limiter: BuildLimiter::default(),
             block_cache: BlockCache::default(),
             disk_budget: DiskBudget::default(),
+            cpu_meter: Default::default(),
         }
     }
 }

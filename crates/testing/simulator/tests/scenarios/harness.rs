@@ -47,15 +47,25 @@ pub fn run_scenario_on(
     (shard_count, replica_count): (u32, u32),
     scenario: impl AsyncFn(&Harness),
 ) {
+    let (shards, replicas) = (Some(shard_count), Some(replica_count));
+    let request = CollectionRequest { shards, replicas, ..CollectionRequest::new(2) };
+    run_scenario_with(seeds, create_cluster, &request, scenario);
+}
+
+/// Like [`run_scenario_on`], with any collection.
+pub fn run_scenario_with(
+    seeds: Range<u64>,
+    create_cluster: impl Fn(Simulation) -> Cluster,
+    request: &CollectionRequest,
+    scenario: impl AsyncFn(&Harness),
+) {
     initialize_logging();
     for seed in seeds {
         let counters = Counters::default();
         let _recorder = metrics::set_default_local_recorder(&counters);
         let cluster = create_cluster(Simulation::new(seed));
         cluster.run(async {
-            let (shards, replicas) = (Some(shard_count), Some(replica_count));
-            let request = CollectionRequest { shards, replicas, ..CollectionRequest::new(2) };
-            let client = Client::create_collection(&cluster, &request).await.unwrap();
+            let client = Client::create_collection(&cluster, request).await.unwrap();
             let harness = Harness { client, counters: &counters };
             harness.converge().await;
             scenario(&harness).await;

@@ -16,6 +16,7 @@ mod full_disks;
 mod harness;
 mod health;
 mod interrupted_recovery;
+mod load_balancing;
 mod loading;
 mod membership;
 mod memory;
