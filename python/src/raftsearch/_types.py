@@ -66,7 +66,7 @@ class Selection(TypedDict, total=False):
 
     tenant: Identifier | None
     filter: Mapping[str, Any] | None
-    syntax: Literal["plain", "simple"]
+    syntax: Literal["plain", "simple", "query"]
     operator: Literal["or", "and"]
     prefix: bool
     fuzziness: Literal[0, 1, 2, "auto"]

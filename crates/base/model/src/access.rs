@@ -92,6 +92,11 @@ impl Grant {
         if self.filter.is_some() && self.actions.iter().any(|&action| action != Action::Search) {
             return Err(Error::invalid_request("a key with `filter` may have only the action `search`"));
         }
+        if self.filter.as_ref().is_some_and(Filter::has_text) {
+            return Err(Error::invalid_request(
+                "`filter` has `$text`, but that of a key may test only metadata and ids",
+            ));
+        }
         let GrantExtension { hidden_fields, shared_tenants } = &self.extension;
         if !shared_tenants.is_empty() && (self.tenants.is_none() || !self.actions.contains(&Action::Search)) {
             return Err(Error::invalid_request("a key with `shared_tenants` needs `tenants` and the action `search`"));

@@ -1,4 +1,4 @@
-//! Metadata filters.
+//! Filters.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ pub(crate) fn is_metadata_key(key: &str) -> bool {
     !matches!(key, "" | ID_KEY) && key.len() <= crate::limits::MAX_METADATA_BYTES
 }
 
-/// A condition on a document's metadata and id.
+/// A condition on a document's metadata, id and text.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
     /// Every filter matches. An empty list matches every document.
@@ -40,6 +40,8 @@ pub enum Filter {
     Versioned(crate::FormatVersion, Box<Filter>),
     /// The filter of an API key matches. See [`Filter::get_restriction`]. It needs version 3.
     Restriction(Box<Filter>),
+    /// The document's text matches. It needs version 4.
+    Text(Box<crate::TextCondition>),
 }
 
 impl Filter {
@@ -55,7 +57,7 @@ impl Filter {
         match self {
             Self::And(filters) | Self::Or(filters) => filters.iter().any(Self::has_changed_in_version_2),
             Self::Not(filter) | Self::Restriction(filter) => filter.has_changed_in_version_2(),
-            Self::Id(_) | Self::ElementMatch { .. } | Self::Versioned(..) => false,
+            Self::Id(_) | Self::ElementMatch { .. } | Self::Versioned(..) | Self::Text(_) => false,
             Self::Condition { predicate, .. } => predicate.get_operands().iter().any(|operand| match operand {
                 Scalar::String(text) => {
                     !matches!(predicate, Predicate::In(_)) || crate::Timestamp::parse(text).is_some()

@@ -30,7 +30,7 @@ impl Filter {
                 Some(alternatives) => *self = Self::Or(alternatives.into()),
                 None => resolve_predicate(key, predicate, unix_time_ms, version)?,
             },
-            Self::Id(_) | Self::Versioned(FormatVersion::V1, _) => {}
+            Self::Id(_) | Self::Text(_) | Self::Versioned(FormatVersion::V1, _) => {}
             Self::Versioned(version, filter) => filter.resolve_versioned_times(unix_time_ms, *version)?,
         }
         Ok(())
@@ -53,7 +53,7 @@ impl Filter {
                     keys.insert(key.clone());
                 }
             }
-            Self::Id(_) | Self::Versioned(..) | Self::Restriction(_) => {}
+            Self::Id(_) | Self::Text(_) | Self::Versioned(..) | Self::Restriction(_) => {}
         }
     }
 
@@ -89,7 +89,7 @@ impl Filter {
                     _ => return,
                 };
             }
-            Self::Id(_) | Self::Versioned(..) | Self::Restriction(_) => {}
+            Self::Id(_) | Self::Text(_) | Self::Versioned(..) | Self::Restriction(_) => {}
         }
     }
 }

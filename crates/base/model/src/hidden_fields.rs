@@ -86,7 +86,8 @@ impl HiddenFields {
         self.check_path("export_deleted_versions", crate::EXTERNAL_VERSION_KEY)
     }
 
-    fn check_filter(&self, parameter: &str, filter: &Filter) -> Result<()> {
+    /// Fails if `filter`, which the request has in `parameter`, tests hidden metadata.
+    pub fn check_filter(&self, parameter: &str, filter: &Filter) -> Result<()> {
         match filter {
             Filter::And(filters) | Filter::Or(filters) => {
                 filters.iter().try_for_each(|filter| self.check_filter(parameter, filter))
@@ -95,7 +96,7 @@ impl HiddenFields {
                 self.check_filter(parameter, filter)
             }
             Filter::Condition { key, .. } | Filter::ElementMatch { key, .. } => self.check_path(parameter, key),
-            Filter::Id(_) => Ok(()),
+            Filter::Id(_) | Filter::Text(_) => Ok(()),
         }
     }
 

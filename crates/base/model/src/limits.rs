@@ -52,6 +52,8 @@ pub const MAX_SHARDS: usize = 4096;
 pub const MAX_TOKENS: usize = MAX_SHARDS;
 /// The distinct terms of a search's text.
 pub const MAX_QUERY_TERMS: usize = 4096;
+/// The nesting depth of parentheses and negations in a text of the `query` syntax.
+pub const MAX_QUERY_DEPTH: usize = 32;
 /// A search's `offset + limit`, and its `rank_window`.
 pub const MAX_RESULT_WINDOW: usize = 10_000;
 /// The words of a search's text that are matched by prefix or with typing errors.

@@ -22,6 +22,8 @@ pub enum Syntax {
     Plain,
     /// Also `"phrases"`, `-exclusions`, `field:term` and `prefix*`. No input is a syntax error.
     Simple,
+    /// Also `AND`, `OR`, `NOT`, parentheses, and tests of metadata such as `status:open` and `priority:>=3`.
+    Query,
 }
 
 /// How the words of a search's text combine.

@@ -25,7 +25,9 @@ fn count_nodes(filter: &Filter) -> usize {
         Filter::And(filters) | Filter::Or(filters) => filters.iter().map(count_nodes).sum(),
         Filter::Not(filter) | Filter::ElementMatch { filter, .. } => count_nodes(filter),
         Filter::Condition { predicate: Predicate::In(operands), .. } => operands.len(),
-        Filter::Condition { .. } | Filter::Id(_) | Filter::Versioned(..) | Filter::Restriction(_) => 0,
+        Filter::Condition { .. } | Filter::Id(_) | Filter::Text(_) | Filter::Versioned(..) | Filter::Restriction(_) => {
+            0
+        }
     }
 }
 

@@ -207,6 +207,7 @@ fn estimate_cost(query: &Query, row_count: u64) -> u64 {
         .chain(vector)
         .chain(extension)
         .chain(query.options.as_ref().map(|options| (options.boosts.len() as u64, 0)))
+        .chain([(query.iterate_text_conditions().count() as u64, 0)])
         .map(|(row_cost, limit)| row_count * row_cost + limit as u64 * CANDIDATE_COST)
         .sum()
 }

@@ -17,6 +17,9 @@ pub struct Arguments {
     collection: String,
     /// The keyword query.
     text: Option<String>,
+    /// How the keyword query is read: `simple` has phrases and exclusions, and `query` also AND, OR, NOT and key:value.
+    #[arg(long, value_parser = ["plain", "simple", "query"])]
+    syntax: Option<String>,
     /// The tenant, in a multi-tenant collection.
     #[arg(long)]
     tenant: Option<String>,
@@ -86,6 +89,7 @@ fn build_request(arguments: &Arguments) -> Result<SearchRequest> {
         json::decode(arguments.request.as_bytes()).context("--request is invalid")?;
     let fields = [
         ("text", arguments.text.clone().map(Value::from)),
+        ("syntax", arguments.syntax.clone().map(Value::from)),
         ("tenant", arguments.tenant.clone().map(Value::from)),
         ("vector", arguments.vector.clone()),
         ("limit", arguments.limit.map(Value::from)),

@@ -74,7 +74,7 @@ impl Collection {
     }
 
     /// Deletes the documents of `selection` that have its text in one piece, or with `Operator::And` or
-    /// `Syntax::Simple`, each of its words. [`Deletion::undecided`] lists those that may have it in another form.
+    /// another `Syntax`, each of its words. [`Deletion::undecided`] lists those that may have it in another form.
     /// After a retry, the count is that of the last attempt.
     pub async fn delete_by_query(&self, selection: SearchRequest) -> Result<Deletion> {
         let deletion =

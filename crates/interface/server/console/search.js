@@ -37,7 +37,7 @@ async function runSearch(event) {
   event.preventDefault();
   clearResults();
   const [{ signal }, collection] = [controller, getCollectionName()];
-  const { text, tenant, filter, vector } = Object.fromEntries(new FormData(event.target));
+  const { text, syntax, tenant, filter, vector } = Object.fromEntries(new FormData(event.target));
   const sendRequest = (route, fields, typedFields = "") => {
     const body = `{${typedFields}${JSON.stringify({ ...fields, tenant: tenant || null }).slice(1)}`;
     const options = { body, signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) };
@@ -52,9 +52,9 @@ async function runSearch(event) {
     };
     // The filter is inserted as it was typed, because JavaScript would round its large integers.
     const search = (fields) => sendRequest("search", { ...fields, tokens }, `"filter":${filter.trim() || null},`).catch(explainError);
-    const query = { text: text || null, vector: await resolveVector(vector.trim(), sendRequest) };
+    const query = { text: text || null, syntax, vector: await resolveVector(vector.trim(), sendRequest) };
     const rankings = [
-      query.text && ["Keyword", { text: query.text, track_total_hits: true }],
+      query.text && ["Keyword", { text: query.text, syntax, track_total_hits: true }],
       query.vector && ["Vector", { vector: query.vector }],
       // The pages of a hybrid search continue past its total.
       query.text && query.vector && ["Fused", query],

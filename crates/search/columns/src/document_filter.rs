@@ -1,4 +1,4 @@
-//! Filters with the conditions that columns cannot answer: `$id` and `$elemMatch`.
+//! Filters with the conditions that columns cannot answer: `$id`, `$text` and `$elemMatch`.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use crate::{CompiledFilter, ParsedRow};
 
 const PARSE_COST_NS_PER_BYTE: usize = 10;
 
-/// A compiled filter. Without `$id` and `$elemMatch`, it is one [`DocumentFilter::Columns`].
+/// A compiled filter. Without `$id`, `$text` and `$elemMatch`, it is one [`DocumentFilter::Columns`].
 #[derive(Clone, Debug)]
 pub enum DocumentFilter {
     /// A filter on the metadata's columns.
@@ -22,6 +22,8 @@ pub enum DocumentFilter {
     Id(IdFilter),
     /// A condition on one element of a list.
     Element(ElementFilter),
+    /// The [`raftsearch_model::TextCondition::encoded_query`] of a condition on the text, which needs an index.
+    Text(Vec<u8>),
     /// Every filter matches. The cheaper ones come first.
     And(Vec<DocumentFilter>),
     /// At least one filter matches.
@@ -66,7 +68,12 @@ impl DocumentFilter {
                 return from_node(combine_nodes(nodes));
             }
             others.extend((!nodes.is_empty()).then(|| from_node(combine_nodes(nodes))));
-            others.sort_by_key(|filter| (!matches!(filter, Self::Columns(_)), !matches!(filter, Self::Id(_))));
+            others.sort_by_key(|filter| match filter {
+                Self::Columns(_) => 0,
+                Self::Id(_) => 1,
+                Self::Text(_) => 2,
+                _ => 3,
+            });
             combine_others(others)
         };
         match filter {
@@ -81,6 +88,7 @@ impl DocumentFilter {
             Filter::Versioned(version, filter) => Self::new(filter, *version),
             Filter::Restriction(filter) => Self::new(filter, version),
             Filter::Id(predicate) => Self::Id(IdFilter::new(predicate)),
+            Filter::Text(condition) => Self::Text(condition.encoded_query.clone()),
             Filter::ElementMatch { key, filter: element_filter } => Self::Element(ElementFilter {
                 necessary_condition: CompiledFilter::new(compile_necessary_condition(filter, version)),
                 key: key.clone(),
@@ -89,7 +97,7 @@ impl DocumentFilter {
         }
     }
 
-    /// Returns whether the document with `id` and `metadata` satisfies the filter.
+    /// Returns whether the document with `id` and `metadata`, and without text, satisfies the filter.
     pub fn matches(&self, id: &str, metadata: &Metadata) -> bool {
         self.matches_subject(id, Subject { key: None, json: metadata.as_json() })
     }
@@ -109,6 +117,7 @@ impl DocumentFilter {
             Self::Columns(filter) => row.matches(filter),
             Self::Id(filter) => filter.contains(id),
             Self::Element(filter) => filter.matches_subject(subject),
+            Self::Text(_) => false,
             Self::And(filters) => filters.iter().all(|filter| filter.matches_row(id, subject, row)),
             Self::Or(filters) => filters.iter().any(|filter| filter.matches_row(id, subject, row)),
             Self::Not(filter) => !filter.matches_row(id, subject, row),

@@ -135,7 +135,11 @@ fn evaluate_on_json(filter: &Filter, row: &Value) -> bool {
                 Predicate::Prefix(prefix) => value.as_str().is_some_and(|text| text.starts_with(prefix)),
             }
         }),
-        Filter::Id(_) | Filter::Versioned(..) | Filter::Restriction(_) | Filter::ElementMatch { .. } => {
+        Filter::Id(_)
+        | Filter::Text(_)
+        | Filter::Versioned(..)
+        | Filter::Restriction(_)
+        | Filter::ElementMatch { .. } => {
             unreachable!("columns do not evaluate {filter:?}")
         }
     }

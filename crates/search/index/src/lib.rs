@@ -37,6 +37,7 @@ mod posting;
 mod retention;
 mod search;
 mod segment;
+mod selector;
 mod source;
 mod text;
 mod text_scan;
@@ -55,6 +56,7 @@ pub use search::{
     find_tie_end,
 };
 pub use segment::replica_checksum::ReplicaChecksum;
+pub use selector::Selector;
 pub use text_scan::{TextScanPage, TextScanQuery};
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
 pub use writer::{Backlog, BuildLimiter, Checkpoint, CheckpointJob, Index, IndexOptions};

@@ -5,16 +5,15 @@
 use std::borrow::Cow;
 
 use raftsearch_blockfile::{Corruption, ReadScope};
-use raftsearch_columns::DocumentFilter;
-use raftsearch_model::{Filter, FormatVersion, LogIndex, UndecidedDocuments};
+use raftsearch_model::{LogIndex, UndecidedDocuments};
 use raftsearch_runtime::should_stop;
-use raftsearch_textquery::{TextSelection, Verdict};
+use raftsearch_textquery::Verdict;
 use serde::{Deserialize, Serialize};
 
 use crate::feed::{find_row_range, read_version_and_partition};
 use crate::hashing::HashedTenant;
 use crate::source::{Snapshot, Source};
-use crate::{Result, View};
+use crate::{Result, Selector, View};
 
 /// A page ends after this many live rows.
 const MAX_PAGE_ROWS: usize = 4096;
@@ -26,10 +25,8 @@ const MAX_PAGE_BYTES: usize = 4 << 20;
 pub struct TextScanQuery {
     /// Their tenant.
     pub tenant: String,
-    /// What selected and undecided documents must match, with its times resolved.
-    pub filter: Option<Filter>,
-    /// The text.
-    pub text: TextSelection,
+    /// The text and the filter.
+    pub selector: Selector,
 }
 
 /// The result of scanning a range of ids.
@@ -46,7 +43,6 @@ pub struct TextScanPage {
 impl View {
     /// Scans the documents whose ids follow `after`, until the page is full or has `limit` selected ones. It may block.
     pub fn scan_text(&self, query: &TextScanQuery, after: &str, limit: usize) -> Result<TextScanPage> {
-        let filter = query.filter.as_ref().map(|filter| DocumentFilter::new(filter, FormatVersion::LATEST));
         let mut rows = Vec::new();
         for snapshot in &self.snapshots {
             collect_later_rows(snapshot, HashedTenant::new(&query.tenant), after, &mut rows)?;
@@ -57,12 +53,10 @@ impl View {
         for (row_count, (id, snapshot, row)) in (1..).zip(rows).take_while(|_| !should_stop(1000)) {
             let document = snapshot.read_document(row, false)?;
             byte_count += document.estimate_byte_count();
-            if filter.as_ref().is_none_or(|filter| filter.matches(&id, &document.content.metadata)) {
-                match query.text.classify_document(self.analyzer, &document.content) {
-                    Verdict::Selected => page.selected.push((document.key.id, document.version)),
-                    Verdict::Undecided => page.undecided.insert_id(document.key.id),
-                    Verdict::Spared => {}
-                }
+            match query.selector.classify_document(self.analyzer, &document) {
+                Verdict::Selected => page.selected.push((document.key.id, document.version)),
+                Verdict::Undecided => page.undecided.insert_id(document.key.id),
+                Verdict::Spared => {}
             }
             if row_count == MAX_PAGE_ROWS || byte_count >= MAX_PAGE_BYTES || page.selected.len() >= limit {
                 page.next = Some(id);

@@ -5,8 +5,10 @@
 //! theirs, and its document frequency counts the documents with any of them. No list of expansions is ever cut off, so
 //! results do not depend on how documents are divided into shards and segments.
 //!
-//! Invariant: every string parses. The crate knows nothing of indexes.
+//! Invariant: every string parses, except in the `query` syntax. The crate knows nothing of indexes.
 
+mod boolean;
+mod conditions;
 mod hangul;
 mod highlight;
 mod matcher;
@@ -22,6 +24,8 @@ use raftsearch_model::FieldWeights;
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
+pub use boolean::parse_boolean_query;
+pub use conditions::ConditionCompiler;
 pub use highlight::Highlighter;
 pub use pattern::{PrefixRange, TermMatcher, TermPattern, TermSignature};
 pub use selection::{TextSelection, Verdict};
@@ -41,6 +45,8 @@ pub enum Role {
     Mandatory,
     /// A hit of either ranking must not match the clause.
     Excluded,
+    /// The clause is only scored and highlighted, because the filter decides the matches. It needs version 4.
+    Scored,
 }
 
 /// A word or a phrase.

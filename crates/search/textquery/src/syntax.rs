@@ -7,9 +7,9 @@ use raftsearch_runtime::should_stop;
 
 use crate::Role;
 
-const QUOTES: [char; 12] = ['"', '“', '”', '„', '‟', '«', '»', '＂', '「', '」', '『', '』'];
+pub(crate) const QUOTES: [char; 12] = ['"', '“', '”', '„', '‟', '«', '»', '＂', '「', '」', '『', '』'];
 /// More than any phone or card number has, with its spaces.
-const MAX_NUMBER_BYTES: usize = 40;
+pub(crate) const MAX_NUMBER_BYTES: usize = 40;
 
 /// A word or a quoted phrase, with its modifiers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,6 +47,8 @@ pub(crate) fn iterate_items(
         input = input.trim_start();
         (!input.is_empty() && !should_stop(1000)).then(|| match syntax {
             Syntax::Simple => take_item(analyzer, &mut input),
+            // `status:open` must not find a closed ticket that quotes it.
+            Syntax::Query => Item { text_with_field: None, ..take_item(analyzer, &mut input) },
             Syntax::Plain => {
                 let is_unfinished = !input.ends_with(char::is_whitespace);
                 Item { text: std::mem::take(&mut input), is_unfinished, ..Item::default() }
@@ -61,15 +63,11 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
         (item.is_excluded, *input) = (true, rest);
     }
     let operand = *input;
-    let name_length = input.find(|next: char| !(next.is_alphanumeric() || "_-.".contains(next))).unwrap_or(input.len());
-    if let Some(rest) = input[name_length..].strip_prefix(':').filter(|rest| starts_operand(rest))
-        && input.starts_with(|first: char| first.is_alphabetic() || first == '_')
+    if let Some((name, rest)) = split_field_name(input)
+        && starts_operand(rest)
         && (rest.starts_with(QUOTES) || has_word(analyzer, rest))
-        && name_length <= MAX_FIELD_NAME_BYTES
-        && !continues_resource_name(rest)
-        && !(name_length == 1 && rest.starts_with(['/', '\\']))
     {
-        (item.field, *input) = (Some(&input[..name_length]), rest);
+        (item.field, *input) = (Some(name), rest);
     }
     if let Some(rest) = input.strip_prefix(QUOTES) {
         let quotation = rest.split_once(QUOTES);
@@ -86,6 +84,17 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
         item.is_unfinished = input.is_empty();
     }
     item
+}
+
+/// Returns the `name` and the `rest` of an `input` that starts with `name:rest`, unlike a path with a drive letter.
+pub(crate) fn split_field_name(input: &str) -> Option<(&str, &str)> {
+    let (name, rest) = input.split_at(input.find(|next: char| !(next.is_alphanumeric() || "_-.".contains(next)))?);
+    let rest = rest.strip_prefix(':')?;
+    let is_name = name.starts_with(|first: char| first.is_alphabetic() || first == '_')
+        && name.len() <= MAX_FIELD_NAME_BYTES
+        && !continues_resource_name(rest)
+        && !(name.len() == 1 && rest.starts_with(['/', '\\']));
+    is_name.then_some((name, rest))
 }
 
 pub(crate) fn ends_with_wildcard(text: &str) -> bool {
@@ -108,7 +117,7 @@ fn continues_resource_name(rest: &str) -> bool {
 }
 
 /// Returns the end of a phone or card number with spaces at the start of `input`.
-fn find_number_end(analyzer: Analyzer, input: &str) -> Option<usize> {
+pub(crate) fn find_number_end(analyzer: Analyzer, input: &str) -> Option<usize> {
     let is_in_number = |byte: &u8| byte.is_ascii_digit() || b" +()-./".contains(byte);
     let length = input.bytes().take(MAX_NUMBER_BYTES).take_while(is_in_number).count();
     let ending = input[length..].trim_start_matches([',', ';', '?', '!']);
@@ -124,6 +133,6 @@ fn find_number_end(analyzer: Analyzer, input: &str) -> Option<usize> {
 
 /// Returns whether `input` starts with something that `-` or `field:` can apply to, unlike `--help`, `->`, `http://` or
 /// `std::vec`.
-fn starts_operand(input: &str) -> bool {
+pub(crate) fn starts_operand(input: &str) -> bool {
     input.starts_with(|first: char| !first.is_whitespace() && !"->:".contains(first)) && !input.starts_with("//")
 }

@@ -29,6 +29,7 @@ fn describe(analyzer: &str, text: &str, options: &TextOptions) -> String {
             Role::Required => "+",
             Role::Mandatory => "!",
             Role::Excluded => "-",
+            Role::Scored => "?",
         };
         format!("{sign}{}", words.join(" "))
     });

@@ -11,6 +11,7 @@ pub fn matches_filter(filter: &Filter, id: &str, metadata: &JsonObject) -> bool 
         Filter::Or(filters) => filters.iter().any(|filter| matches_filter(filter, id, metadata)),
         Filter::Not(filter) => !matches_filter(filter, id, metadata),
         Filter::Versioned(..) | Filter::Restriction(_) => unreachable!("no request has the filter of an API key"),
+        Filter::Text(_) => unreachable!("no workload has `$text`"),
         Filter::Id(predicate) => matches_scalar(&Scalar::String(id.into()), predicate, compare_scalars),
         Filter::Condition { key, predicate } => match (&find_values(metadata, key)[..], predicate) {
             (values, Predicate::Exists) => !values.is_empty(),

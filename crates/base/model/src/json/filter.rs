@@ -37,13 +37,18 @@ impl FilterParser {
             ("$or", value, _) => self.parse_list(list_key, "$or", value).map(Filter::Or),
             ("$not", JsonTree::Object(object), _) => self.parse_object(list_key, object).map(negate),
             ("$not", value, _) => Err(describe_operand("`$not`", &value, "a filter object")),
+            ("$text", JsonTree::Scalar(Scalar::String(text)), None) => {
+                self.condition_count += 1;
+                Ok(Filter::from_text(text))
+            }
+            ("$text", value, None) => Err(describe_operand("`$text`", &value, "a string")),
             (operator, value, Some(list_key)) if operator.starts_with('$') => {
                 self.parse_operator(list_key, operator, value)
             }
             (_, value, Some(list_key)) => self.parse_condition(&format!("{list_key}.{key}"), value),
             (operator, ..) if operator.starts_with('$') && operator != ID_KEY => Err(Error::invalid_request(format!(
-                "`filter` has the unknown operator `{operator:.64}`; expected a metadata key, `$id`, `$and`, `$or` or \
-                 `$not`"
+                "`filter` has the unknown operator `{operator:.64}`; expected a metadata key, `$id`, `$text`, `$and`, \
+                 `$or` or `$not`"
             ))),
             (_, value, None) => self.parse_condition(&key, value),
         }
@@ -115,6 +120,12 @@ impl FilterParser {
             ("$elemMatch", operand) => return Err(describe(operand, "a filter object")),
             ("$not", operators @ JsonTree::Object(_)) => return self.parse_condition(key, operators).map(negate),
             ("$not", operand) => return Err(describe(operand, "an object of operators")),
+            ("$text", _) => {
+                return Err(Error::invalid_request(format!(
+                    "`filter` has `$text` under the metadata key `{key:.64}`, but it tests the document's text; for one \
+                     text field, write {{\"$text\": \"{key:.64}:word\"}}"
+                )));
+            }
             _ => {
                 return Err(Error::invalid_request(format!(
                     "`filter` has the unknown operator `{operator:.64}` on `{key:.64}`; expected `$eq`, `$ne`, `$gt`, \

@@ -24,6 +24,7 @@ fn format_nested_filter(list_key: Option<&str>, filter: &Filter) -> JsonTree {
         Filter::Condition { key, predicate } => {
             format_condition(key, format_predicate(predicate, list_key == Some(key)))
         }
+        Filter::Text(condition) => create_object("$text", JsonTree::Scalar(Scalar::String(condition.text.clone()))),
         Filter::Id(predicate) => create_object(ID_KEY, format_predicate(predicate, false)),
         Filter::ElementMatch { key, filter } => {
             format_condition(key, create_object("$elemMatch", format_nested_filter(Some(key), filter)))

@@ -31,7 +31,7 @@ pub struct SearchRequestJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     tenant: Option<Cow<'a, str>>,
-    /// The keyword query. Its terms are ORed, and any string is valid.
+    /// The keyword query. By default its terms are ORed. Any string is valid, except in the `query` syntax.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     text: Option<QueryText<'a>>,
@@ -39,7 +39,7 @@ pub struct SearchRequestJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<VectorSchema>)]
     vector: Option<VectorJson<'a>>,
-    /// A MongoDB-style condition on the metadata and the id, applied before ranking.
+    /// A MongoDB-style condition on the metadata, the id (`$id`) and the text (`$text`), applied before ranking.
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     filter: Option<&'a RawValue>,
@@ -231,6 +231,11 @@ impl SearchRequestJson<'_> {
         let tokens = self.tokens.unwrap_or_default();
         check_limit("the length of `tokens`", tokens.len(), MAX_TOKENS)?;
         let (fusion, fusion_weights) = self.fusion.unwrap_or_default().parse()?;
+        if (self.syntax, self.operator) == (Some(Syntax::Query), Some(Operator::Or)) {
+            let message =
+                "`operator` is \"or\", but the `query` syntax requires all adjacent clauses; write OR in `text`";
+            return Err(crate::Error::invalid_request(message));
+        }
         let mut request = SearchRequest {
             tenant: parse_tenant(self.tenant)?,
             text: self.text.map(|text| text.0.into_owned()),

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use raftsearch_columns::DocumentFilter;
-use raftsearch_model::{Document, Error, Filter, FormatVersion, Metadata, Predicate, Result, Scalar};
+use raftsearch_model::{Document, Error, Filter, Metadata, Predicate, Result, Scalar};
 use raftsearch_textquery::Verdict;
 
 use super::scan::Selection;
@@ -93,11 +92,16 @@ impl Selection<'_> {
         is_affected: fn(&Metadata) -> bool,
         filters: &[Filter],
     ) -> Result<Option<Document>> {
-        let mut scan = self.scan_filter(Some(Filter::Or(candidates)), &["metadata"]);
-        let filters = Vec::from_iter(filters.iter().map(|filter| DocumentFilter::new(filter, FormatVersion::LATEST)));
-        scan.verifier = Arc::new(move |Document { key, content, .. }| {
-            let matches = filters.iter().filter(|filter| filter.matches(&key.id, &content.metadata));
-            let is_ambiguous = is_affected(&content.metadata) && (1..filters.len()).contains(&matches.count());
+        let fields: &[_] = if filters.iter().any(Filter::has_text) { &["text", "metadata"] } else { &["metadata"] };
+        let mut scan = self.scan_filter(Some(Filter::Or(candidates)), fields);
+        let (analyzer, mut selectors) = (self.routes.analyzer, Vec::new());
+        for filter in filters {
+            selectors.push(self.compile_filter(filter.clone()).await?);
+        }
+        scan.verifier = Arc::new(move |document| {
+            let matches = selectors.iter().filter(|it| it.classify_document(analyzer, document) == Verdict::Selected);
+            let is_ambiguous =
+                is_affected(&document.content.metadata) && (1..selectors.len()).contains(&matches.count());
             if is_ambiguous { Verdict::Selected } else { Verdict::Spared }
         });
         Ok(scan.read_page().await?.into_iter().next())

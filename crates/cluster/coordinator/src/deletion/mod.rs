@@ -70,6 +70,8 @@ impl Coordinator {
     ) -> Result<Deletion> {
         let resolver = TimeResolver::new(self);
         let selection = Selection { coordinator: self, routes, request, resolver, deadline };
+        let request = &selection.expand_boolean_text().await?;
+        let selection = Selection { request, ..selection };
         let mut scan = selection.scan_matches().await?;
         selection.check_year_bounds().await?;
         selection.check_wide_integers().await?;
@@ -108,7 +110,7 @@ impl Coordinator {
             }
             page = scan.read_page().await?;
         }
-        let undecided = request.text.is_some().then_some(scan.undecided);
+        let undecided = request.matches_text().then_some(scan.undecided);
         let deleted_count = progress.get_deleted_count().unwrap_or(0);
         let tokens = self.issue_tokens(routes, scan.log_indexes, deadline).await?;
         Ok(Deletion { deleted_count, preview, undecided, tokens })

@@ -7,14 +7,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use raftsearch_index::{TextScanPage, TextScanQuery};
+use raftsearch_index::{Selector, TextScanPage, TextScanQuery};
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
     Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, LogIndex, Predicate,
     Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
-use raftsearch_textquery::{TextSelection, Verdict};
+use raftsearch_textquery::{TextSelection, Verdict, parse_boolean_query};
 
 use crate::protocol::{Request, Response, TextScanCall};
 use crate::search::{SearchResources, TimeResolver};
@@ -43,7 +43,7 @@ pub(super) struct Scan<'a> {
     pub verifier: Arc<dyn Fn(&Document) -> Verdict + Send + Sync>,
     /// If it is set, `request` has no hits, and only checks the client's tokens and returns new ones.
     text_query: Option<Arc<TextScanQuery>>,
-    /// What the selected documents must match.
+    /// What the selected and the undecided documents must match.
     filter: Option<Filter>,
     search_after: Option<Cursor>,
     /// The shards whose nodes have not scanned all documents, each with its last scanned id.
@@ -87,9 +87,17 @@ impl<'a> Selection<'a> {
     pub async fn scan_matches(self) -> Result<Scan<'a>> {
         let Self { routes, request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
-        let Some(text) = self.parse_text().await? else { return Ok(self.scan_filter(filter, &[])) };
-        let mut scan = self.scan_filter(filter.clone(), &["text", "metadata.language"]);
-        let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), filter, text });
+        if !request.matches_text() {
+            return Ok(self.scan_filter(filter, &[]));
+        }
+        let mut selectors = Vec::new();
+        if let Some(filter) = &filter {
+            selectors.push(self.compile_filter(filter.clone()).await?);
+        }
+        selectors.extend(self.parse_text().await?.map(|text| Selector::Text(Box::new(text))));
+        // The index lacks some undecided documents of a text condition.
+        let mut scan = self.scan_filter(filter.filter(|filter| !filter.has_text()), &["text", "metadata"]);
+        let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector: Selector::And(selectors) });
         if self.coordinator.get_cluster_version() >= FormatVersion::V4 {
             scan.request.filter = Some(Filter::Or(Vec::new()));
             scan.text_query = Some(query.clone());
@@ -97,8 +105,43 @@ impl<'a> Selection<'a> {
             scan.pending_shards = span.get_shards().iter().map(|&shard| (shard, String::new())).collect();
         }
         let analyzer = routes.analyzer;
-        scan.verifier = Arc::new(move |document| query.text.classify_document(analyzer, &document.content));
+        scan.verifier = Arc::new(move |document| query.selector.classify_document(analyzer, document));
         Ok(scan)
+    }
+
+    /// Returns the request, with a text in the `query` syntax moved into the filter.
+    pub async fn expand_boolean_text(self) -> Result<SearchRequest> {
+        let analyzer = self.routes.analyzer;
+        let parse = move |(): &mut (), request: &SearchRequest| {
+            request
+                .get_boolean_text()
+                .map(|text| parse_boolean_query(analyzer, text, &request.text_options))
+                .transpose()
+        };
+        let mut request = self.request.clone();
+        let Some(clauses) = self.create_resources().run_step(&mut (), parse).await? else { return Ok(request) };
+        let text = request.text.take().unwrap_or_default();
+        let empty_document = Document { key: DocumentKey::new("", ""), version: 0, content: Content::default() };
+        let selector = self.compile_filter(self.resolver.resolve_filter(&clauses)?).await?;
+        if request.filter.is_none() && selector.classify_document(analyzer, &empty_document) == Verdict::Selected {
+            return Err(Error::invalid_request(format!(
+                "`text` is \"{text:.64}\", which selects a document only for what it lacks; to delete all such \
+                 documents, add the `filter` {{}}"
+            )));
+        }
+        request.filter = Some(Filter::conjoin(request.filter, clauses));
+        Ok(request)
+    }
+
+    /// Compiles the resolved `filter` by the rules of a deletion's text.
+    pub async fn compile_filter(self, filter: Filter) -> Result<Selector> {
+        let (analyzer, default_weights) = (self.routes.analyzer, self.routes.settings.field_weights.clone());
+        let compile = move |(): &mut (), request: &SearchRequest| {
+            Selector::from_filter(&filter, false, &|condition, is_negated| {
+                TextSelection::from_condition(analyzer, condition, is_negated, request, &default_weights)
+            })
+        };
+        self.create_resources().run_step(&mut (), compile).await
     }
 
     async fn parse_text(self) -> Result<Option<TextSelection>> {

@@ -21,6 +21,7 @@ mod similar;
 mod summary;
 mod tally;
 mod tenants;
+mod text_conditions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,7 +39,7 @@ use smallvec::SmallVec;
 
 use self::evaluation::{Evaluation, evaluate_parts};
 use self::paging::Pager;
-use self::query::{ParsedText, QueryBuilder, parse_text, select_analyzer};
+use self::query::{QueryBuilder, parse_text, select_analyzer};
 pub(crate) use self::resources::SearchResources;
 pub(crate) use self::rules::TimeResolver;
 use self::rules::{add_sort_tags, remove_sort_tag};
@@ -186,7 +187,11 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let request = &*routes.translate_search(request)?;
-        let queries = QueryBuilder::new(self, routes, request, ParsedText::default(), None)?;
+        let (analyzer, weights, version) =
+            (routes.analyzer, routes.settings.field_weights.clone(), self.get_cluster_version());
+        let parse = move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, None, request, version);
+        let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
+        let queries = QueryBuilder::new(self, routes, request, text, None)?;
         self.begin_search(routes, request, queries, deadline)?.build_response().await
     }
 

@@ -7,9 +7,10 @@ use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, Ve
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, FormatVersion, Result, SearchRequest, TextOptions};
 use raftsearch_runtime::should_stop;
-use raftsearch_textquery::{Role, SynonymMap, TextQuery};
+use raftsearch_textquery::{ConditionCompiler, Role, SynonymMap, TextQuery};
 
 use super::rules::{TimeResolver, check_sort};
+use super::text_conditions::CompiledFilters;
 use crate::{CollectionRoutes, Coordinator};
 
 /// A node scores with its own statistics, so its keyword cutoff needs a wider margin below the window.
@@ -25,6 +26,8 @@ pub(super) struct ParsedText {
     /// `None` if the search has no text.
     terms: Option<Vec<String>>,
     identifiers: Vec<Identifier<usize>>,
+    /// `None` if the search has neither `$text` nor the `query` syntax.
+    filters: Option<Box<CompiledFilters>>,
 }
 
 fn needs_summary(request: &SearchRequest) -> bool {
@@ -38,7 +41,7 @@ fn is_ranking_disabled(request: &SearchRequest, weight: f64, version: FormatVers
 
 /// Returns the analyzer of the text of `request`.
 pub(super) fn select_analyzer(routes: &CollectionRoutes, request: &SearchRequest) -> Result<Analyzer> {
-    if routes.analyzer.is_multilingual() && request.text.is_some() {
+    if routes.analyzer.is_multilingual() && request.matches_text() {
         request.hidden_fields.check_multilingual_text()?;
     }
     let select_language = |tag| routes.analyzer.select_search_language(tag).map(|language| language.analyzer);
@@ -52,7 +55,14 @@ pub(super) fn parse_text(
     request: &SearchRequest,
     version: FormatVersion,
 ) -> Result<ParsedText> {
-    let Some(text) = &request.text else { return Ok(ParsedText::default()) };
+    let mut filters = None;
+    if request.get_boolean_text().is_some() || request.has_text_filter() {
+        let field_weights = request.text_options.field_weights.as_ref().unwrap_or(default_weights);
+        let hidden_fields = &request.hidden_fields;
+        let compiler = ConditionCompiler { analyzer, field_weights, hidden_fields, synonyms, term_count: 0 };
+        filters = Some(Box::new(CompiledFilters::new(compiler, request)?));
+    }
+    let Some(text) = &request.text else { return Ok(ParsedText { filters, ..ParsedText::default() }) };
     let has_no_matches = is_ranking_disabled(request, request.fusion_weights.keyword, version);
     let needs_parsing = has_no_matches
         || needs_summary(request)
@@ -62,14 +72,14 @@ pub(super) fn parse_text(
         || !request.hidden_fields.is_empty()
         || synonyms.is_some()
         || analyzer.is_multilingual();
-    let mut query =
-        needs_parsing.then(|| TextQuery::parse(analyzer, text, &request.text_options, default_weights)).transpose()?;
-    if let Some(query) = &mut query {
+    let mut query = filters.as_mut().and_then(|filters| filters.scoring_query.take());
+    if needs_parsing && query.is_none() {
+        let query = query.insert(TextQuery::parse(analyzer, text, &request.text_options, default_weights)?);
         query.hide_fields(request.hidden_fields.iterate_text_fields());
         synonyms.map_or(Ok(()), |map| query.add_synonyms(analyzer, text, &request.text_options, map))?;
-        if has_no_matches {
-            query.disable_keyword_matches();
-        }
+    }
+    if let Some(query) = query.as_mut().filter(|_| has_no_matches) {
+        query.disable_keyword_matches();
     }
     let terms: Vec<_> = match &query {
         Some(query) => query.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
@@ -84,7 +94,7 @@ pub(super) fn parse_text(
         identifiers
             .extend(candidates.filter_map(|identifier| Some(identifier.with_term(find_term(&identifier.term)?))));
     }
-    Ok(ParsedText { text: query, terms: Some(terms), identifiers })
+    Ok(ParsedText { text: query, terms: Some(terms), identifiers, filters })
 }
 
 pub(super) struct QueryBuilder {
@@ -106,7 +116,7 @@ impl QueryBuilder {
         coordinator: &Coordinator,
         routes: &CollectionRoutes,
         request: &SearchRequest,
-        ParsedText { text, terms, identifiers }: ParsedText,
+        ParsedText { text, terms, identifiers, filters }: ParsedText,
         vector: Option<Vec<f32>>,
     ) -> Result<Self> {
         let version = coordinator.get_cluster_version();
@@ -136,7 +146,7 @@ impl QueryBuilder {
                 tenants: None,
             });
         let language = request.language.as_deref().map(|tag| routes.analyzer.select_search_language(tag));
-        let query = Query {
+        let mut query = Query {
             tenant: request.tenant.clone(),
             keyword: terms.filter(|_| !is_sorted || request.sorts_by_score()).map(|terms| KeywordQuery {
                 terms,
@@ -150,6 +160,7 @@ impl QueryBuilder {
             version,
             options: resolver.resolve_options(request)?,
         };
+        filters.map_or(Ok(()), |filters| filters.apply_to(&mut query, resolver))?;
         Ok(Self { text, identifiers, ..Self::from_query(query, window) })
     }
 

@@ -44,7 +44,7 @@ impl Node {
             context.check_share(&caller)?;
         }
         context.wait_for_text_settings(&request.selection).await?;
-        if request.selection.text.is_some() {
+        if request.selection.matches_text() {
             context.confirm_text_settings(collection).await?;
         }
         let _permit = context.member.admission.admit_bulk_request()?;
@@ -56,7 +56,7 @@ impl Node {
                 let tokens = context.read_tokens(collection, tenant).await.map_err(create_committed_error)?;
                 // The record of the finished attempt has only its count.
                 let mut undecided = None;
-                if request.selection.text.is_some() && !tokens.is_empty() {
+                if request.selection.matches_text() && !tokens.is_empty() {
                     let dry_run = DeletionRequest { is_dry_run: true, ..request.clone() };
                     let result = Box::pin(context.delete_documents(collection, &dry_run, &progress)).await;
                     undecided = result.map_err(create_committed_error)?.1.undecided;
@@ -133,6 +133,7 @@ impl Context<'_> {
                     return Ok(None);
                 }
                 entry.routes.settings.check_search(&request.selection)?;
+                request.selection.check_text_features(member.catalog.get_cluster_version())?;
                 let routes = &entry.routes;
                 let records = MetadataRecords { context: *self, routes, selection: &request.selection, pin_id };
                 let deletion =

@@ -162,6 +162,7 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
+            request.check_text_features(member.catalog.get_cluster_version())?;
             let response = member.coordinator.search(&entry.routes, request, deadline).await?;
             Ok(SearchResponse { unchecked_shards: entry.routes.list_unchecked_shards(request), ..response })
         };

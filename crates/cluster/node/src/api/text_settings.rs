@@ -14,7 +14,7 @@ impl Context<'_> {
         request: &SearchRequest,
         search: impl Fn() -> F,
     ) -> Result<SearchResponse> {
-        if request.text.is_none() || request.consistency != Consistency::Linearizable {
+        if !request.matches_text() || request.consistency != Consistency::Linearizable {
             return search().await;
         }
         Box::pin(async {
@@ -67,7 +67,7 @@ impl Context<'_> {
     /// If `request` has a text, waits until the catalog has the synonyms and field weights from before this node's start.
     /// That needs only the local log.
     pub(super) async fn wait_for_text_settings(&self, request: &SearchRequest) -> Result<()> {
-        if request.text.is_none() || self.member.catalog.snapshot.load().state.index >= self.member.replay_index {
+        if !request.matches_text() || self.member.catalog.snapshot.load().state.index >= self.member.replay_index {
             return Ok(());
         }
         self.wait_for_catalog(self.member.replay_index).await

@@ -50,11 +50,10 @@ impl CombinedIndex {
     ) -> Result<Option<Candidates>> {
         let mut has_failed = false;
         let lists_tenants = query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
-        let text = query.extension.as_ref().and_then(|extension| extension.text.as_ref());
         if views.len() > 1
             && self.settings.shards >= self.options.min_combined_shards
             && !lists_tenants
-            && !text.is_some_and(|text| needs_stored_text(views[0].analyzer, text))
+            && !needs_stored_text(views[0].analyzer, query)
         {
             self.search_count.fetch_add(1, Ordering::Relaxed);
             if let Some((combined, direct_indexes)) = self.catch_up(shards, views) {

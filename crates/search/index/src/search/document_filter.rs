@@ -1,11 +1,12 @@
-//! Evaluates a filter with `$id` or `$elemMatch`, which reads more of a row than its columns.
+//! Evaluates a filter with `$id`, `$text` or `$elemMatch`, which reads more of a row than its columns.
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_columns::{CompiledFilter, DocumentFilter, IdFilter};
 use raftsearch_runtime::should_stop;
 
-use super::extended::find_parsed_rows;
+use super::extended::{find_parsed_rows, retain_text_matches};
 use super::scope::{Scope, Scopes};
+use crate::Result;
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::source::Lookup;
@@ -14,42 +15,64 @@ use crate::source::Lookup;
 const ROW_COST_NS: usize = 100;
 
 /// Narrows each scope's candidate mask to exactly the rows that satisfy `filter`.
-pub(super) fn apply_document_filter(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<(), Corruption> {
-    for index in 0..scopes.scopes.len() {
-        let mask = select_matching_rows(scopes, &scopes.scopes[index], filter)?;
-        scopes.replace_candidates(index, &mask);
+#[inline(never)]
+pub(super) fn apply_document_filter(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<()> {
+    for (index, mask) in select_matching_rows(scopes, filter)?.iter().enumerate() {
+        scopes.replace_candidates(index, mask);
     }
     Ok(())
 }
 
 /// Removes the rows that fail `filter` from the live masks and the statistics.
 #[inline(never)]
-pub(super) fn restrict_live_rows(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<(), Corruption> {
-    let select_rows = |scope: &Scope<'_>| {
-        let mask = select_matching_rows(scopes, scope, filter)?;
-        scope.sum_lengths(&mask).map(|length| (mask, length))
+pub(super) fn restrict_live_rows(scopes: &mut Scopes<'_>, filter: &DocumentFilter) -> Result<()> {
+    let add_length = |(scope, mask): (&Scope<'_>, Vec<u64>)| scope.sum_lengths(&mask).map(|length| (mask, length));
+    let masks = scopes.scopes.iter().zip(select_matching_rows(scopes, filter)?);
+    Ok(scopes.retain_live_rows(masks.map(add_length).collect::<Result<_, _>>()?)?)
+}
+
+/// Returns for each scope the rows of its candidate mask that satisfy `filter`.
+pub(super) fn select_matching_rows(scopes: &Scopes<'_>, filter: &DocumentFilter) -> Result<Vec<Vec<u64>>> {
+    let mut masks = Vec::from_iter(scopes.scopes.iter().map(|scope| copy_candidate_mask(scopes, scope)));
+    retain_matching_rows(scopes, filter, &mut masks).map(|()| masks)
+}
+
+/// Clears the rows that fail `filter` in `masks`, which has a mask for each scope.
+pub(super) fn retain_matching_rows(scopes: &Scopes<'_>, filter: &DocumentFilter, masks: &mut [Vec<u64>]) -> Result<()> {
+    let word_count = masks.iter().map(Vec::len).sum();
+    let mut retain_in_scopes = |retain: RetainRows<'_>| {
+        let scope_masks = scopes.scopes.iter().zip(&mut *masks).take_while(|(_, mask)| !should_stop(mask.len()));
+        for (scope, mask) in scope_masks.filter(|(_, mask)| mask.iter().any(|&word| word != 0)) {
+            retain(&Evaluation { tenant: scopes.tenant, scope }, mask)?;
+        }
+        Ok(())
     };
-    scopes.retain_live_rows(scopes.scopes.iter().map(select_rows).collect::<Result<_, _>>()?)
+    match filter {
+        _ if should_stop(word_count) => Ok(()),
+        DocumentFilter::Columns(filter) => retain_in_scopes(&|it, mask| it.retain_by_columns(filter, mask)),
+        DocumentFilter::Id(filter) => retain_in_scopes(&|it, mask| it.retain_by_id(filter, mask)),
+        DocumentFilter::Element(filter) => retain_in_scopes(&|it, mask| {
+            it.retain_by_columns(&filter.necessary_condition, mask)?;
+            it.retain_rows(mask, |row| Ok(filter.matches(&*it.scope.snapshot.read_metadata(row)?)))
+        }),
+        DocumentFilter::Text(encoded_query) => retain_text_matches(scopes, encoded_query, masks),
+        DocumentFilter::And(filters) => filters.iter().try_for_each(|it| retain_matching_rows(scopes, it, masks)),
+        DocumentFilter::Or(filters) => {
+            let mut unmatched = masks.to_vec();
+            filters.iter().try_for_each(|filter| remove_matching_rows(scopes, filter, &mut unmatched))?;
+            subtract_masks(masks, &unmatched);
+            Ok(())
+        }
+        DocumentFilter::Not(filter) => remove_matching_rows(scopes, filter, masks),
+    }
 }
 
-/// Returns the rows of the candidate mask of `scope` that satisfy `filter`.
-pub(super) fn select_matching_rows(
-    scopes: &Scopes<'_>,
-    scope: &Scope<'_>,
-    filter: &DocumentFilter,
-) -> Result<Vec<u64>, Corruption> {
-    let mut mask = copy_candidate_mask(scopes, scope);
-    retain_matching_rows(scopes, scope, filter, &mut mask).map(|()| mask)
-}
-
-/// Clears the rows that fail `filter` in a `mask` of `scope`.
-pub(super) fn retain_matching_rows(
-    scopes: &Scopes<'_>,
-    scope: &Scope<'_>,
-    filter: &DocumentFilter,
-    mask: &mut [u64],
-) -> Result<(), Corruption> {
-    Evaluation { tenant: scopes.tenant, scope }.retain_matches(filter, mask)
+fn remove_matching_rows(scopes: &Scopes<'_>, filter: &DocumentFilter, masks: &mut [Vec<u64>]) -> Result<()> {
+    if should_stop(0) {
+        return Ok(());
+    }
+    let mut matches = masks.to_vec();
+    retain_matching_rows(scopes, filter, &mut matches).map(|()| subtract_masks(masks, &matches))
 }
 
 pub(super) fn copy_candidate_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec<u64> {
@@ -59,6 +82,8 @@ pub(super) fn copy_candidate_mask(scopes: &Scopes<'_>, scope: &Scope<'_>) -> Vec
     mask
 }
 
+type RetainRows<'a> = &'a dyn Fn(&Evaluation<'_>, &mut [u64]) -> Result<(), Corruption>;
+
 /// Each method clears the bits of a mask of the scope's rows that fail a condition.
 struct Evaluation<'a> {
     tenant: HashedTenant<'a>,
@@ -66,31 +91,6 @@ struct Evaluation<'a> {
 }
 
 impl Evaluation<'_> {
-    fn retain_matches(&self, filter: &DocumentFilter, mask: &mut [u64]) -> Result<(), Corruption> {
-        match filter {
-            _ if should_stop(mask.len()) => Ok(()),
-            DocumentFilter::Columns(filter) => self.retain_by_columns(filter, mask),
-            DocumentFilter::Id(filter) => self.retain_by_id(filter, mask),
-            DocumentFilter::Element(filter) => {
-                self.retain_by_columns(&filter.necessary_condition, mask)?;
-                self.retain_rows(mask, |row| Ok(filter.matches(&*self.scope.snapshot.read_metadata(row)?)))
-            }
-            DocumentFilter::And(filters) => filters.iter().try_for_each(|filter| self.retain_matches(filter, mask)),
-            DocumentFilter::Or(filters) => {
-                let mut unmatched = mask.to_vec();
-                filters.iter().try_for_each(|filter| self.remove_matches(filter, &mut unmatched))?;
-                subtract_mask(mask, &unmatched);
-                Ok(())
-            }
-            DocumentFilter::Not(filter) => self.remove_matches(filter, mask),
-        }
-    }
-
-    fn remove_matches(&self, filter: &DocumentFilter, mask: &mut [u64]) -> Result<(), Corruption> {
-        let mut matches = mask.to_vec();
-        self.retain_matches(filter, &mut matches).map(|()| subtract_mask(mask, &matches))
-    }
-
     fn retain_by_columns(&self, filter: &CompiledFilter, mask: &mut [u64]) -> Result<(), Corruption> {
         let Scope { snapshot, rows, .. } = self.scope;
         let (mut stored_matches, mut parsed_rows) =
@@ -139,4 +139,8 @@ impl Evaluation<'_> {
 
 fn subtract_mask(mask: &mut [u64], removed: &[u64]) {
     mask.iter_mut().zip(removed).for_each(|(word, removed)| *word &= !removed);
+}
+
+fn subtract_masks(masks: &mut [Vec<u64>], removed: &[Vec<u64>]) {
+    masks.iter_mut().zip(removed).for_each(|(mask, removed)| subtract_mask(mask, removed));
 }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use compact_str::CompactString;
-use raftsearch_model::{Filter, FormatVersion};
+use raftsearch_model::{Filter, FormatVersion, TextCondition};
 use raftsearch_textquery::TextQuery;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -55,6 +55,12 @@ impl Query {
             && self.vector.is_some()
             && !self.sorts_by_keyword_score()
             && self.version >= FormatVersion::V4
+    }
+
+    /// Iterates over the text conditions of the filter and of the boosts.
+    pub fn iterate_text_conditions(&self) -> impl Iterator<Item = &TextCondition> {
+        let boosts = self.options.iter().flat_map(|options| &options.boosts);
+        self.filter.iter().chain(boosts.filter_map(|boost| boost.target.as_filter())).flat_map(Filter::list_texts)
     }
 
     /// Returns the term frequency that stands for one occurrence. See [`crate::Bm25::with_frequency_unit`].

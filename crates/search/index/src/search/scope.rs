@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
 use raftsearch_model::ShardId;
@@ -80,6 +81,8 @@ impl Scope<'_> {
 pub(crate) struct Scopes<'a> {
     pub tenant: HashedTenant<'a>,
     pub scopes: Vec<Scope<'a>>,
+    /// `None` if there is no view.
+    pub analyzer: Option<Analyzer>,
     /// The tenant's live documents, after [`Scopes::compute_live_masks`].
     pub document_count: u64,
     pub lengths: LengthSum,
@@ -151,7 +154,16 @@ impl<'a> Scopes<'a> {
             scope_count += 1;
             true
         });
-        Ok(Self { tenant, scopes, document_count: 0, lengths: LengthSum::default(), words: Vec::new(), filter: None })
+        let analyzer = views.first().map(|view| view.analyzer);
+        Ok(Self {
+            tenant,
+            scopes,
+            analyzer,
+            document_count: 0,
+            lengths: LengthSum::default(),
+            words: Vec::new(),
+            filter: None,
+        })
     }
 
     /// Returns about how many rows the tenant has, including deleted ones.

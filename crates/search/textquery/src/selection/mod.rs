@@ -15,7 +15,10 @@ use std::collections::BTreeSet;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{Content, Error, FieldWeights, Fuzziness, HiddenFields, Operator, Result, Syntax, TextOptions};
+use raftsearch_model::{
+    Content, Error, FieldWeights, Fuzziness, HiddenFields, Operator, Result, SearchRequest, Syntax, TextCondition,
+    TextOptions,
+};
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +40,14 @@ pub enum Verdict {
     Undecided,
     /// It has the text.
     Selected,
+}
+
+/// Where a deletion has a text.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Usage {
+    Text { has_filter: bool },
+    Condition { joins_words: bool },
+    NegatedCondition,
 }
 
 /// A literal, and what the text demands of it.
@@ -61,8 +72,12 @@ impl Condition {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TextSelection {
     conditions: BTreeSet<Condition>,
-    /// The excluded words, which also spare what they match in a search, such as another form of a word.
+    /// Adjacent words. A document that has them only apart is undecided.
+    pieces: Vec<Condition>,
+    /// The words that spare a document. They also do so where they match in a search, as another form of a word does.
     exclusions: TextQuery,
+    /// Whether the documents without the text are selected, so that its exclusions select, and its other words spare.
+    is_negated: bool,
     /// A field of weight 0 makes a document at most undecided, but an exclusion applies there.
     weights: FieldWeights,
     hidden_fields: HiddenFields,
@@ -79,7 +94,38 @@ impl TextSelection {
         hidden_fields: &HiddenFields,
         has_filter: bool,
     ) -> Result<Self> {
-        let refuse = |reason| Err(Error::invalid_request(format!("`text` is \"{text:.64}\", which {reason}")));
+        Self::parse(analyzer, text, options, default_weights, hidden_fields, Usage::Text { has_filter })
+    }
+
+    /// Parses a `condition` of the filter of `request`, or with `is_negated` its negation. Unless `request` names an
+    /// operator or a syntax, adjacent words select only in one piece.
+    pub fn from_condition(
+        analyzer: Analyzer,
+        condition: &TextCondition,
+        is_negated: bool,
+        request: &SearchRequest,
+        default_weights: &FieldWeights,
+    ) -> Result<Self> {
+        let weights = request.text_options.field_weights.as_ref().unwrap_or(default_weights);
+        let usage = match request.text_options.operator {
+            _ if is_negated => Usage::NegatedCondition,
+            operator => Usage::Condition { joins_words: operator == Operator::Whole },
+        };
+        Self::parse(analyzer, &condition.text, &condition.options, weights, &request.hidden_fields, usage)
+    }
+
+    fn parse(
+        analyzer: Analyzer,
+        text: &str,
+        options: &TextOptions,
+        default_weights: &FieldWeights,
+        hidden_fields: &HiddenFields,
+        usage: Usage,
+    ) -> Result<Self> {
+        let (has_filter, is_negated) = (usage != Usage::Text { has_filter: false }, usage == Usage::NegatedCondition);
+        let name =
+            if matches!(usage, Usage::Text { .. }) || options.syntax == Syntax::Query { "text" } else { "$text" };
+        let refuse = |reason| Err(Error::invalid_request(format!("`{name}` is \"{text:.64}\", which {reason}")));
         let (analyzer, no_weights) = (analyzer.to_current_version(), FieldWeights::new());
         let weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
         let options = &TextOptions { field_weights: None, ..options.clone() };
@@ -118,9 +164,13 @@ impl TextSelection {
         if query.clauses.iter().any(|it| is_positive(it.role)) && !conditions.iter().any(|it| is_positive(it.role)) {
             return refuse("has no searchable word");
         }
-        let excluded_items = items.iter().copied().filter(|item| item.is_excluded);
+        let excluded_items = items.iter().copied().filter(|item| item.is_excluded != is_negated);
         let exclusions = TextQuery::from_items(analyzer, excluded_items, options, &no_weights)?;
-        Ok(Self { conditions, exclusions, weights, hidden_fields: hidden_fields.clone() })
+        let is_word = |item: &Item<'_>| !item.is_quoted && !item.is_excluded && item.field.is_none();
+        let runs = items.chunk_by(|earlier, later| is_word(earlier) && is_word(later) && !earlier.has_wildcard);
+        let runs = runs.filter(|run| run.len() > 1 && usage == Usage::Condition { joins_words: true });
+        let pieces = runs.map(|run| create_condition(run, options)).collect();
+        Ok(Self { conditions, pieces, exclusions, is_negated, weights, hidden_fields: hidden_fields.clone() })
     }
 
     /// Returns the verdict on the document with `content` in a collection with `analyzer`. It reads the text and the
@@ -130,7 +180,8 @@ impl TextSelection {
         texts.retain(|(name, _)| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != *name));
         let fields = Vec::from_iter(texts.iter().map(|&(name, text)| (name, LazyCell::new(|| StoredField::new(text)))));
         let classify_condition = |condition: &Condition| {
-            let is_searched = |name| condition.role == Role::Excluded || self.weights.get(name) != Some(&0.0);
+            let is_searched =
+                |name| (condition.role == Role::Excluded) != self.is_negated || self.weights.get(name) != Some(&0.0);
             let get_max_verdict = |name| if is_searched(name) { Verdict::Selected } else { Verdict::Undecided };
             let fields = fields.iter().take_while(|_| !should_stop(50));
             let verdicts = fields.map(|(name, text)| condition.classify_field(name, text).min(get_max_verdict(*name)));
@@ -140,6 +191,15 @@ impl TextSelection {
         let verdict = (select_role(Role::Required).chain(select_role(Role::Mandatory)).map(classify_condition).min())
             .or_else(|| select_role(Role::Optional).map(classify_condition).max())
             .unwrap_or(Verdict::Selected);
+        if self.is_negated {
+            let is_absent = verdict != Verdict::Selected && !self.has_excluded_word(analyzer, content, &texts);
+            let absence = match verdict {
+                Verdict::Spared if is_absent => Verdict::Selected,
+                _ if is_absent => Verdict::Undecided,
+                _ => Verdict::Spared,
+            };
+            return select_role(Role::Excluded).map(classify_condition).fold(absence, Verdict::max);
+        }
         if verdict == Verdict::Spared || self.has_excluded_word(analyzer, content, &texts) {
             return Verdict::Spared;
         }
@@ -149,9 +209,11 @@ impl TextSelection {
             Verdict::Undecided if condition.literal.has_long_number() => Verdict::Undecided,
             _ => Verdict::Selected,
         };
-        select_role(Role::Excluded).map(negate_condition).fold(verdict, Verdict::min)
+        let pieces = self.pieces.iter().map(|piece| classify_condition(piece).max(Verdict::Undecided));
+        select_role(Role::Excluded).map(negate_condition).chain(pieces).fold(verdict, Verdict::min)
     }
 
+    /// Returns whether a search finds one of `exclusions`, or in a negated text all of them.
     fn has_excluded_word(&self, analyzer: Analyzer, content: &Content, fields: &[(&str, &str)]) -> bool {
         if self.exclusions.clauses.is_empty() {
             return false;
@@ -160,9 +222,11 @@ impl TextSelection {
         let language = analyzer.find_document_language(&content.metadata);
         let language = language.filter(|_| self.hidden_fields.check_multilingual_text().is_ok());
         let mut matcher = FieldMatcher::new(language.map_or(analyzer, |found| found.analyzer), &self.exclusions);
+        let mut unmatched = Vec::from_iter(&self.exclusions.clauses);
         fields.iter().any(|(name, text)| {
             let matches = matcher.match_field(name, text);
-            self.exclusions.clauses.iter().any(|clause| matches.has_match(&self.exclusions, clause))
+            unmatched.retain(|clause| !matches.has_match(&self.exclusions, clause));
+            if self.is_negated { unmatched.is_empty() } else { unmatched.len() < self.exclusions.clauses.len() }
         })
     }
 }
@@ -170,7 +234,7 @@ impl TextSelection {
 /// Returns the items of `text`, or at least more than [`MAX_QUERY_TERMS`].
 fn split_items<'a>(analyzer: Analyzer, text: &'a str, options: &TextOptions) -> Vec<Item<'a>> {
     let items = iterate_items(analyzer, text, options.syntax);
-    if options.operator == Operator::Whole || options.syntax == Syntax::Simple {
+    if options.operator == Operator::Whole || options.syntax != Syntax::Plain {
         return items.map(remove_wildcard).take(MAX_QUERY_TERMS + 1).collect();
     }
     let words = text.split_whitespace().take(MAX_QUERY_TERMS + 1);
@@ -197,7 +261,7 @@ fn continues_number(earlier: &Item<'_>, later: &Item<'_>) -> bool {
         && earlier.text.chars().chain(later.text.trim_end_matches(SENTENCE_PUNCTUATION).chars()).all(is_in_number)
 }
 
-/// Returns the condition of `group`, which is one item or the digit groups of one number.
+/// Returns the condition of `group`, which is one item or adjacent ones.
 fn create_condition(group: &[Item<'_>], options: &TextOptions) -> Condition {
     let (first, last) = (group[0], group[group.len() - 1]);
     let is_prefix = last.has_wildcard || (options.prefix && last.is_unfinished && !last.is_excluded);

@@ -15,7 +15,8 @@ use crate::search::scope::Scope;
 /// Evaluates a text query in one scope.
 pub(super) struct ClauseMatcher<'m, 'a> {
     pub scope: &'a Scope<'a>,
-    pub live_mask: Option<&'a [u64]>,
+    /// The rows whose frequencies are derived.
+    pub live_mask: Option<&'m [u64]>,
     pub patterns: &'m mut PatternReader<'a>,
     pub lists: &'m TermLists<'a>,
     /// The scope's part of `lists`, sorted by term.
@@ -45,6 +46,7 @@ impl ClauseMatcher<'_, '_> {
                     }
                     continue;
                 }
+                Role::Scored => continue,
                 Role::Required => (&mut *mask, 0),
                 Role::Mandatory => (&mut *eligible_mask, 0),
                 Role::Excluded => (&mut *eligible_mask, u64::MAX),
@@ -62,7 +64,8 @@ impl ClauseMatcher<'_, '_> {
         let text = self.patterns.text;
         let field_patterns: Vec<_> =
             (0..text.patterns.len()).filter(|&pattern| text.restricts_fields(&text.patterns[pattern])).collect();
-        let mut phrases = text.clauses.iter().filter(|clause| clause.words.len() > 1).peekable();
+        let mut phrases =
+            text.clauses.iter().filter(|clause| clause.words.len() > 1 && clause.role != Role::Scored).peekable();
         if field_patterns.is_empty() && phrases.peek().is_none() {
             return Ok(Vec::new());
         }

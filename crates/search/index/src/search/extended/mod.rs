@@ -12,6 +12,7 @@ mod query;
 mod run_ends;
 mod selection;
 mod tenants;
+mod text_filter;
 mod visible_lengths;
 mod weighting;
 
@@ -26,6 +27,7 @@ pub(super) use patterns::PatternReader;
 pub use query::{Extension, Neighbor, SortQuery, Summary, TenantQuery};
 pub(crate) use run_ends::needs_stored_text;
 pub(super) use tenants::list_tenants;
+pub(super) use text_filter::retain_text_matches;
 
 use super::lists::TermLists;
 use super::scope::{Scope, Scopes};

@@ -8,12 +8,18 @@ use raftsearch_textquery::{Clause, TextQuery};
 
 use super::occurrences::unpack_position;
 use super::patterns::PatternReader;
+use crate::Query;
 use crate::hashing::hash_term;
 use crate::search::scope::Scope;
 
-/// Returns whether a search for `text` reads stored texts, which a combined index lacks.
-pub(crate) fn needs_stored_text(analyzer: Analyzer, text: &TextQuery) -> bool {
-    text.iterate_all_clauses().any(|clause| !list_unigrams(analyzer, text, clause).is_empty())
+/// Returns whether `query` reads stored texts, which a combined index lacks.
+pub(crate) fn needs_stored_text(analyzer: Analyzer, query: &Query) -> bool {
+    let has_unigram =
+        |text: &TextQuery| text.iterate_all_clauses().any(|clause| !list_unigrams(analyzer, text, clause).is_empty());
+    let mut conditions = query.iterate_text_conditions().filter_map(|it| TextQuery::decode(&it.encoded_query));
+    analyzer.get_version() == 2
+        && (query.extension.iter().flat_map(|extension| &extension.text).any(has_unigram)
+            || conditions.any(|text| has_unigram(&text)))
 }
 
 /// Returns the term and the offset of each word of `phrase` that may share its position with another character.

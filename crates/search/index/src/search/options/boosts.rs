@@ -56,8 +56,7 @@ impl<'a> RowBoosts<'a> {
             match target {
                 BoostTarget::Filter(filter) => {
                     let filter = DocumentFilter::new(filter, version);
-                    let masks = scopes.scopes.iter().map(|scope| select_matching_rows(scopes, scope, &filter));
-                    filters.push(FilterBoost { weight, masks: masks.collect::<Result<_, _>>()? });
+                    filters.push(FilterBoost { weight, masks: select_matching_rows(scopes, &filter)? });
                 }
                 BoostTarget::Recency { key, half_life_seconds, origin } => {
                     let create_error = || IndexError::InvalidArgument(format!("`origin` {origin:?} is no timestamp"));
@@ -104,7 +103,7 @@ impl<'a> RowBoosts<'a> {
     }
 
     /// Clears most rows whose factors are below `min_factor` in the mask of each scope, and no others.
-    pub fn retain_rows(&self, scopes: &Scopes<'_>, min_factor: f64, masks: &mut [Vec<u64>]) -> Result<(), Corruption> {
+    pub fn retain_rows(&self, scopes: &Scopes<'_>, min_factor: f64, masks: &mut [Vec<u64>]) -> Result<()> {
         // What one boost must contribute if all others are at their maximum.
         let compute_minimum = |weight: f64| min_factor * weight.max(1.0) / f64::from(self.max_factor);
         for boost in self.filters.iter().filter(|boost| compute_minimum(boost.weight) > boost.weight.min(1.0)) {
@@ -117,11 +116,7 @@ impl<'a> RowBoosts<'a> {
             let decay = (compute_minimum(boost.weight) - 1.0) / (boost.weight - 1.0);
             let start_ms = boost.origin_ms as f64 + boost.half_life_ms * libm::log2(decay).min(0.0);
             let filter = DocumentFilter::Columns(boost.key.create_start_filter(start_ms - 1.0));
-            for (scope, mask) in
-                scopes.scopes.iter().zip(&mut *masks).filter(|(_, mask)| mask.iter().any(|&word| word != 0))
-            {
-                retain_matching_rows(scopes, scope, &filter, mask)?;
-            }
+            retain_matching_rows(scopes, &filter, masks)?;
         }
         if self.filters.len() + self.recencies.len() == 1 && self.recencies.iter().all(|boost| boost.weight > 1.0) {
             return Ok(());

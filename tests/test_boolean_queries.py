@@ -1,0 +1,309 @@
+"""Compares `$text` and the `query` syntax with a brute-force model. `RAFTSEARCH_TEST_SEED` selects other inputs."""
+
+import operator
+import os
+import random
+import re
+from dataclasses import dataclass
+from typing import Any
+
+import pytest
+from raftsearch import Client
+
+from support.cluster import Cluster
+from support.system import get_release_binary
+
+WORDS = ["refund", "card", "cargo", "lost", "stolen", "open", "parcel", "invoice"]
+FIELDS = ["subject", "body", "note"]
+STATUSES = ["open", "closed", "on hold"]
+COMPARISONS = {">": "gt", ">=": "ge", "<": "lt", "<=": "le"}
+# How tightly the text of an expression binds.
+OR, AND, ATOM = range(3)
+
+
+@dataclass
+class Expression:
+    """One condition as a query text, as a filter and as a function of a document."""
+
+    text: str
+    filter: dict
+    matches: Any
+    precedence: int = ATOM
+
+    def format_operand(self, precedence):
+        return self.text if self.precedence >= precedence else f"({self.text})"
+
+
+def generate_document(generator, id):
+    text = {name: " ".join(generator.choices(WORDS, k=generator.randint(1, 3))) for name in FIELDS}
+    metadata = {"status": generator.choice(STATUSES), "priority": generator.randint(-1, 3), "team": id % 2}
+    metadata.pop(generator.choice(["status", "priority", None, None, None]), None)
+    return {"id": f"{id:03}", "text": text, "metadata": metadata, "vector": [1, id]}
+
+
+def generate_leaf(generator):
+    first, second = generator.sample(WORDS, 2)
+    field, status, number = generator.choice(FIELDS), generator.choice(STATUSES), generator.randint(-1, 3)
+    sign, name = generator.choice(list(COMPARISONS.items()))
+
+    def match_text(text, pattern, fields=FIELDS):
+        return Expression(
+            text, {"$text": text}, lambda it: any(re.search(pattern, it["text"].get(field, "")) for field in fields)
+        )
+
+    def match_metadata(text, key, condition, test):
+        return Expression(text, {key: condition}, lambda it: key in it["metadata"] and test(it["metadata"][key]))
+
+    bound = {"$" + name.replace("e", "te"): number}
+    return generator.choice(
+        [
+            match_text(first, first),
+            match_text(second, second),
+            match_text(f'"{first} {second}"', f"{first} {second}"),
+            match_text(f"{first[:3]}*", rf"\b{first[:3]}"),
+            match_text(f"{field}:{first}", first, [field]),
+            match_text(f'{field}:"{first} {second}"', f"{first} {second}", [field]),
+            match_metadata(f'status:"{status}"', "status", status, lambda it: it == status),
+            match_metadata("status:(open OR closed)", "status", {"$in": STATUSES[:2]}, lambda it: it != "on hold"),
+            match_metadata("status:o*", "status", {"$prefix": "o"}, lambda it: it != "closed"),
+            match_metadata("status:*", "status", {"$exists": True}, lambda _: True),
+            match_metadata(f"priority:{number}", "priority", number, lambda it: it == number),
+            match_metadata(
+                f"priority:{sign}{number}", "priority", bound, lambda it: getattr(operator, name)(it, number)
+            ),
+        ]
+    )
+
+
+def generate_expression(generator, depth=3):
+    kind = generator.choice(["leaf", "not", "and", "and", "or", "or"]) if depth else "leaf"
+    if kind == "leaf":
+        return generate_leaf(generator)
+    if kind == "not":
+        operand = generate_expression(generator, depth - 1)
+        text = operand.format_operand(ATOM)
+        sign = "NOT " if text.startswith(("-", "NOT")) else generator.choice(["NOT ", "-"])
+        return Expression(sign + text, {"$not": operand.filter}, lambda it: not operand.matches(it))
+    operands = [generate_expression(generator, depth - 1) for _ in range(generator.randint(2, 3))]
+    precedence, combine, separators = (AND, all, [" ", " AND "]) if kind == "and" else (OR, any, [" OR "])
+    return Expression(
+        generator.choice(separators).join(operand.format_operand(precedence) for operand in operands),
+        {f"${kind}": [operand.filter for operand in operands]},
+        lambda it: combine(operand.matches(it) for operand in operands),
+        precedence,
+    )
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with Cluster(use_tls=True) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def generator():
+    return random.Random(int(os.environ.get("RAFTSEARCH_TEST_SEED", "1")))
+
+
+def load_documents(cluster, generator, name):
+    """Return a collection with rows in segments and memtables, some replaced or patched, and its documents."""
+    collection = cluster.create_collection(name, shards=3)
+    lines = [generate_document(generator, id) for id in [*range(150), *range(20)]]
+    cluster.write_bulk(collection, lines)
+    cluster.send_checked(1, "POST", f"{collection}/purge")
+    later_lines = [generate_document(generator, id) for id in range(130, 200)]
+    documents = {line["id"]: line for line in lines + later_lines}
+    for id in list(documents)[::7]:
+        documents[id] = documents[id] | {"metadata": documents[id]["metadata"] | {"status": "closed"}}
+        later_lines.append({"op": "patch", "id": id, "metadata": {"status": "closed"}})
+    cluster.write_bulk(collection, later_lines)
+    return collection, list(documents.values())
+
+
+def list_selections(expression):
+    return [{"text": expression.text, "syntax": "query"}, {"filter": expression.filter}]
+
+
+def search_hits(cluster, collection, text, **options):
+    request = {"text": text, "syntax": "query", "consistency": "linearizable", "timeout_ms": 20_000, **options}
+    return cluster.send_checked(1, "POST", f"{collection}/search", request)["hits"]
+
+
+@pytest.mark.parametrize("is_limited", [False, True])
+def test_searches_agree_with_the_model(cluster, generator, is_limited):
+    collection, documents = load_documents(cluster, generator, f"searches-{is_limited:d}")
+    grant = {"filter": {"team": 1}, "hidden_fields": ["text.note"]} if is_limited else {}
+    key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], **grant})["secret"]
+    if is_limited:
+        documents = [it | {"text": it["text"] | {"note": ""}} for it in documents if it["metadata"]["team"] == 1]
+
+    def read_page(route, request):
+        request = {"limit": 200, "consistency": "linearizable", "timeout_ms": 20_000, **request}
+        return cluster.send_checked(generator.randint(1, 3), "POST", f"{collection}/{route}", request, api_key=key)
+
+    selective_count = 0
+    for expression in (generate_expression(generator) for _ in range(40)):
+        matches = [document for document in documents if expression.matches(document)]
+        expected = sorted(document["id"] for document in matches)
+        selective_count += 0 < len(expected) < len(documents)
+        for selection in list_selections(expression):
+            vector = generator.choice([{}, {}, {"vector": [1, 0], "exact": True, "rank_window": 200}])
+            result = read_page("search", {**selection, **vector, "facets": ["team"], "track_total_hits": True})
+            assert (sorted(hit["id"] for hit in result["hits"]), result["total_hits"]) == (expected, len(expected)), (
+                selection
+            )
+            team_count = sum(bucket["value"] * bucket["count"] for bucket in result["facets"]["team"])
+            assert team_count == sum(document["metadata"]["team"] for document in matches), selection
+            assert [document["id"] for document in read_page("scroll", selection)["documents"]] == expected, selection
+        boosted = {"vector": [1, 0], "exact": True, "boosts": [{"filter": expression.filter, "weight": 2}]}
+        hits = read_page("search", boosted)["hits"]
+        assert sorted(hit["id"] for hit in hits if hit["score"] > 1.5 / abs(1 + int(hit["id"]) * 1j)) == expected
+    assert selective_count > 20
+
+
+def test_deletions_agree_with_the_model(cluster, generator):
+    collection, documents = load_documents(cluster, generator, "deletions")
+
+    def delete_documents(selection, **options):
+        request = {"filter": {}, "operator": "and", **selection, **options}
+        return cluster.send(1, "POST", f"{collection}/delete_by_query", request)
+
+    accepted = []
+    for expression in (generate_expression(generator, 2) for _ in range(40)):
+        expected = sorted(document["id"] for document in documents if expression.matches(document))
+        for selection in list_selections(expression):
+            response = delete_documents(selection, dry_run=True)
+            if re.search("on `(subject|body|note)`.* spares nothing", response.error.get("message", "")):
+                continue
+            result = response.require_success()
+            assert (result["matched"], result["sample_ids"]) == (len(expected), expected[:10]), selection
+            accepted.append((selection, expected))
+    assert len(accepted) > 70
+    remaining_ids = {document["id"] for document in documents}
+    for selection, expected in [case for case in accepted if 0 < len(case[1]) < 60][::3]:
+        delete_documents(selection).require_success()
+        remaining_ids -= set(expected)
+        assert set(cluster.scroll_documents(collection)) == remaining_ids
+    assert len(remaining_ids) < len(documents)
+
+
+@pytest.fixture(scope="module")
+def tickets(cluster):
+    collection = cluster.create_collection(analyzer="english", shards=2)
+    rows = {
+        "a": (
+            "John Smith lost the card, call (202) 555-0143",
+            {"status": "open", "created": "2024-03-15", "vip": True},
+        ),
+        "b": ("John Miller met Anna Smith about a refund", {"status": "closed", "created": "2023-12-31", "code": "7"}),
+        "c": ("Refunds with status:open at the ATM", {"status": "closed", "tags": ["x", "y"], "code": 7}),
+        "d": ("Money back, no reply from https://example.com/a", {"customer": {"tier": "gold"}}),
+    }
+    cluster.write_bulk(collection, [{"id": id, "text": text, "metadata": it} for id, (text, it) in rows.items()])
+    cluster.send_checked(1, "PUT", f"{collection}/synonyms", {"rules": [{"terms": ["refund", "money back"]}]})
+    return collection
+
+
+def test_query_forms(cluster, tickets):
+    for text, options, expected in [
+        ("status:open", {}, "a"),
+        ('"status:open"', {}, "c"),
+        ("refund NOT atm", {}, "bd"),
+        ("refund NOT atm", {"synonyms": False}, "b"),
+        ("money back OR card", {}, "abcd"),
+        ("NOT refund", {}, "ad"),
+        ("NOT(john)&& atm || the lost card", {}, "ac"),
+        ("(atm OR (202) 555-0143)", {}, "ac"),
+        ("code:7", {}, "bc"),
+        ('code:"7"', {}, "b"),
+        ("vip:true OR tags:(x y -z) OR customer.tier:gold", {}, "acd"),
+        ("created:>=2024", {}, "a"),
+        ("created:<=2023-12 created:<now-1d", {}, "b"),
+        ("(https://example.com/a)", {}, "d"),
+        ("mil OR los", {"prefix": True}, "a"),
+        ('atm OR "john mil', {"prefix": True}, "bc"),
+        ("smiht NOT lsot", {"fuzziness": 1}, "ab"),
+        (" ", {}, ""),
+    ]:
+        assert "".join(sorted(hit["id"] for hit in search_hits(cluster, tickets, text, **options))) == expected, text
+
+
+def test_only_the_words_outside_negations_are_scored_and_highlighted(cluster, tickets):
+    expected = search_hits(
+        cluster, tickets, "refund smith", syntax="simple", filter={"status": "closed"}, highlight=True
+    )
+    text = "status:closed (refund OR smith) NOT (miller card)"
+    assert len(expected) == 2
+    assert search_hits(cluster, tickets, text, highlight=True) == expected
+    filter = {"$or": [{"$text": "anna"}, {"$text": "atm"}]}
+    assert search_hits(cluster, tickets, "refund smith", syntax="simple", filter=filter, highlight=True) == expected
+
+
+def test_malformed_query_names_the_position(cluster, tickets):
+    for text, position in [
+        ("é (a OR b", 3),
+        ("card) b", 5),
+        ("card AND", 9),
+        ("OR card", 1),
+        ("card OR OR b", 9),
+        ("card ()", 7),
+        ("card NOT", 9),
+        ('card "lost', 6),
+        ("priority:>= 3", 10),
+        ("priority:[1 TO 3]", 10),
+        ("created:>2024-13-45", 9),
+        ("card OR ?", 9),
+        ("(" * 100_000, 33),
+        ("NOT " * 33 + "card", 129),
+        ("x OR " * 1024 + "x", 5121),
+    ]:
+        for route in ("search", "delete_by_query"):
+            request = {"text": text, "syntax": "query", "timeout_ms": 20_000}
+            response = cluster.send(1, "POST", f"{tickets}/{route}", request)
+            assert response.status == 400
+            assert f"at position {position}:" in response.error["message"], text[:50]
+
+
+def test_deletion_follows_the_rule_of_its_text(cluster, tickets):
+    with Client(cluster.get_url(), api_key=cluster.admin_key, ca_file=cluster.credentials / "ca.pem") as client:
+        for selection, matched_count, undecided_ids in [
+            ({"filter": {"$text": "John Smith"}}, 1, ["b"]),
+            ({"filter": {"$text": "John Smith"}, "operator": "and"}, 2, []),
+            ({"filter": {"$text": "refund"}}, 1, ["c"]),
+            ({"filter": {"$or": [{"$text": "no-reply"}, {"vip": True}]}}, 1, ["d"]),
+            ({"filter": {"$not": {"$text": "refunds"}}}, 2, []),
+            ({"filter": {"$not": {"$text": "mill"}}}, 3, ["b"]),
+            ({"text": "status:open", "syntax": "query"}, 1, []),
+            ({"text": "john NOT text:card", "syntax": "query"}, 1, []),
+        ]:
+            result = client.open_collection("tickets").delete_by_query(**selection, dry_run=True)
+            assert (result, result.undecided_ids) == (matched_count, undecided_ids), selection
+
+
+def test_refusals(cluster, tickets):
+    grant = {"actions": ["search"], "hidden_fields": ["metadata.customer"]}
+    key = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
+    for text in ("customer.tier:gold", "card OR NOT customer:(>3)", "customer:*"):
+        assert cluster.send(1, "POST", f"{tickets}/count", {"text": text, "syntax": "query"}, api_key=key).status == 403
+    many_terms = [{"$text": " ".join(f"w{index}" for index in range(start, 5000, 10))} for start in range(10)]
+    for path, request, message in [
+        ("/v1/keys", {"actions": ["search"], "filter": {"$not": {"$text": "x"}}}, "only metadata and ids"),
+        (f"{tickets}/count", {"filter": {"$text": 3}}, "takes a string"),
+        (f"{tickets}/count", {"filter": {"tags": {"$elemMatch": {"$text": "x"}}}}, "under the metadata key"),
+        (f"{tickets}/count", {"filter": {"$or": many_terms}}, "term count"),
+        (f"{tickets}/count", {"text": "x y", "syntax": "query", "operator": "or"}, "write OR"),
+        (f"{tickets}/delete_by_query", {"filter": {"$not": {"$text": ""}}}, "no searchable word"),
+        (f"{tickets}/delete_by_query", {"text": "card OR NOT john", "syntax": "query"}, "add the `filter` {}"),
+        (f"{tickets}/delete_by_query", {"text": "john NOT stauts:open", "syntax": "query"}, "spares nothing"),
+    ]:
+        assert message in cluster.send(1, "POST", path, request).error["message"]
+
+
+def test_cluster_version_3_refuses_both():
+    with Cluster(binary=get_release_binary(3)) as cluster:
+        collection = cluster.create_collection()
+        cluster.replace_binary(1)
+        for route in ("search", "delete_by_query"):
+            for selection in ({"text": "x", "syntax": "query"}, {"filter": {"$text": "x"}}):
+                response = cluster.send(1, "POST", f"{collection}/{route}", selection)
+                assert "needs cluster version 4" in response.error["message"]
