@@ -17,7 +17,7 @@ mod signals;
 mod status;
 mod upgrade;
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -49,6 +49,8 @@ enum Command {
     CreateCredentials(credentials::Arguments),
     /// Replace the admin key in two steps, without a restart.
     RotateAdminKey(credentials::RotationArguments),
+    /// Print the OpenAPI document of the HTTP interface.
+    Openapi,
     /// Show the nodes and collections of a cluster.
     Status(status::Arguments),
     /// Show the progress of a rolling upgrade, or finish it.
@@ -107,6 +109,9 @@ fn run_command() -> Result<()> {
         Command::Verify(arguments) => ignore_closed_output(raftsearch_verify::run(&arguments)),
         Command::Demo => run_async(demo::run()),
         Command::CreateCredentials(arguments) => credentials::run(arguments),
+        Command::Openapi => {
+            writeln!(std::io::stdout(), "{:#}", raftsearch_server::generate_openapi()).map_err(Into::into)
+        }
         Command::RotateAdminKey(arguments) => credentials::run_rotation(arguments),
         Command::ExcludeTenant(arguments) => run_async(backup::run_exclusion(arguments)),
         Command::Status(arguments) => run_async(status::run(arguments)),
