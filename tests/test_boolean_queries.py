@@ -38,7 +38,7 @@ def generate_document(generator, id):
     text = {name: " ".join(generator.choices(WORDS, k=generator.randint(1, 3))) for name in FIELDS}
     metadata = {"status": generator.choice(STATUSES), "priority": generator.randint(-1, 3), "team": id % 2}
     metadata.pop(generator.choice(["status", "priority", None, None, None]), None)
-    return {"id": f"{id:03}", "text": text, "metadata": metadata, "vector": [1, id]}
+    return {"tenant": "acme", "id": f"{id:03}", "text": text, "metadata": metadata, "vector": [1, id]}
 
 
 def generate_leaf(generator):
@@ -94,7 +94,7 @@ def generate_expression(generator, depth=3):
     )
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
     with Cluster(use_tls=True) as cluster:
         yield cluster
@@ -105,17 +105,17 @@ def generator():
     return random.Random(int(os.environ.get("RAFTSEARCH_TEST_SEED", "1")))
 
 
-def load_documents(cluster, generator, name):
+def load_documents(cluster, generator, routing="hash"):
     """Return a collection with rows in segments and memtables, some replaced or patched, and its documents."""
-    collection = cluster.create_collection(name, shards=3)
+    collection = cluster.create_collection(shards=3, multi_tenant=True, routing=routing)
     lines = [generate_document(generator, id) for id in [*range(150), *range(20)]]
-    cluster.write_bulk(collection, lines)
+    cluster.write_bulk(collection, lines + [generate_document(generator, id) | {"tenant": "other"} for id in range(50)])
     cluster.send_checked(1, "POST", f"{collection}/purge")
     later_lines = [generate_document(generator, id) for id in range(130, 200)]
     documents = {line["id"]: line for line in lines + later_lines}
     for id in list(documents)[::7]:
         documents[id] = documents[id] | {"metadata": documents[id]["metadata"] | {"status": "closed"}}
-        later_lines.append({"op": "patch", "id": id, "metadata": {"status": "closed"}})
+        later_lines.append({"op": "patch", "tenant": "acme", "id": id, "metadata": {"status": "closed"}})
     cluster.write_bulk(collection, later_lines)
     return collection, list(documents.values())
 
@@ -129,16 +129,16 @@ def search_hits(cluster, collection, text, **options):
     return cluster.send_checked(1, "POST", f"{collection}/search", request)["hits"]
 
 
-@pytest.mark.parametrize("is_limited", [False, True])
-def test_searches_agree_with_the_model(cluster, generator, is_limited):
-    collection, documents = load_documents(cluster, generator, f"searches-{is_limited:d}")
+@pytest.mark.parametrize(("is_limited", "routing"), [(False, "hash"), (True, "hash"), (False, "tenant")])
+def test_searches_agree_with_the_model(cluster, generator, is_limited, routing):
+    collection, documents = load_documents(cluster, generator, routing)
     grant = {"filter": {"team": 1}, "hidden_fields": ["text.note"]} if is_limited else {}
     key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], **grant})["secret"]
     if is_limited:
         documents = [it | {"text": it["text"] | {"note": ""}} for it in documents if it["metadata"]["team"] == 1]
 
     def read_page(route, request):
-        request = {"limit": 200, "consistency": "linearizable", "timeout_ms": 20_000, **request}
+        request = {"tenant": "acme", "limit": 200, "consistency": "linearizable", "timeout_ms": 20_000, **request}
         return cluster.send_checked(generator.randint(1, 3), "POST", f"{collection}/{route}", request, api_key=key)
 
     selective_count = 0
@@ -162,10 +162,10 @@ def test_searches_agree_with_the_model(cluster, generator, is_limited):
 
 
 def test_deletions_agree_with_the_model(cluster, generator):
-    collection, documents = load_documents(cluster, generator, "deletions")
+    collection, documents = load_documents(cluster, generator)
 
     def delete_documents(selection, **options):
-        request = {"filter": {}, "operator": "and", **selection, **options}
+        request = {"tenant": "acme", "filter": {}, "operator": "and", **selection, **options}
         return cluster.send(1, "POST", f"{collection}/delete_by_query", request)
 
     accepted = []
@@ -183,11 +183,11 @@ def test_deletions_agree_with_the_model(cluster, generator):
     for selection, expected in [case for case in accepted if 0 < len(case[1]) < 60][::3]:
         delete_documents(selection).require_success()
         remaining_ids -= set(expected)
-        assert set(cluster.scroll_documents(collection)) == remaining_ids
+        assert set(cluster.scroll_documents(collection, tenant="acme")) == remaining_ids
     assert len(remaining_ids) < len(documents)
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def tickets(cluster):
     collection = cluster.create_collection(analyzer="english", shards=2)
     rows = {

@@ -16,6 +16,7 @@ class ProxyRequest:
     path: str
     headers: dict
     body: bytes
+    client_address: tuple = ()
 
 
 @dataclass
@@ -67,7 +68,9 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
 
     def serve_request(self):
         length = int(self.headers.get("Content-Length", 0))
-        request = ProxyRequest(self.command, self.path, dict(self.headers), self.rfile.read(length))
+        request = ProxyRequest(
+            self.command, self.path, dict(self.headers), self.rfile.read(length), self.client_address
+        )
         response = self.server.handle(request, self.server.forward_request) if len(request.body) == length else None
         if response is None:
             self.close_connection = True

@@ -127,6 +127,7 @@ impl<'a> Parser<'a> {
         let start = self.rest;
         for item_count in 1.. {
             check_limit("the term count of `text`", item_count, MAX_QUERY_TERMS)?;
+            self.rest = self.rest.trim_start();
             self.take_item()?;
             if !self.starts_item(self.rest.trim_start()) {
                 break;

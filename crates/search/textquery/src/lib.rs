@@ -175,7 +175,7 @@ impl TextQuery {
 }
 
 /// Compares field names without regard to case.
-fn is_same_field(left: &str, right: &str) -> bool {
+pub fn is_same_field(left: &str, right: &str) -> bool {
     left == right || left.chars().flat_map(char::to_lowercase).eq(right.chars().flat_map(char::to_lowercase))
 }
 

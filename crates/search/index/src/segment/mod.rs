@@ -60,6 +60,8 @@ pub(crate) struct Segment {
     id_orders: IdOrders,
     /// By a tenant's first row and the hash of a language's term, the summed length of its rows, deleted or not.
     pub language_lengths: parking_lot::Mutex<std::collections::BTreeMap<(u32, u64), LengthSum>>,
+    /// The hashes of a tenant's first row and a pattern whose field none of its rows has.
+    pub absent_fields: parking_lot::Mutex<std::collections::BTreeSet<u128>>,
     pub visible_lengths: LengthCache,
     /// Below version 4, the [`Partition::empty_row_count`] of each partition.
     empty_row_counts: OnceLock<Result<Box<[u32]>, Corruption>>,
@@ -109,6 +111,7 @@ impl Segment {
             row_shards: OnceLock::new(),
             id_orders: IdOrders::default(),
             language_lengths: Default::default(),
+            absent_fields: Default::default(),
             visible_lengths: LengthCache::default(),
             empty_row_counts: OnceLock::new(),
             version_order: OnceLock::new(),

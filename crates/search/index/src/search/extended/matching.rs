@@ -4,6 +4,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Clause, Role};
 
+use super::absent_fields::is_field_absent;
 use super::occurrences::{sum_by_row, unpack_position};
 use super::patterns::PatternReader;
 use super::run_ends::remove_skipping_starts;
@@ -62,8 +63,15 @@ impl ClauseMatcher<'_, '_> {
     /// Returns the positions that phrases need, and derives the frequencies of the patterns that restrict fields.
     fn resolve_positions(&mut self, eligible_mask: &[u64]) -> Result<Vec<Vec<u64>>, Corruption> {
         let text = self.patterns.text;
-        let field_patterns: Vec<_> =
-            (0..text.patterns.len()).filter(|&pattern| text.restricts_fields(&text.patterns[pattern])).collect();
+        let (mut field_patterns, mut absent_patterns) = (Vec::new(), Vec::new());
+        for (index, pattern) in text.patterns.iter().enumerate().filter(|(_, pattern)| text.restricts_fields(pattern)) {
+            if is_field_absent(self.scope, pattern, |rows| self.mark_pattern(index, rows))? {
+                self.patterns.derived[self.scope.index as usize].insert(index, Vec::new());
+                absent_patterns.push(index);
+            } else {
+                field_patterns.push(index);
+            }
+        }
         let mut phrases =
             text.clauses.iter().filter(|clause| clause.words.len() > 1 && clause.role != Role::Scored).peekable();
         if field_patterns.is_empty() && phrases.peek().is_none() {
@@ -86,6 +94,7 @@ impl ClauseMatcher<'_, '_> {
         if should_stop(0) || needed_rows.iter().all(|&word| word == 0) {
             return Ok(vec![Vec::new(); text.patterns.len()]);
         }
+        absent_patterns.into_iter().for_each(|pattern| is_needed[pattern] = false);
         let mut positions = self.patterns.load_occurrences(self.scope)?.read_positions(&is_needed, &needed_rows)?;
         let layouts = RowLayouts::read(self.scope, &field_rows)?;
         for pattern in field_patterns.into_iter().take_while(|_| !should_stop(100)) {

@@ -3,6 +3,7 @@
 //! Before them, clauses become one bit mask of matches per source, and patterns become posting lists. The scorer of plain
 //! searches then ranks these lists under these masks. After it, collectors read the masks for totals, facets and sorting.
 
+mod absent_fields;
 mod expansion;
 mod matching;
 mod metadata;
