@@ -1,0 +1,29 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decodeJson, encodeJson, escapeSegment } from "../dist/encoding.js";
+
+test("refuses the values that JSON would change", () => {
+  for (const value of [Number.NaN, 1 / 0, new Date("x"), new Set([1]), new Map(), /a/, () => 1, Promise.resolve(1)]) {
+    assert.throws(() => encodeJson({ metadata: { key: value } }), /`key` is/);
+  }
+  assert.throws(() => encodeJson({ filter: { $or: [{ customer: undefined }] } }), /`filter.\$or.0.customer`/);
+  for (const usesBase64 of [false, true]) {
+    assert.throws(() => encodeJson({ vector: new Float32Array([Number.NaN]) }, usesBase64), TypeError);
+  }
+});
+
+test("encodes a vector in base64 only on request", () => {
+  assert.equal(encodeJson({ vector: new Float32Array([1]) }), '{"vector":[1]}');
+  assert.equal(encodeJson({ vector: [1] }, true), '{"vector":"f32:AACAPw=="}');
+});
+
+test("keeps large integers exact", () => {
+  const body = { metadata: { large: [2n ** 53n + 1n], small: 2 ** 53 - 1, text: ":12345678901234567890" } };
+  assert.deepEqual(decodeJson(encodeJson(body)), body);
+});
+
+test("refuses a path segment that could select another route", () => {
+  for (const name of [undefined, "", "..", "a/b", "a%2F", "a b"]) {
+    assert.throws(() => escapeSegment("name", name), /`name` is/);
+  }
+});
