@@ -22,3 +22,18 @@ the record of every document with the word `open`. A segment now remembers the p
 also spare the first search, but changes the format.
 
 **Tests.** `tests/test_boolean_queries.py` compares generated expressions, as a query and as a filter, with a model of regular expressions.
+
+## Measurements
+
+`benchmarks/boolean_queries.py` on 4 million documents: one node on 3 cores of a busy machine, development builds, restarted in turn. Median ms of 21 searches
+in the first run, and of 5 in the others. Both builds gave the same totals.
+
+| Query | Without the record of absent fields | With it |
+|---|---|---|
+| `status:open refund` | 324, 352, 586 | 10.6, 12.6, 12.4 |
+| `status:pending refund`, whose value is no word of any text | 9.1, 9.0, 16.4 | 11.6, 11.0, 10.2 |
+| `status:open priority:>=3` | 512, 517, 573 | 63, 63, 71 |
+| `subject:refund OR (tags:vip stol*)` | 963, 960, 968 | 955, 984, 966 |
+
+**What remains.** The last query reads about 330,000 records to learn where `subject` ends. A column of field boundaries in the segment would remove that,
+for the `simple` syntax and hidden fields too. Not measured: a release build, OpenSearch, and the cost of the main job.
