@@ -152,8 +152,9 @@ fn a_whole_selection_needs_identifiers_as_written() {
         ("müller@x.de", "muller@x.de", false),
         ("muller@x.de", "müller@x.de", false),
         ("PROJ-12 müller@x.de", "PROJ-12 muller@x.de", false),
-        ("202-555-0143", "Call (202) 555 0143", true),
-        ("2025550143", "Call 202.555.0143", true),
+        ("202-555-0143", "Call (202) 555 0143", false),
+        ("2025550143", "Call 202.555.0143", false),
+        ("202-555-0143", "Call 202-555-0143", true),
         ("2024001", "inv2024001", false),
     ];
     let simple_cases = [
