@@ -4,6 +4,8 @@ mod allocator;
 #[cfg(target_os = "linux")]
 mod arena;
 mod clock;
+#[cfg(target_os = "linux")]
+mod code_pages;
 mod core_share;
 mod disk;
 mod executor;
@@ -21,6 +23,8 @@ mod tls;
 use std::sync::Arc;
 
 pub use allocator::Allocator;
+#[cfg(target_os = "linux")]
+pub use code_pages::map_code_with_huge_pages;
 #[cfg(target_os = "linux")]
 pub use exit::start_memory_holder;
 pub use log_output::LogOutput;

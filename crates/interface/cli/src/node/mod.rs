@@ -24,6 +24,9 @@ use crate::signals::{StopSignals, ignore_hangups};
 
 /// How long the transfer of leaderships may delay the exit. Every acknowledged write is already on disk.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+/// With huge pages, all of the program's code is resident. A node with less memory cannot spare those 30 MB.
+#[cfg(target_os = "linux")]
+const MIN_HUGE_CODE_LIMIT_BYTES: u64 = 1 << 30;
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     logging::install_panic_hook();
@@ -50,6 +53,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     #[cfg(target_os = "linux")]
     if let Err(error) = raftsearch_runtime::system::start_memory_holder() {
         tracing::warn!(%error, "cannot start the memory holder, so peers may notice a crash of this node late");
+    }
+    #[cfg(target_os = "linux")]
+    if runtime.memory.get_limit_bytes() >= MIN_HUGE_CODE_LIMIT_BYTES
+        && let Err(error) = raftsearch_runtime::system::map_code_with_huge_pages()
+    {
+        tracing::debug!(%error, "cannot map the program's code with huge pages");
     }
     let recorder = MetricsRecorder::install(runtime.clone())?;
     if let Some(credentials) = &credentials {
