@@ -6,7 +6,8 @@ old rules. The response named the other shard, but nothing showed that the searc
 **Cause.** A partial response was returned without waiting for the [confirmation of the settings](rule-single.md). That also skipped the repetition
 after a node had caught up during the search.
 
-**Fix.** Every response that covers a shard waits for the confirmation. One that covers none is the same under any settings.
+**Fix.** Every response that covers a shard waits for the confirmation. One that covers none is the same under any settings. My first version's error did not name
+the unreachable shards, which the simulator's `shard list` check found.
 
 | Option | Verdict |
 |---|---|

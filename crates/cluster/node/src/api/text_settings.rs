@@ -34,7 +34,8 @@ impl Context<'_> {
             match confirmation {
                 _ if covers_no_shard(&response) => Ok(response),
                 Ok(()) if get_index() != used_index => search().await,
-                confirmation => confirmation.map(|()| response),
+                Ok(()) => Ok(response),
+                Err(error) => Err(Error { unreachable_shards: response.unreachable_shards, ..error }),
             }
         })
         .await
