@@ -10,10 +10,19 @@ use crate::MemberContext;
 impl MemberContext {
     /// Brings the catalog up to every change that was committed before this call. Returns whether it did by `deadline`.
     pub async fn sync_catalog(&self, deadline: Instant) -> bool {
-        match self.coordinator.call_leader(&self.metadata_route, LeaderAction::ReadIndex, deadline).await {
-            Ok(reply) => self.runtime.timeout_at(deadline, self.catalog.wait_until_applied(reply.index)).await.is_ok(),
-            Err(_) => false,
-        }
+        let reply = self.coordinator.call_leader(&self.metadata_route, LeaderAction::ReadIndex, deadline).await;
+        self.reach_read_index(reply.ok().map(|reply| reply.index), deadline).await
+    }
+
+    /// Like [`MemberContext::sync_catalog`] for frequent callers, which share calls and may wait one more round trip.
+    pub async fn join_catalog_sync(&self, deadline: Instant) -> bool {
+        let index = self.coordinator.get_metadata_read_index(&self.metadata_route, deadline).await;
+        self.reach_read_index(index.ok(), deadline).await
+    }
+
+    async fn reach_read_index(&self, index: Option<LogIndex>, deadline: Instant) -> bool {
+        let Some(index) = index else { return false };
+        self.runtime.timeout_at(deadline, self.catalog.wait_until_applied(index)).await.is_ok()
     }
 
     /// Returns once the catalog is past `index`, or at `deadline`.

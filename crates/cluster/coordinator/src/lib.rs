@@ -19,12 +19,14 @@ mod generation;
 mod history;
 mod leader;
 mod page_groupings;
+mod probes;
 mod purge;
 mod quantile;
 mod read;
 mod read_indexes;
 mod routes;
 mod search;
+mod shared_rounds;
 mod shares;
 mod slots;
 mod status;
@@ -36,12 +38,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
-use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime, WorkBudget};
 
 pub use deletion::{DeletionProgress, DeletionRecords};
 pub use generation::{Generation, is_fenced};
 pub use leader::{GroupRoute, LeaderFailure};
+pub use probes::AppliedIndexes;
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;
@@ -72,6 +75,9 @@ pub trait Cluster: Send + Sync {
         request: Request,
         times: CallTimes,
     ) -> BoxFuture<'_, Result<Response, CallError>>;
+
+    /// Returns the applied index of this node's replica of each of `shards` that has one.
+    fn list_applied_indexes(&self, collection: u64, shards: &[ShardId]) -> AppliedIndexes;
 
     /// Returns how many search requests this node's replicas have received, from any coordinator.
     fn count_search_calls(&self) -> u64;
@@ -130,6 +136,7 @@ pub struct Coordinator {
     /// Delays the entries of bulk writes. The caller records the searches that it protects.
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
+    metadata_rounds: shared_rounds::SharedRounds<LogIndex>,
     feed_permits: tokio::sync::Semaphore,
     read_permits: tokio::sync::Semaphore,
 }
@@ -152,6 +159,7 @@ impl Coordinator {
             page_groupings: page_groupings::PageGroupings::new(),
             synonym_cache: Default::default(),
             search_metrics: search::SearchMetrics::new(),
+            metadata_rounds: Default::default(),
             feed_permits: tokio::sync::Semaphore::new(changes::MAX_CONCURRENT_PAGES),
             read_permits: tokio::sync::Semaphore::new(read::MAX_CONCURRENT_NODE_READS),
         }

@@ -1,26 +1,17 @@
-//! Gets the read indexes of linearizable searches. Concurrent searches share one round of calls to the leaders.
+//! Gets read indexes with one call to each leader's node. Concurrent requests share a round of those calls.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{LogIndex, Result, ShardId};
+use raftsearch_model::{FormatVersion, LogIndex, NodeId, Result, ShardId};
 use raftsearch_runtime::Instant;
-use tokio::sync::Mutex;
 
-use crate::protocol::{LeaderAction, LeaderReply};
-use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+use crate::protocol::{LeaderAction, LeaderReply, Request, Response};
+use crate::{CollectionRoutes, Coordinator, GroupRoute, LeaderFailure};
 
-/// A search waits for the rounds of others for at most this part of its remaining time. A round that waits for a
-/// leaderless shard lasts until the deadline of its own search, which may be much later.
-const SHARING_TIME_DIVISOR: u32 = 8;
-
-/// The rounds that ask for all shards of one collection. One runs at a time.
-#[derive(Default)]
-pub(crate) struct ReadIndexRounds {
-    started_count: AtomicU64,
-    /// The number, from 1, and the result of the last round in which every shard answered.
-    last_round: Mutex<(u64, Vec<Option<LogIndex>>)>,
-}
+/// After this time, or half of the remaining one, the shards of a node's call look for their leaders one by one.
+const MAX_BATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     /// Returns, for each of `shards`, a log index that covers every write acknowledged before this call, or `None` if
@@ -31,25 +22,22 @@ impl Coordinator {
         shards: &[ShardId],
         deadline: Instant,
     ) -> Result<Vec<Option<LogIndex>>> {
-        let rounds = &routes.read_index_rounds;
-        // A round that has already started may miss a write that was acknowledged since.
-        let stale_count = rounds.started_count.load(Ordering::SeqCst);
-        let now = self.runtime.now();
-        let sharing_deadline = now + (deadline - now) / SHARING_TIME_DIVISOR;
-        if shards.iter().copied().eq(routes.shard_map.iter_shards())
-            && let Ok(mut last_round) = self.runtime.timeout_at(sharing_deadline, rounds.last_round.lock()).await
-        {
-            if last_round.0 > stale_count {
-                return Ok(last_round.1.clone());
-            }
-            let number = rounds.started_count.fetch_add(1, Ordering::SeqCst) + 1;
-            let indexes = self.ask_leaders(routes, shards, deadline).await?;
-            if indexes.iter().all(Option::is_some) {
-                *last_round = (number, indexes.clone());
-            }
-            return Ok(indexes);
+        let round = Box::pin(self.ask_leaders(routes, shards, deadline));
+        if !shards.iter().copied().eq(routes.shard_map.iter_shards()) {
+            return round.await;
         }
-        self.ask_leaders(routes, shards, deadline).await
+        let is_complete = |indexes: &Vec<_>| indexes.iter().all(Option::is_some);
+        routes.read_index_rounds.join_round(&self.runtime, deadline, round, is_complete).await
+    }
+
+    /// Returns a log index of the metadata group at `route` that covers every change that was committed before this call.
+    pub async fn get_metadata_read_index(
+        &self,
+        route: &GroupRoute,
+        deadline: Instant,
+    ) -> Result<LogIndex, LeaderFailure> {
+        let round = Box::pin(async { Ok(self.call_leader(route, LeaderAction::ReadIndex, deadline).await?.index) });
+        self.metadata_rounds.join_round(&self.runtime, deadline, round, |_| true).await
     }
 
     /// Like [`Self::get_read_indexes`], for a request that fails without any of `shards`. It outlasts a short pause.
@@ -76,9 +64,39 @@ impl Coordinator {
         shards: &[ShardId],
         deadline: Instant,
     ) -> Result<Vec<Option<LogIndex>>> {
-        let calls =
-            shards.iter().map(|&shard| self.call_leader(routes.get_group(shard), LeaderAction::ReadIndex, deadline));
-        join_all(calls).await.into_iter().map(|result| extract_read_index(routes, result)).collect()
+        let mut batches = BTreeMap::<_, Vec<usize>>::new();
+        for (index, &shard) in shards.iter().enumerate() {
+            batches.entry(self.choose_leader(routes.get_group(shard), None, &[])).or_default().push(index);
+        }
+        let calls = batches.iter().map(|(&node, batch)| async move {
+            let groups = Vec::from_iter(batch.iter().map(|&index| routes.shard_map.get_group(shards[index])));
+            let read_indexes = self.ask_node(node, &groups, deadline).await.unwrap_or_else(|| vec![None; batch.len()]);
+            let calls = batch.iter().zip(read_indexes).map(|(&index, read_index)| async move {
+                if read_index.is_some() {
+                    return Ok(read_index);
+                }
+                let call = self.call_leader(routes.get_group(shards[index]), LeaderAction::ReadIndex, deadline);
+                extract_read_index(routes, Box::pin(call).await)
+            });
+            join_all(calls).await
+        });
+        let results = join_all(calls).await;
+        let mut read_indexes = vec![None; shards.len()];
+        for (&index, result) in batches.values().flatten().zip(results.into_iter().flatten()) {
+            read_indexes[index] = result?;
+        }
+        Ok(read_indexes)
+    }
+
+    /// Makes one attempt to get the read indexes of `groups`, if there are several, from their probable leader `node`.
+    async fn ask_node(&self, node: Option<NodeId>, groups: &[u64], deadline: Instant) -> Option<Vec<Option<LogIndex>>> {
+        let node = node.filter(|_| groups.len() > 1 && self.get_cluster_version() >= FormatVersion::V4)?;
+        let now = self.runtime.now();
+        let deadline = now + MAX_BATCH_TIMEOUT.min((deadline - now) / 2);
+        match self.supervise_call(node, Request::ReadIndexes(groups.to_vec()), deadline, || false).await {
+            Ok(Response::ReadIndexes(indexes)) if indexes.len() == groups.len() => Some(indexes),
+            _ => None,
+        }
     }
 }
 

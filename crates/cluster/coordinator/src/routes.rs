@@ -16,7 +16,8 @@ use crate::attempts::PendingWrites;
 use crate::cover::CoverCache;
 use crate::generation::Generation;
 use crate::leader::GroupRoute;
-use crate::read_indexes::ReadIndexRounds;
+use crate::probes::ProbeQueue;
+use crate::shared_rounds::SharedRounds;
 use crate::shares::Shares;
 use crate::synonyms::CollectionSynonyms;
 
@@ -57,7 +58,9 @@ pub struct CollectionRoutes {
     pub(crate) shards: Arc<[ShardRoute]>,
     pub(crate) cover: CoverCache,
     pub(crate) shares: Shares,
-    pub(crate) read_index_rounds: ReadIndexRounds,
+    pub(crate) probes: ProbeQueue,
+    /// The rounds that ask for the read indexes of all shards.
+    pub(crate) read_index_rounds: SharedRounds<Vec<Option<LogIndex>>>,
     pub(crate) last_feed_read: Mutex<Option<Instant>>,
     /// It is set once every shard is known to record its deletions.
     pub(crate) feed_support: std::sync::OnceLock<()>,
@@ -87,7 +90,8 @@ impl CollectionRoutes {
             shards,
             cover: CoverCache::default(),
             shares: Shares::default(),
-            read_index_rounds: ReadIndexRounds::default(),
+            probes: ProbeQueue::default(),
+            read_index_rounds: SharedRounds::default(),
             last_feed_read: Mutex::default(),
             feed_support: Default::default(),
         })

@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use raftsearch_admission::SearchExecutor;
-use raftsearch_coordinator::{CallError, Cluster};
+use raftsearch_coordinator::{AppliedIndexes, CallError, Cluster};
 use raftsearch_metadata::Phase;
-use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId};
+use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
 use raftsearch_protocol::{
@@ -65,6 +65,10 @@ impl Cluster for Peers {
             }
             Ok(response)
         })
+    }
+
+    fn list_applied_indexes(&self, collection: u64, shards: &[ShardId]) -> AppliedIndexes {
+        self.0.list_applied_indexes(collection, shards)
     }
 
     fn count_search_calls(&self) -> u64 {
@@ -175,6 +179,9 @@ fn register_coordinator_service(member: &Arc<Member>) {
         let (responder, peer, lane) = (call.responder, call.sender, select_lane(&request));
         let mut target = ReplyTarget { responder, peer, lane, deadline };
         // Votes and a few documents cost less than a task would.
+        if let Request::Probe(probe) = &request {
+            return target.answer_call(service, service.answer_probe(probe));
+        }
         if let Request::Confirm(confirm) = &request
             && confirm.count_documents() <= MAX_INLINE_DOCUMENTS
             && let Some(response) = service.try_confirm_hits(confirm, deadline)

@@ -12,6 +12,7 @@ mod control;
 pub mod health;
 pub mod loads;
 mod messages;
+mod probe;
 pub mod recovery;
 pub mod services;
 mod upgrade;
@@ -22,6 +23,7 @@ use serde::de::DeserializeOwned;
 
 pub use control::{decode_control, encode_control};
 pub use messages::*;
+pub use probe::{ProbeCall, ShardWrites};
 pub use raftsearch_transport::{AT_ONCE, CallTimes};
 pub use upgrade::{UpgradeCall, UpgradeReply};
 pub use views::ViewSet;

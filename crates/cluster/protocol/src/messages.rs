@@ -16,7 +16,7 @@ use raftsearch_transport::Resource;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::ViewSet;
+use crate::{ProbeCall, ShardWrites, ViewSet};
 
 /// A request to a node.
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,6 +84,10 @@ pub enum Request {
     TextScan(TextScanCall),
     /// Like [`Request::ForwardAfter`], if the owner has also learned of this cluster version. It needs version 4.
     ForwardAtVersion(Box<ForwardCall>, LogIndex, FormatVersion),
+    /// Lists the recent writes of some of the node's replicas. It needs version 4.
+    Probe(ProbeCall),
+    /// Performs [`LeaderAction::ReadIndex`] on each of these groups. It needs version 4.
+    ReadIndexes(Vec<u64>),
 }
 
 /// The arguments of [`Request::TextScan`].
@@ -137,6 +141,10 @@ pub enum Response {
     ChangesWithHistory(Option<Result<(ShardChanges, HistoryHash, FeedHistory), FeedExpiry>>),
     /// The response to [`Request::TextScan`], or `None` if the node has no view to read.
     TextScan(Option<TextScanPage>),
+    /// The response to [`Request::Probe`], without the shards whose writes the node cannot list or for which it cannot vote.
+    Probe(Vec<ShardWrites>),
+    /// The response to [`Request::ReadIndexes`], with `None` for a group that has refused, or has taken half of the time.
+    ReadIndexes(Vec<Option<LogIndex>>),
 }
 
 impl Response {

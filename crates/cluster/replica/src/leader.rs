@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use raftsearch_admission::WriteQuotas;
 use raftsearch_context::{LocalReplica, get_shard_reader, has_disputed_results};
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
@@ -56,6 +57,19 @@ impl Service {
         };
         let result = self.runtime.timeout_at(deadline, response).await.unwrap_or(Ok(Err(Refusal::Unknown)));
         result.map(Response::Leader)
+    }
+
+    /// Leaves out the groups that take half of the remaining time, so that the caller still gets the others.
+    pub(super) async fn list_read_indexes(&self, groups: Vec<u64>, deadline: Instant) -> Response {
+        let now = self.runtime.now();
+        let deadline = now + (deadline - now) / 2;
+        let get_index = |group| async move {
+            match self.handle_leader_request(GroupId(group), LeaderAction::ReadIndex, deadline).await {
+                Ok(Response::Leader(Ok(reply))) => Some(reply.index),
+                _ => None,
+            }
+        };
+        Response::ReadIndexes(join_all(groups.into_iter().map(get_index)).await)
     }
 
     /// A write that backpressure has refused is proposed again if it is within the quota of its tenant.

@@ -8,6 +8,7 @@ mod export;
 mod leader;
 mod metering;
 mod pins;
+mod probe;
 mod purge;
 mod replies;
 mod retention;
@@ -108,6 +109,8 @@ impl Service {
         let response = match request {
             Request::Search(call) => self.search_shards(call, origin, deadline).await,
             Request::Confirm(call) => self.confirm_hits(call, deadline).await,
+            Request::Probe(call) => Ok(self.answer_probe(&call)),
+            Request::ReadIndexes(groups) => Ok(Box::pin(self.list_read_indexes(groups, deadline)).await),
             Request::Leader { group, action } => self.handle_leader_request(GroupId(group), action, deadline).await,
             Request::Purge { collection, indexes, is_final } => {
                 Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)

@@ -283,10 +283,14 @@ pub(crate) fn get_stamp_bytes(entry: &[u8]) -> &[u8] {
 /// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
 /// This is true of a drop, of a retirement, and of any entry that this release cannot parse.
 pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
+    list_written_keys(entry)
+        .is_none_or(|hashes| hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok())
+}
+
+/// Returns the ascending little-endian key hashes of which [`may_write_key`] is true, or `None` if it is true of all.
+pub fn list_written_keys(entry: &[u8]) -> Option<&[[u8; 8]]> {
     match Entry::parse(entry).map(|(_, entry)| entry) {
-        Some(Entry::Write(write) | Entry::Import(write)) => {
-            write.key_hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok()
-        }
+        Some(Entry::Write(write) | Entry::Import(write)) => Some(write.key_hashes),
         Some(
             Entry::Compact
             | Entry::Purge
@@ -295,9 +299,9 @@ pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
             | Entry::EraseKeys(_)
             | Entry::RaiseVersions(_)
             | Entry::TrimDeletions,
-        ) => false,
-        Some(Entry::SetFence(fence)) => fence == Fence::Retired,
-        Some(Entry::Drop) | None => true,
+        ) => Some(&[]),
+        Some(Entry::SetFence(fence)) => (fence != Fence::Retired).then_some(&[]),
+        Some(Entry::Drop) | None => None,
     }
 }
 

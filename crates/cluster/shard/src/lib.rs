@@ -36,7 +36,7 @@ mod version_3_history;
 pub use chunk::verify_file;
 pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_keyed_write, encode_lookup,
-    encode_write, may_write_key,
+    encode_write, list_written_keys, may_write_key,
 };
 pub use deduplication::RetiredAnswer;
 pub use descriptor::{DescriptorExtension, ShardDescriptor};

@@ -35,8 +35,13 @@ impl RecentWrites {
 
     /// Returns false only if no recorded entry after `position` has a key hash that `is_match` accepts.
     pub fn may_have_write(&self, position: LogIndex, is_match: impl Fn(u64) -> bool) -> bool {
-        self.start.is_none_or(|start| position < start)
-            || self.writes.iter().rev().take_while(|&&(index, _)| index > position).any(|&(_, hash)| is_match(hash))
+        self.iter_writes(position).is_none_or(|mut writes| writes.any(|(_, hash)| is_match(hash)))
+    }
+
+    /// Iterates over the log index and the key hash of each write after `position`, unless some are no longer recorded.
+    pub fn iter_writes(&self, position: LogIndex) -> Option<impl Iterator<Item = (LogIndex, u64)>> {
+        let writes = self.writes.iter().rev().copied().take_while(move |&(index, _)| index > position);
+        (position >= self.start?).then_some(writes)
     }
 }
 

@@ -106,6 +106,11 @@ impl ShardReader {
         self.recent_writes.lock().may_have_write(position, |hash| key_hashes.contains(&hash))
     }
 
+    /// Adds the log index and the key hash of each published write after `position` to `writes`, or returns false.
+    pub fn copy_recent_writes(&self, position: LogIndex, writes: &mut impl Extend<(LogIndex, u64)>) -> bool {
+        self.recent_writes.lock().iter_writes(position).map(|recent_writes| writes.extend(recent_writes)).is_some()
+    }
+
     /// Returns the next changes of the published view, or `None` if that precedes `query.after` or the shard's switch to
     /// version 2. It may block.
     pub fn read_changes(

@@ -94,8 +94,25 @@ impl<'a, T> HedgedCalls<'a, T> {
         now: Instant,
         hedge_delay: Duration,
     ) {
-        let (Coordinator { cluster, health, .. }, times, index) = (self.coordinator, self.times, self.sent.len());
-        let sent_at = now.max(times.send_by);
+        let searched_count = if let Request::Search(call) = &request { call.shards.len() } else { 0 };
+        let (cluster, times) = (&self.coordinator.cluster, self.times);
+        let share = searched_count as f64 / f64::from(self.shard_count);
+        self.add_call(node, move || cluster.call_within(node, request, times), work, weight, now, hedge_delay).share =
+            share;
+    }
+
+    /// Like [`HedgedCalls::send_request`], for the call whose response `start_call` awaits.
+    pub fn add_call<F: Future<Output = Result<Response, CallError>> + Send>(
+        &mut self,
+        node: NodeId,
+        start_call: impl FnOnce() -> F + Send + 'a,
+        work: T,
+        weight: f32,
+        now: Instant,
+        hedge_delay: Duration,
+    ) -> &mut Call<T> {
+        let (health, index) = (&self.coordinator.health, self.sent.len());
+        let sent_at = now.max(self.times.send_by);
         let allowance = self.tenant_latency.map_or(Duration::ZERO, |it| health.compute_allowance(it.get_latency()));
         health.record_request(node, sent_at + allowance);
         self.progress.record_call(weight);
@@ -105,19 +122,9 @@ impl<'a, T> HedgedCalls<'a, T> {
             Some(count) => *count -= 1,
             None => {}
         }
-        let searched_count = if let Request::Search(call) = &request { call.shards.len() } else { 0 };
-        let share = searched_count as f64 / f64::from(self.shard_count);
-        self.sent.push(Call {
-            node,
-            state: CallState::Active(sent_at + allowance + hedge_delay),
-            work,
-            sent_at,
-            share,
-            weight,
-            allowance,
-            answered_at: None,
-        });
-        self.responses.push(Box::pin(async move { (index, cluster.call_within(node, request, times).await) }));
+        self.responses.push(Box::pin(async move { (index, start_call().await) }));
+        let state = CallState::Active(sent_at + allowance + hedge_delay);
+        self.sent.push_mut(Call { node, state, work, sent_at, share: 0.0, weight, allowance, answered_at: None })
     }
 
     /// Returns when the first active call is late.

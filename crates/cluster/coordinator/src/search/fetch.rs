@@ -15,6 +15,7 @@ use super::calls::{Call, CallState, HedgedCalls};
 use super::fusion::PageEntry;
 use super::tally::{Tally, Verdict};
 use crate::CallError;
+use crate::probes::Probe;
 use crate::protocol::{CallTimes, Check, ConfirmCall, Fetch, Request, Response};
 
 /// The most doublings of the time that a search grants a slow node before it asks another.
@@ -67,6 +68,23 @@ pub(super) struct PageContents {
     pub was_refused: bool,
 }
 
+impl PageContents {
+    /// Counts the votes that `probe` shows for the `checked` shards. Its node may be asked about the hits of the others.
+    fn add_probe_votes(&mut self, search: &Search, page: &[PageEntry], probe: &Probe, checked: &[u32]) {
+        for &index in checked {
+            let hits = &mut self.shards[index as usize];
+            let key_hashes = hits.entry_indexes.iter().map(|&index| search.compute_key_hash(&page[index]));
+            match probe.derive_vote(hits.shard, hits.position, key_hashes) {
+                Some(vote) => hits.tally.add_vote(probe.node, vote),
+                None => {
+                    search.coordinator.search_metrics.inconclusive_probes.increment(1);
+                    hits.asked_voters.retain(|node| *node != probe.node);
+                }
+            }
+        }
+    }
+}
+
 /// Indexes into [`PageContents::shards`].
 type ShardIndexes = SmallVec<[u32; 12]>;
 
@@ -78,6 +96,8 @@ struct Assignment {
     checked: ShardIndexes,
     /// The checked shards whose documents come by id.
     by_id: ShardIndexes,
+    /// Set if the call only waits for this one of the search's probes, which may bring the votes on `checked`.
+    probe_index: Option<usize>,
 }
 
 /// The calls about one page.
@@ -107,6 +127,7 @@ impl Search<'_> {
             calls: HedgedCalls::new(self.coordinator, self.routes, now, CallTimes::new(self.deadline)),
             planned: Vec::new(),
         };
+        fetching.use_probes(now);
         fetching.plan_first_calls(now);
         let first_call_count = fetching.planned.len();
         while fetching.must_wait() {
@@ -142,6 +163,36 @@ impl Fetching<'_, '_> {
             && shards.iter().any(|hits| !hits.has_documents || hits.tally.verdict == Verdict::Open)
     }
 
+    /// Counts the votes of the probes that have returned. Each other one becomes a call, which is hedged if it is late.
+    fn use_probes(&mut self, now: Instant) {
+        let Search { routes, probes, .. } = self.search;
+        for (probe_index, probe) in probes.iter().enumerate() {
+            let (cover, mut checked) = (routes.get_cover(now), ShardIndexes::new());
+            for (index, hits) in (0..).zip(&mut self.contents.shards) {
+                if hits.tally.verdict == Verdict::Open
+                    && !hits.asked_voters.contains(&probe.node)
+                    && cover.replicas[hits.shard as usize].contains(&probe.node)
+                {
+                    hits.asked_voters.push(probe.node);
+                    checked.push(index);
+                }
+            }
+            if !probe.is_pending() {
+                self.contents.add_probe_votes(self.search, self.page, probe, &checked);
+            } else if !checked.is_empty() {
+                let (node, probe) = (probe.node, probe.clone());
+                let wait_for_reply =
+                    || async move { probe.wait_for_reply().await.map(|()| Response::Probe(Vec::new())) };
+                let work = Assignment { checked, probe_index: Some(probe_index), ..Assignment::default() };
+                self.calls.add_call(node, wait_for_reply, work, 1.0, now, self.compute_hedge_delay());
+            }
+        }
+    }
+
+    fn compute_hedge_delay(&self) -> Duration {
+        self.search.coordinator.health.get_hedge_delay() * (1 << self.search.repeat_count.min(MAX_DOUBLINGS))
+    }
+
     /// Asks a bare majority of each shard, and one node of it for the documents.
     fn plan_first_calls(&mut self, now: Instant) {
         let Search { coordinator, routes, parts, .. } = self.search;
@@ -149,7 +200,7 @@ impl Fetching<'_, '_> {
         for shard_index in 0..self.contents.shards.len() {
             let hits = &self.contents.shards[shard_index];
             let (searched_node, is_open) = (parts[hits.part_index].node, hits.tally.verdict == Verdict::Open);
-            if !hits.has_documents && (!is_open || hits.asked_voters.is_empty()) {
+            if !hits.has_documents && (!is_open || !hits.asked_voters.contains(&searched_node)) {
                 self.request_documents(shard_index, searched_node);
             }
         }
@@ -255,12 +306,12 @@ impl Fetching<'_, '_> {
     }
 
     fn send_planned_calls(&mut self) {
-        let Search { coordinator, repeat_count, .. } = *self.search;
+        let coordinator = self.search.coordinator;
         if self.planned.is_empty() {
             return;
         }
         let now = coordinator.runtime.now();
-        let hedge_delay = coordinator.health.get_hedge_delay() * (1 << repeat_count.min(MAX_DOUBLINGS));
+        let hedge_delay = self.compute_hedge_delay();
         // A local request runs as soon as it is polled, so it goes last.
         self.planned.sort_by_key(|&(node, _)| node == coordinator.node_id);
         for (node, mut work) in std::mem::take(&mut self.planned) {
@@ -312,6 +363,12 @@ impl Fetching<'_, '_> {
         self.search.resources.add_memory(response.as_ref().map_or(0, Response::estimate_byte_count))?;
         let reply = match response {
             Ok(Response::Confirm(reply)) => reply,
+            Ok(Response::Probe(_)) => {
+                if let Some(index) = work.probe_index {
+                    self.contents.add_probe_votes(self.search, self.page, &self.search.probes[index], &work.checked);
+                }
+                return Ok(());
+            }
             Ok(Response::TooLarge) => return Err(create_response_size_error()),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             _ => {

@@ -13,6 +13,7 @@ mod groups;
 mod identifiers;
 mod paging;
 mod presentation;
+mod probing;
 mod query;
 mod ranking;
 mod resources;
@@ -45,6 +46,7 @@ pub(crate) use self::rules::TimeResolver;
 use self::rules::{add_sort_tags, remove_sort_tag};
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
+use crate::probes::Probe;
 use crate::protocol::{Omission, Pin, Vote};
 use crate::slots::{Batch, TimeSlot};
 use crate::{CollectionRoutes, Coordinator};
@@ -55,6 +57,8 @@ const SILENT_NODE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Counts the steps beyond a search's usual two round trips.
 pub(crate) struct SearchMetrics {
     pub hedges: Counter,
+    pub probes: Counter,
+    inconclusive_probes: Counter,
     diverted_requests: Counter,
     reused_groupings: Counter,
     inexact_parts: Counter,
@@ -66,6 +70,8 @@ impl SearchMetrics {
     pub fn new() -> Self {
         Self {
             hedges: counter!("raftsearch_search_hedges_total"),
+            probes: counter!("raftsearch_search_probes_total"),
+            inconclusive_probes: counter!("raftsearch_search_inconclusive_probes_total"),
             diverted_requests: counter!("raftsearch_search_diverted_requests_total"),
             reused_groupings: counter!("raftsearch_search_reused_groupings_total"),
             inexact_parts: counter!("raftsearch_search_repeated_requests_total", "cause" => "bound"),
@@ -109,6 +115,8 @@ struct Search<'a> {
     deadline: Instant,
     resources: SearchResources<'a>,
     queries: QueryBuilder,
+    /// The calls from which the peers' votes are derived.
+    probes: SmallVec<[Arc<Probe>; 2]>,
     /// The accepted parts. No shard is in two of them.
     parts: Vec<Part>,
     /// The log indexes that a shard's view must include, by the leadership that wrote them.
@@ -212,6 +220,7 @@ impl Coordinator {
             deadline,
             resources: SearchResources::new(self, routes, request, deadline),
             queries,
+            probes: SmallVec::new(),
             parts: Vec::new(),
             minimum_indexes: collect_minimum_indexes(routes, request, &span, self.runtime.now()),
             span,
@@ -256,6 +265,7 @@ impl Search<'_> {
             self.abandon_shards(leaderless_shards)?;
         }
         self.check_future_epochs().await?;
+        self.join_probes();
         let (mut inexact_parts, mut pager, mut batch_size) = (Vec::new(), Pager::default(), usize::MAX);
         loop {
             self.gather_parts(std::mem::take(&mut inexact_parts), None).await?;

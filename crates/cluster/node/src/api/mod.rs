@@ -152,7 +152,9 @@ impl<'a> Context<'a> {
         let mut entry = match catalog.find_by_name(name) {
             Some(entry) => entry,
             None => {
-                self.sync_catalog().await?;
+                if !Box::pin(self.member.join_catalog_sync(self.deadline)).await {
+                    return Err(self.create_metadata_error());
+                }
                 catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?
             }
         };

@@ -31,6 +31,7 @@ mod rebalancing;
 mod reindex;
 mod reindex_faults;
 mod restore;
+mod shared_calls;
 mod shared_tenant;
 mod stalls;
 mod text_settings;
