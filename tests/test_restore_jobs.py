@@ -430,3 +430,18 @@ def test_interrupted_merge_at_version_3_takes_no_backup_of_its_partial_result(so
         restore_backup(cluster, tmp_path, "--merge", "--backup=1")
         assert len(cluster.scroll_documents(collection)) == 20
         restore_backup(cluster, tmp_path, "--merge")
+
+
+def test_backup_restores_equal_ids_of_tenants_with_similar_names(cluster, tmp_path):
+    collection = cluster.create_collection(multi_tenant=True, shards=1)
+    for tenant in range(100, 200):
+        cluster.send_checked(1, "PUT", f"{collection}/documents/1?tenant={tenant}", {"text": "refund"})
+    for expected in [range(100, 200), range(100, 200, 3)]:
+        for tenant in set(range(100, 200)) - set(expected):
+            cluster.send_checked(1, "DELETE", f"{collection}/documents/1?tenant={tenant}")
+        back_up(cluster, tmp_path)
+        run_checked_command("check-backup", tmp_path)
+    drop_collections(cluster)
+    restore_backup(cluster, tmp_path)
+    tenants = cluster.read_json(f"{collection}/tenants")["tenants"]
+    assert [int(entry["tenant"]) for entry in tenants] == list(expected)

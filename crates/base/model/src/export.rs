@@ -9,7 +9,8 @@ use crate::{Document, KeyRange, LogIndex, Token};
 /// The highest epoch that a collection can be created in. Its versions are still exact as 64-bit floats.
 pub const MAX_FIRST_EPOCH: u64 = 4095;
 
-/// Identifies one version of one document within a collection.
+/// Identifies one version of one document within a tenant. Equal ids of two tenants with short, similar names can have one
+/// fingerprint. See `journal/bugs/equal-backup-fingerprints.md`.
 pub type Fingerprint = [u8; 16];
 
 /// Returns the fingerprint of a document's version. Backups depend on it, so it never changes.

@@ -81,9 +81,7 @@ async fn read_shard(
     let mut chunks = std::pin::pin!(stream::iter(&shard.chunks).map(read_chunk).buffered(CONCURRENT_CHUNKS));
     let (mut document_count, mut selected_count) = (0, 0);
     while let Some(mut documents) = chunks.try_next().await? {
-        documents.retain(|document| {
-            fingerprints.binary_search(&get_fingerprint(document)).map(|index| is_found[index] = true).is_ok()
-        });
+        documents.retain(|document| mark_fingerprint(fingerprints, &mut is_found, get_fingerprint(document)));
         document_count += documents.len() as u64;
         documents.retain(|document| tenant.is_none_or(|tenant| document.key.tenant == tenant));
         selected_count += documents.len() as u64;
@@ -96,6 +94,16 @@ async fn read_shard(
         shard.document_count,
     );
     Ok(selected_count)
+}
+
+/// Marks the first copy of `fingerprint` in the sorted `fingerprints` that is not found yet. Returns whether there is any copy.
+fn mark_fingerprint(fingerprints: &[Fingerprint], is_found: &mut [bool], fingerprint: Fingerprint) -> bool {
+    let start = fingerprints.partition_point(|other| *other < fingerprint);
+    let copy_count = fingerprints[start..].iter().take_while(|other| **other == fingerprint).count();
+    if let Some(flag) = is_found[start..][..copy_count].iter_mut().find(|flag| !**flag) {
+        *flag = true;
+    }
+    copy_count > 0
 }
 
 pub(crate) async fn read_chunk(repository: &Repository, chunk: &Chunk) -> Result<Vec<Document>> {
