@@ -19,6 +19,7 @@ use raftsearch_model::{LogIndex, Metadata};
 use crate::bitmap::iterate_word;
 use crate::chunked_array::ChunkedArray;
 use crate::length_sum::LengthSum;
+use crate::live_counts::LiveCounts;
 
 /// The bitmaps of patched rows, one for each bit of a folded [`ParsedRow::get_signature`].
 const SIGNATURE_BITS: usize = 32;
@@ -94,6 +95,7 @@ pub(crate) struct Changes {
     deletions: ChunkedArray<Deletion, 7>,
     patches: ChunkedArray<OnceLock<Patch>, 5>,
     patch_bytes: AtomicU64,
+    pub live_counts: LiveCounts,
 }
 
 impl Changes {
@@ -108,6 +110,7 @@ impl Changes {
             deletions: ChunkedArray::default(),
             patches: ChunkedArray::default(),
             patch_bytes: AtomicU64::new(0),
+            live_counts: LiveCounts::new(row_capacity),
         }
     }
 

@@ -31,6 +31,7 @@ mod files;
 mod hashing;
 mod history;
 mod length_sum;
+mod live_counts;
 mod memory;
 mod memtable;
 mod posting;

@@ -11,7 +11,7 @@ use crate::bitmap::{get_bit, set_bits};
 use crate::hashing::HashedTenant;
 use crate::memtable::get_posting_key;
 use crate::posting::{CHUNK_ROWS, Posting, SATURATED_FREQUENCY, find_posting};
-use crate::segment::list::ImpactBound;
+use crate::segment::list::{Chunk, ImpactBound, StoredList};
 
 /// One query term in one chunk or memtable. See [`crate::segment::list::Chunk`].
 #[derive(Clone)]
@@ -24,6 +24,44 @@ pub(super) struct TermList<'a> {
     pub bound: Option<ImpactBound>,
     /// Whether the list stands for a pattern, whose exact frequencies are in a [`super::extended::PatternReader`].
     pub is_derived: bool,
+    /// The index in [`TermLists::long_lists`] of the list that this is a chunk of.
+    pub long_list: Option<u32>,
+}
+
+/// A term's list in a partition whose count of live postings is cached. See [`crate::live_counts`].
+pub(super) struct LongList<'a> {
+    pub list: StoredList<'a>,
+    pub term_hash: u64,
+    pub posting_count: usize,
+}
+
+impl LongList<'_> {
+    /// `live_mask` has all live rows of `scope`.
+    #[inline(always)]
+    fn count_live_postings(&self, scope: &Scope<'_>, live_mask: &[u64]) -> usize {
+        let has_row = |row: u32| {
+            let offset = row.wrapping_sub(scope.rows.start);
+            let has_posting = |chunk: Chunk<'_>| {
+                chunk.first_row == offset - offset % CHUNK_ROWS
+                    && find_posting(chunk.postings, chunk.bitmap, offset % CHUNK_ROWS).is_some()
+            };
+            scope.rows.contains(&row) && self.list.iterate_chunks().any(has_posting)
+        };
+        scope.snapshot.get_changes().count_live_postings(
+            (scope.rows.start, self.term_hash),
+            self.posting_count,
+            scope.snapshot.counts.deletions,
+            has_row,
+            #[inline(always)]
+            || {
+                let mut count = 0;
+                for Chunk { first_row, postings, bitmap, .. } in self.list.iterate_chunks() {
+                    count += count_live_postings(postings, bitmap, &live_mask[first_row as usize / 64..]);
+                }
+                count as u32
+            },
+        ) as usize
+    }
 }
 
 #[derive(Clone)]
@@ -36,7 +74,15 @@ pub(super) enum Postings<'a> {
 impl TermList<'_> {
     #[inline]
     pub fn from_copy(term: u32, first_row: u32, range: Range<u32>) -> Self {
-        Self { term, first_row, postings: Postings::Copied(range), bitmap: &[], bound: None, is_derived: false }
+        Self {
+            term,
+            first_row,
+            postings: Postings::Copied(range),
+            bitmap: &[],
+            bound: None,
+            is_derived: false,
+            long_list: None,
+        }
     }
 }
 
@@ -66,6 +112,7 @@ impl Unit<'_> {
 pub(super) struct TermLists<'a> {
     pub units: Vec<Unit<'a>>,
     pub lists: Vec<TermList<'a>>,
+    pub long_lists: Vec<LongList<'a>>,
     /// The postings of inline lists, and the live ones of memtables.
     pub copied_postings: Vec<Posting>,
     pub tenant: HashedTenant<'a>,
@@ -119,10 +166,12 @@ impl<'a> TermLists<'a> {
             TenantRows::Memtable(..) => None,
         };
         let prefetch_list = |list: &TermList<'_>| match list.bitmap {
+            _ if list.long_list.is_some() => 0,
             [] => prefetch_slice(self.get_postings(list)),
             bitmap => prefetch_slice(bitmap),
         };
         let mut frequencies = vec![0; self.term_hashes.len()];
+        let mut is_counted = vec![false; self.long_lists.len()];
         let mut prefetcher = UnitPrefetcher::new(&self.units);
         for unit in self.iterate_units() {
             prefetcher.advance(|later| {
@@ -130,9 +179,15 @@ impl<'a> TermLists<'a> {
             });
             let live_mask = get_live_mask(unit);
             for list in self.get_lists(unit) {
-                frequencies[list.term as usize] += match live_mask {
-                    Some(live_mask) => count_live_postings(self.get_postings(list), list.bitmap, live_mask),
-                    None => self.get_postings(list).len(),
+                frequencies[list.term as usize] += match (live_mask, list.long_list.map(|index| index as usize)) {
+                    (None, _) => self.get_postings(list).len(),
+                    (Some(live_mask), None) => count_live_postings(self.get_postings(list), list.bitmap, live_mask),
+                    (_, Some(index)) if is_counted[index] => 0,
+                    (_, Some(index)) => {
+                        is_counted[index] = true;
+                        let live_mask = scopes.get_mask(unit.scope, unit.scope.live_mask).unwrap_or_default();
+                        self.long_lists[index].count_live_postings(unit.scope, live_mask)
+                    }
                 } as u64;
             }
         }

@@ -2,8 +2,9 @@
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_runtime::should_stop;
+use smallvec::{SmallVec, smallvec};
 
-use super::lists::{Postings, TermList, TermLists, Unit};
+use super::lists::{LongList, Postings, TermList, TermLists, Unit};
 use super::scope::{Scope, Scopes, TenantRows};
 use crate::bitmap::get_bit;
 use crate::memtable::{PostingChains, get_posting_key};
@@ -15,6 +16,9 @@ use crate::segment::list::{Chunk, PostingList};
 
 /// About how many lookups are in flight at once. Their cache lines must stay in the L1 cache.
 const BATCH_LOOKUPS: usize = 128;
+
+/// The fewest postings of a [`LongList`].
+const MIN_LONG_LIST_POSTINGS: usize = 256;
 
 /// A walk along one memtable chain.
 struct ChainCursor<'a> {
@@ -41,8 +45,8 @@ impl ChainCursor<'_> {
 impl<'a> TermLists<'a> {
     pub fn find(scopes: &'a Scopes<'a>, term_hashes: &'a [u64]) -> Result<Self, Corruption> {
         if term_hashes.is_empty() {
-            let (units, lists, copied_postings) = Default::default();
-            return Ok(Self { units, lists, copied_postings, tenant: scopes.tenant, term_hashes });
+            let (units, lists, long_lists, copied_postings) = Default::default();
+            return Ok(Self { units, lists, long_lists, copied_postings, tenant: scopes.tenant, term_hashes });
         }
         let (mut partitions, mut memtables) = (Vec::with_capacity(scopes.scopes.len()), Vec::new());
         for scope in &scopes.scopes {
@@ -55,6 +59,7 @@ impl<'a> TermLists<'a> {
         let mut lists = Self {
             units: Vec::with_capacity(chunk_count),
             lists: Vec::with_capacity(chunk_count * term_hashes.len().min(8)),
+            long_lists: Vec::new(),
             copied_postings: Vec::with_capacity(BATCH_LOOKUPS),
             tenant: scopes.tenant,
             term_hashes,
@@ -63,7 +68,7 @@ impl<'a> TermLists<'a> {
         let scope_cost_ns = term_hashes.len() * 50;
         let mut entries = Vec::with_capacity(BATCH_LOOKUPS);
         for batch in partitions.chunks(batch_length).take_while(|batch| !should_stop(batch.len() * scope_cost_ns)) {
-            lists.find_segment_lists(batch, &mut entries)?;
+            lists.find_segment_lists(scopes, batch, &mut entries)?;
         }
         for batch in memtables.chunks(batch_length).take_while(|batch| !should_stop(batch.len() * scope_cost_ns)) {
             lists.collect_memtable_lists(scopes, batch);
@@ -74,6 +79,7 @@ impl<'a> TermLists<'a> {
     /// Looks up every term in every partition of `batch`, in passes that each prefetch for the next.
     fn find_segment_lists(
         &mut self,
+        scopes: &Scopes<'_>,
         batch: &[(&'a Scope<'a>, &'a Segment, &'a Partition)],
         entries: &mut Vec<(u32, u32, Probe)>,
     ) -> Result<(), Corruption> {
@@ -111,7 +117,17 @@ impl<'a> TermLists<'a> {
                 let hash = self.term_hashes[term as usize];
                 let is_verified = segment.vocabulary.read_hash(entry.ordinal)? == hash;
                 if let Some(entry) = if is_verified { Some(entry) } else { segment.find_term(partition, hash)? } {
-                    self.add_list(term, segment.read_list(partition, entry)?);
+                    let (list, mut long_list) = (segment.read_list(partition, entry)?, None);
+                    if let (PostingList::Stored(list), posting_count @ MIN_LONG_LIST_POSTINGS..) =
+                        (list, list.count_postings())
+                        && scope.live_mask.is_some()
+                        && !scopes.has_hidden_rows
+                    {
+                        scope.snapshot.get_changes().live_counts.prefetch_count((scope.rows.start, hash));
+                        long_list = Some(self.long_lists.len() as u32);
+                        self.long_lists.push(LongList { list, term_hash: hash, posting_count });
+                    }
+                    self.add_list(term, list, long_list);
                 }
             }
             self.add_units(scope, start);
@@ -120,7 +136,7 @@ impl<'a> TermLists<'a> {
     }
 
     #[inline(always)]
-    fn add_list(&mut self, term: u32, list: PostingList<'a>) {
+    fn add_list(&mut self, term: u32, list: PostingList<'a>, long_list: Option<u32>) {
         match list {
             PostingList::Inline(occurrence) => {
                 let (first_row, start) =
@@ -136,6 +152,7 @@ impl<'a> TermLists<'a> {
                     bitmap,
                     bound,
                     is_derived: false,
+                    long_list,
                 }));
             }
         }
@@ -200,12 +217,26 @@ impl<'a> TermLists<'a> {
     pub fn add_units(&mut self, scope: &'a Scope<'a>, mut start: usize) {
         let lists = &mut self.lists[start..];
         if scope.rows.len() > CHUNK_ROWS as usize {
-            lists.sort_by_key(|list| list.first_row);
+            sort_by_chunk(lists, scope.rows.len().div_ceil(CHUNK_ROWS as usize));
         }
         for lists in lists.chunk_by(|left, right| left.first_row == right.first_row) {
             let first_row = scope.rows.start + lists[0].first_row;
             self.units.push(Unit { scope, first_row, lists: start..start + lists.len() });
             start += lists.len();
         }
+    }
+}
+
+/// A stable counting sort of the `lists` of a scope that has `chunk_count` chunks.
+fn sort_by_chunk(lists: &mut [TermList<'_>], chunk_count: usize) {
+    let get_chunk = |list: &TermList<'_>| (list.first_row / CHUNK_ROWS) as usize;
+    let mut starts: SmallVec<[u32; 64]> = smallvec![0; chunk_count];
+    lists.iter().for_each(|list| starts[get_chunk(list)] += 1);
+    starts.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    let unsorted_lists = Vec::from(&*lists);
+    for list in unsorted_lists {
+        let start = &mut starts[get_chunk(&list)];
+        lists[*start as usize] = list;
+        *start += 1;
     }
 }

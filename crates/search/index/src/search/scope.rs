@@ -86,6 +86,8 @@ pub(crate) struct Scopes<'a> {
     /// The tenant's live documents, after [`Scopes::compute_live_masks`].
     pub document_count: u64,
     pub lengths: LengthSum,
+    /// Whether the live masks lack rows that are not deleted, such as those of another language.
+    pub has_hidden_rows: bool,
     words: Vec<u64>,
     filter: Option<CompiledFilter>,
 }
@@ -161,6 +163,7 @@ impl<'a> Scopes<'a> {
             analyzer,
             document_count: 0,
             lengths: LengthSum::default(),
+            has_hidden_rows: false,
             words: Vec::new(),
             filter: None,
         })
@@ -229,6 +232,7 @@ impl<'a> Scopes<'a> {
     /// Removes the rows of the first view whose shards are false in `shards` from the live masks and the statistics.
     pub fn restrict_first_view(&mut self, shard_map: &ShardMap, shards: &[bool]) -> Result<(), Corruption> {
         let router = shard_map.select_tenant(self.tenant.name);
+        self.has_hidden_rows = true;
         let mut flags = [false; MAX_SHARDS];
         flags[..shards.len()].copy_from_slice(shards);
         for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0 && !should_stop(scope.rows.len())) {
@@ -270,6 +274,7 @@ impl<'a> Scopes<'a> {
     /// comes with the summed length of its rows. An interruption removes all scopes.
     pub fn retain_live_rows(&mut self, masks: Vec<(Vec<u64>, LengthSum)>) -> Result<(), Corruption> {
         (self.document_count, self.lengths) = Default::default();
+        self.has_hidden_rows = true;
         for (index, (mut mask, mut length)) in masks.into_iter().enumerate() {
             let scope = &self.scopes[index];
             let live_mask = self.get_mask(scope, scope.live_mask).unwrap_or_default();
