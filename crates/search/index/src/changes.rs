@@ -92,6 +92,7 @@ pub(crate) struct Changes {
     patched_rows: Box<[AtomicU64]>,
     /// For each row, the link to its latest patch.
     latest_patches: Box<[AtomicU32]>,
+    patch_count: AtomicU32,
     deletions: ChunkedArray<Deletion, 7>,
     patches: ChunkedArray<OnceLock<Patch>, 5>,
     patch_bytes: AtomicU64,
@@ -107,6 +108,7 @@ impl Changes {
             partitions: zeroed_slice_box(partition_count as usize),
             patched_rows: zeroed_slice_box(word_count * (1 + SIGNATURE_BITS)),
             latest_patches: zeroed_slice_box(row_capacity as usize),
+            patch_count: AtomicU32::new(0),
             deletions: ChunkedArray::default(),
             patches: ChunkedArray::default(),
             patch_bytes: AtomicU64::new(0),
@@ -137,6 +139,13 @@ impl Changes {
         self.patches.set_value(index, Patch { row, previous: latest.load(Relaxed), version, metadata, parsed });
         latest.store(index + 1, Release);
         set_bit(&self.patched_rows, row);
+        self.patch_count.store(index + 1, Release);
+    }
+
+    /// Returns the length of the log of patches, which may exceed that of any view.
+    #[inline]
+    pub fn get_patch_count(&self) -> u32 {
+        self.patch_count.load(Acquire)
     }
 
     /// Returns the heap bytes of all patches.

@@ -1,10 +1,13 @@
 //! Byte rows, codes and lists of vectors that are stored elsewhere.
 
 use std::io;
+use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, Section};
 use raftsearch_model::{FormatVersion, VectorSlice};
 
+use crate::kernels::SIGN_BLOCK_ROWS;
+use crate::segment::PartitionKind;
 use crate::{SegmentVectors, SegmentVectorsWriter, VectorSpace};
 
 /// A segment's section in memory, without its vectors. A copy of one tenant's rows from many segments is searched
@@ -25,10 +28,47 @@ impl QuantizedCopy {
         self.byte_count
     }
 
+    /// Returns the lanes of the tenant that has `rows`.
+    pub fn list_row_lanes(&self, rows: Range<u32>) -> Result<RowLanes, Corruption> {
+        self.rows.check_rows(&rows)?;
+        let mut row_lanes = RowLanes::default();
+        if self.rows.find_partition(rows.start) == (PartitionKind::Lists, rows.end)
+            && let (first_row, _, Some(lists)) = self.rows.read_lists(rows.start)?
+            && first_row == rows.start
+        {
+            row_lanes = RowLanes { lanes: vec![u32::MAX; rows.len()], block_count: lists.details.len() };
+            for (lane, row) in (0..).zip(lists.iterate_lane_rows()) {
+                row_lanes.lanes.get_mut(row as usize).into_iter().for_each(|output| *output = lane);
+            }
+        }
+        Ok(row_lanes)
+    }
+
     /// Starts loading the fields that a search reads.
     #[inline]
     pub fn prefetch_fields(&self) {
         self.rows.prefetch_fields();
+    }
+}
+
+/// The position of each row of a tenant in its lists. A *lane mask* has one word for each block of the lists, and one
+/// bit for each of those positions. It lets a search skip a row without reading which row it is.
+#[derive(Default)]
+pub struct RowLanes {
+    lanes: Vec<u32>,
+    /// The length of a lane mask, which is 0 if the tenant has no lists.
+    pub block_count: usize,
+}
+
+impl RowLanes {
+    /// Sets the bit in `lane_mask` of the row at `offset` from the tenant's first row, if it has one.
+    #[inline]
+    pub fn set_lane(&self, offset: u32, lane_mask: &mut [u32]) {
+        if let Some(&lane) = self.lanes.get(offset as usize)
+            && let Some(word) = lane_mask.get_mut(lane as usize / SIGN_BLOCK_ROWS)
+        {
+            *word |= 1 << (lane as usize % SIGN_BLOCK_ROWS);
+        }
     }
 }
 

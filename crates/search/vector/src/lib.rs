@@ -37,7 +37,7 @@ mod segment;
 mod space;
 mod stored;
 
-pub use copy::{QuantizedCopy, QuantizedCopyWriter};
+pub use copy::{QuantizedCopy, QuantizedCopyWriter, RowLanes};
 pub use kernels::InstructionSet;
 pub use memtable::MemtableVectors;
 pub use search::{RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorReader, VectorSearch};

@@ -1,5 +1,9 @@
 //! The scopes of a search that a node's vector copy has.
 
+use std::borrow::Cow;
+
+use smallvec::{SmallVec, smallvec};
+
 use super::candidate_rows::CandidateRows;
 use super::scope::{Scope, TenantRows};
 use crate::bitmap::insert_bits;
@@ -8,48 +12,76 @@ use crate::vector_copy::{TenantCopy, find_part};
 /// The copy is used if the search covers its rows divided by this. It scans the other rows as well.
 const MIN_COVERAGE_DIVISOR: usize = 2;
 
+/// A value for each part of a copy that the search has a scope of.
+pub(super) type PartValues<T> = SmallVec<[Option<T>; 32]>;
+
+/// Sets [`Scope::part`] of those `scopes` that `copy` has.
+pub(super) fn assign_parts(copy: &TenantCopy, scopes: &mut [Scope<'_>]) {
+    let mut next_part = 0;
+    for scope in scopes {
+        // The parts normally have the order of the scopes.
+        let mut indexes = (next_part..copy.parts.len()).chain(0..next_part);
+        if let TenantRows::Segment(segment, _) = scope.tenant_rows
+            && let Some(index) = indexes.find(|&index| copy.parts[index].has_rows(segment, &scope.rows))
+        {
+            (scope.part, next_part) = (Some(index as u32), index + 1);
+        }
+    }
+}
+
+/// Returns `get_value` of the scope of each part of `copy`.
+pub(super) fn map_parts<'s, 'a, T: Copy>(
+    copy: &TenantCopy,
+    scopes: &'s [Scope<'a>],
+    get_value: impl Fn(&'s Scope<'a>) -> T,
+) -> PartValues<T> {
+    let mut values: PartValues<T> = smallvec![None; copy.parts.len()];
+    for scope in scopes {
+        if let Some(part) = scope.part {
+            values[part as usize] = Some(get_value(scope));
+        }
+    }
+    values
+}
+
 pub(super) struct CopiedRows<'a> {
     pub copy: &'a TenantCopy,
-    /// The scope of each part of the copy, if the search has one.
-    part_scopes: Vec<Option<&'a Scope<'a>>>,
+    part_scopes: PartValues<&'a Scope<'a>>,
     /// The scopes that the copy lacks.
     pub other_scopes: Vec<&'a Scope<'a>>,
     /// The masks of the parts, concatenated, or `None` if every row is a candidate.
-    pub mask: Option<Vec<u64>>,
+    pub mask: Option<Cow<'a, [u64]>>,
+    /// A superset of `mask` in the order of the copy's lists, or nothing.
+    pub lanes: &'a [u32],
 }
 
 impl<'a> CopiedRows<'a> {
-    /// Returns `None` if searching the scopes directly is faster.
+    /// Returns `None` if there is no copy, or searching the scopes directly is faster.
     #[inline(always)]
-    pub fn find(copy: &'a TenantCopy, rows: CandidateRows<'a>) -> Option<Self> {
-        let mut part_scopes: Vec<Option<&Scope<'_>>> = vec![None; copy.parts.len()];
-        let mut other_scopes = Vec::with_capacity(rows.scopes.scopes.len());
-        let (mut row_count, mut has_masks, mut next_part) = (0, false, 0);
-        for scope in &rows.scopes.scopes {
-            // The parts normally have the order of the scopes.
-            let mut indexes = (next_part..copy.parts.len()).chain(0..next_part);
-            if let TenantRows::Segment(segment, _) = scope.tenant_rows
-                && let Some(index) = indexes.find(|&index| copy.parts[index].has_rows(segment, &scope.rows))
-            {
-                (part_scopes[index], next_part) = (Some(scope), index + 1);
-                row_count += scope.rows.len();
-                has_masks |= rows.get_mask(scope).is_some();
-            } else {
-                other_scopes.push(scope);
-            }
-        }
+    pub fn find(rows: CandidateRows<'a>) -> Option<Self> {
+        let (scopes, copy) = (rows.scopes, rows.scopes.copy?);
+        let part_scopes = map_parts(copy, &scopes.scopes, |scope| scope);
+        let row_count: usize = part_scopes.iter().flatten().map(|scope| scope.rows.len()).sum();
         if row_count * MIN_COVERAGE_DIVISOR < copy.rows.len() {
             return None;
         }
-        let mut mask = None;
-        if has_masks || row_count < copy.rows.len() {
-            let words = mask.insert(vec![0; copy.rows.len().div_ceil(64)]);
+        let stored = scopes.get_stored_candidates();
+        let has_all_candidates = rows.exact_masks.is_none() && part_scopes.iter().all(Option::is_some);
+        let has_masks = || part_scopes.iter().flatten().any(|scope| rows.get_mask(scope).is_some());
+        let mask = (row_count < copy.rows.len() || has_masks()).then(|| {
+            if let Some(stored) = stored.filter(|_| has_all_candidates) {
+                return Cow::Borrowed(&*stored.words);
+            }
+            let mut words = vec![0; copy.rows.len().div_ceil(64)];
             for (part, scope) in copy.parts.iter().zip(&part_scopes) {
                 let Some(scope) = scope else { continue };
-                insert_bits(words, part.offset as usize, rows.get_mask(scope), scope.rows.len());
+                insert_bits(&mut words, part.offset as usize, rows.get_mask(scope), scope.rows.len());
             }
-        }
-        Some(Self { copy, part_scopes, other_scopes, mask })
+            words.into()
+        });
+        let mut other_scopes = Vec::with_capacity(scopes.scopes.len());
+        other_scopes.extend(scopes.scopes.iter().filter(|scope| scope.part.is_none()));
+        Some(Self { copy, part_scopes, other_scopes, mask, lanes: stored.map_or(&[], |stored| &stored.lanes) })
     }
 
     /// Returns the scope and the row that `row` of the copy stands for. Its bit in the mask is set.

@@ -95,14 +95,12 @@ impl<'a> SearchPlan<'a> {
         self.first_view_shards = Some((shard_map, shards));
     }
 
-    /// Lets the vector ranking use the tenant's rows among `copies`.
+    /// Lets the search use the tenant's vectors and masks among `copies`.
     pub(crate) fn set_vector_copies(&mut self, copies: &'a TenantCopies) {
-        if self.query.vector.as_ref().is_some_and(|query| !query.exact) {
-            self.vector_copy = copies.get(&self.scopes.tenant.hash).inspect(|copy| {
-                prefetch_slice(&copy.parts);
-                copy.batch.copy.prefetch_fields();
-            });
-        }
+        self.vector_copy = copies.get(&self.scopes.tenant.hash).inspect(|copy| {
+            prefetch_slice(&copy.parts);
+            copy.batch.copy.prefetch_fields();
+        });
     }
 
     /// Returns about how many rows the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
@@ -134,6 +132,7 @@ impl<'a> SearchPlan<'a> {
                 Summary { tenants: extended::list_tenants(&extended_views, tenant_query)?, ..Summary::default() };
             return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
         }
+        vector_copy.into_iter().for_each(|copy| scopes.set_copy(copy));
         scopes.compute_live_masks()?;
         first_view_shards.map_or(Ok(()), |(shard_map, shards)| scopes.restrict_first_view(shard_map, shards))?;
         if let Some(term) = &query.language_term {
@@ -144,7 +143,7 @@ impl<'a> SearchPlan<'a> {
         }
         if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
             match DocumentFilter::new(filter, query.version) {
-                DocumentFilter::Columns(filter) => scopes.apply_filter(filter)?,
+                DocumentFilter::Columns(compiled) => scopes.apply_filter(compiled, (filter, query.version))?,
                 filter => document_filter::apply_document_filter(&mut scopes, &filter)?,
             }
         }
@@ -170,9 +169,9 @@ impl<'a> SearchPlan<'a> {
             neighbors = match &options {
                 Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
                     let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, vector_copy, space, &query)?)
+                    Ok(nearest::rank_documents(rows, space, &query)?)
                 })?,
-                None => nearest::rank_documents(rows, vector_copy, space, vector_query)?,
+                None => nearest::rank_documents(rows, space, vector_query)?,
             };
         }
         let mut all_scores = Vec::new();

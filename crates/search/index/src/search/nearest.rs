@@ -9,7 +9,6 @@ use super::copied_rows::CopiedRows;
 use super::scope::{Scope, TenantRows};
 use super::ties::Ranking;
 use super::{Candidate, VectorQuery};
-use crate::vector_copy::TenantCopy;
 
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
@@ -20,13 +19,12 @@ const COPY_TAG: u32 = u32::MAX;
 /// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
-    copy: Option<&TenantCopy>,
     space: VectorSpace,
     query: &VectorQuery,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
-    let copied = copy.and_then(|copy| CopiedRows::find(copy, rows));
+    let copied = if query.exact { None } else { CopiedRows::find(rows) };
     let find_origin = |tag: u32, row: u32| match &copied {
         Some(copied) if tag == COPY_TAG => copied.find_origin(row),
         _ => (&scopes.scopes[tag as usize], row),
@@ -44,9 +42,9 @@ pub(super) fn rank_documents(
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
     }
-    if let Some(CopiedRows { copy, other_scopes, mask, .. }) = &copied {
+    if let Some(CopiedRows { copy, other_scopes, mask, lanes, .. }) = &copied {
         search
-            .add_copy(COPY_TAG, &copy.batch.copy, copy.rows.clone(), mask.as_deref(), &read_copied_vector)
+            .add_copy(COPY_TAG, &copy.batch.copy, copy.rows.clone(), mask.as_deref(), lanes, &read_copied_vector)
             .and_then(|()| add_scopes(&mut search, rows, |index| other_scopes.get(index).copied()))
     } else {
         add_scopes(&mut search, rows, |index| scopes.scopes.get(index))

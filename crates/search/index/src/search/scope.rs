@@ -4,15 +4,17 @@
 //! loading what the next step reads.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::CompiledFilter;
-use raftsearch_model::ShardId;
 use raftsearch_model::limits::MAX_SHARDS;
+use raftsearch_model::{Filter, FormatVersion, ShardId};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
 
+use super::copied_rows::{PartValues, assign_parts, map_parts};
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::length_sum::LengthSum;
@@ -20,7 +22,11 @@ use crate::memtable::Memtable;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
 use crate::source::{Snapshot, Source};
+use crate::vector_copy::{MaskStore, StoredMask, TenantCopy};
 use crate::{Candidate, RowAddress, View};
+
+/// The mask of a filter with a longer encoding is not stored.
+const MAX_FILTER_KEY_BYTES: usize = 512;
 
 /// Where a tenant's rows are.
 #[derive(Clone, Copy)]
@@ -31,9 +37,25 @@ pub(crate) enum TenantRows<'a> {
     Memtable(&'a Memtable, u32),
 }
 
-/// The offset of a bit mask in [`Scopes`].
+/// The array of [`Scopes`] that has a bit mask, and the index of its first word.
 #[derive(Clone, Copy)]
-pub(crate) struct MaskId(u32);
+pub(crate) enum MaskId {
+    Computed(u32),
+    StoredLive(u32),
+    StoredCandidates(u32),
+    StoredColumns(u32),
+}
+
+impl MaskId {
+    #[inline]
+    fn get_index(self) -> usize {
+        let (Self::Computed(index)
+        | Self::StoredLive(index)
+        | Self::StoredCandidates(index)
+        | Self::StoredColumns(index)) = self;
+        index as usize
+    }
+}
 
 /// One tenant in one source. Bit `i` of each mask is row `rows.start + i`, and an absent mask has every bit set.
 pub(crate) struct Scope<'a> {
@@ -43,6 +65,8 @@ pub(crate) struct Scope<'a> {
     pub view: u32,
     /// The index of the source in its view.
     pub source: u32,
+    /// The index among the parts of [`Scopes::copy`].
+    pub part: Option<u32>,
     pub snapshot: &'a Snapshot,
     pub tenant_rows: TenantRows<'a>,
     /// The tenant's rows of a segment, or all rows of a memtable.
@@ -72,6 +96,12 @@ impl Scope<'_> {
         50 + if matches!(self.tenant_rows, TenantRows::Memtable(..)) { self.rows.len() } else { self.get_word_count() }
     }
 
+    /// Returns the index of the scope's first word in the stored masks of `copy`.
+    #[inline]
+    fn find_stored_word(&self, copy: Option<&TenantCopy>) -> Option<u32> {
+        Some(copy?.parts[self.part? as usize].get_word_range().start as u32)
+    }
+
     fn get_word_count(&self) -> usize {
         self.rows.len().div_ceil(64)
     }
@@ -88,7 +118,10 @@ pub(crate) struct Scopes<'a> {
     pub lengths: LengthSum,
     /// Whether the live masks lack rows that are not deleted, such as those of another language.
     pub has_hidden_rows: bool,
+    pub copy: Option<&'a TenantCopy>,
     words: Vec<u64>,
+    stored_live_mask: Option<Arc<StoredMask>>,
+    stored_filter_mask: Option<Arc<StoredMask>>,
     filter: Option<CompiledFilter>,
 }
 
@@ -130,6 +163,7 @@ impl<'a> Scopes<'a> {
                     index: 0,
                     view: view_index,
                     source,
+                    part: None,
                     snapshot,
                     tenant_rows,
                     rows,
@@ -164,9 +198,36 @@ impl<'a> Scopes<'a> {
             document_count: 0,
             lengths: LengthSum::default(),
             has_hidden_rows: false,
+            copy: None,
             words: Vec::new(),
+            stored_live_mask: None,
+            stored_filter_mask: None,
             filter: None,
         })
+    }
+
+    /// Lets the search use the vectors and the masks of `copy`.
+    pub fn set_copy(&mut self, copy: &'a TenantCopy) {
+        assign_parts(copy, &mut self.scopes);
+        self.copy = Some(copy);
+    }
+
+    /// Returns the tenant's stored masks, and the snapshots that they must reflect.
+    fn get_mask_store(&self) -> Option<(&'a MaskStore, PartValues<&'a Snapshot>)> {
+        let copy = self.copy?;
+        Some((copy.masks.as_deref()?, map_parts(copy, &self.scopes, |scope| scope.snapshot)))
+    }
+
+    /// Returns the stored mask whose words are the candidate masks of all scopes that are parts of the copy.
+    pub fn get_stored_candidates(&self) -> Option<&StoredMask> {
+        let mut ids = self.scopes.iter().filter(|scope| scope.part.is_some()).map(|scope| scope.candidate_mask);
+        match &self.stored_filter_mask {
+            Some(mask) => ids.all(|id| matches!(id, Some(MaskId::StoredCandidates(_)))).then_some(mask),
+            None => self
+                .stored_live_mask
+                .as_deref()
+                .filter(|_| ids.all(|id| matches!(id, None | Some(MaskId::StoredLive(_))))),
+        }
     }
 
     /// Returns about how many rows the tenant has, including deleted ones.
@@ -181,7 +242,12 @@ impl<'a> Scopes<'a> {
     /// Sets each scope's live mask and the tenant's statistics. An interruption removes all scopes.
     #[inline(always)]
     pub fn compute_live_masks(&mut self) -> Result<(), Corruption> {
-        self.words.reserve(self.scopes.iter().map(Scope::get_word_count).sum());
+        if let Some((store, snapshots)) = self.get_mask_store() {
+            self.stored_live_mask = store.load_live_mask(&snapshots)?;
+        }
+        let copy = self.copy.filter(|_| self.stored_live_mask.is_some());
+        let computed_scopes = self.scopes.iter().filter(|scope| scope.find_stored_word(copy).is_none());
+        self.words.reserve(computed_scopes.map(Scope::get_word_count).sum());
         for scope in &mut self.scopes {
             if should_stop(scope.estimate_mask_cost_ns()) {
                 self.scopes.clear();
@@ -195,7 +261,10 @@ impl<'a> Scopes<'a> {
                     if deletion_count == 0 || !changes.may_have_deletions(partition.index) {
                         continue;
                     }
-                    let (id, mask) = allocate_mask(&mut self.words, scope.get_word_count());
+                    let (id, mask) = match scope.find_stored_word(copy) {
+                        Some(index) => (MaskId::StoredLive(index), &mut [][..]),
+                        None => allocate_mask(&mut self.words, scope.get_word_count()),
+                    };
                     let deleted = changes.copy_live_rows(scope.rows.start, partition.index, deletion_count, mask);
                     clear_trailing_bits(mask, scope.rows.len() as u32);
                     self.document_count = self.document_count.saturating_sub(deleted.row_count.into());
@@ -217,10 +286,11 @@ impl<'a> Scopes<'a> {
             scope.candidate_mask = scope.live_mask;
         }
         for scope in &self.scopes {
-            if let (TenantRows::Memtable(memtable, _), Some(mask)) = (scope.tenant_rows, scope.live_mask)
+            if let (TenantRows::Memtable(memtable, _), Some(mask)) =
+                (scope.tenant_rows, scope.live_mask.map(MaskId::get_index))
                 && !should_stop(scope.estimate_mask_cost_ns())
             {
-                for row in iterate_bits(&self.words[mask.0 as usize..][..scope.get_word_count()]) {
+                for row in iterate_bits(&self.words[mask..][..scope.get_word_count()]) {
                     self.document_count += 1;
                     self.lengths += memtable.get_length(row).into();
                 }
@@ -244,7 +314,7 @@ impl<'a> Scopes<'a> {
                 id
             });
             scope.candidate_mask = Some(id);
-            let words = &mut self.words[id.0 as usize..][..word_count];
+            let words = &mut self.words[id.get_index()..][..word_count];
             let mut removed = vec![0; word_count];
             match scope.tenant_rows {
                 TenantRows::Segment(segment, _) => {
@@ -297,15 +367,25 @@ impl<'a> Scopes<'a> {
 
     /// Narrows each scope's candidate mask by `filter`. Patched rows and memtable rows are tested only by
     /// their signatures, because a complete test of such a row costs several cache misses.
+    ///
+    /// `filter` was compiled from `source`.
     #[inline(always)]
-    pub fn apply_filter(&mut self, filter: CompiledFilter) -> Result<(), Corruption> {
-        for scope in &self.scopes {
+    pub fn apply_filter(&mut self, filter: CompiledFilter, source: (&Filter, FormatVersion)) -> Result<(), Corruption> {
+        if let Some((store, snapshots)) = self.get_mask_store().filter(|_| !self.has_hidden_rows)
+            && let Ok(key) = postcard::to_slice(&source, &mut [0; MAX_FILTER_KEY_BYTES])
+        {
+            self.stored_filter_mask = store.load_filter_mask(&snapshots, &filter, key)?;
+        }
+        let copy = self.copy.filter(|_| self.stored_filter_mask.is_some());
+        let computed_scopes = self.scopes.iter().filter(|scope| scope.find_stored_word(copy).is_none());
+        self.words.reserve(2 * computed_scopes.clone().map(Scope::get_word_count).sum::<usize>());
+        for scope in computed_scopes.clone() {
             if let TenantRows::Segment(segment, _) = scope.tenant_rows {
                 segment.columns.prefetch();
             }
             scope.snapshot.get_changes().prefetch_patches(scope.rows.start);
         }
-        for scope in &self.scopes {
+        for scope in computed_scopes {
             if let TenantRows::Segment(segment, _) = scope.tenant_rows {
                 segment.columns.prefetch_columns(&filter, &scope.rows);
             }
@@ -314,34 +394,43 @@ impl<'a> Scopes<'a> {
             }
         }
         for scope in self.scopes.iter_mut().take_while(|scope| !should_stop(scope.estimate_mask_cost_ns())) {
+            if let Some(index) = scope.find_stored_word(copy) {
+                scope.candidate_mask = Some(MaskId::StoredCandidates(index));
+                scope.column_mask = Some(MaskId::StoredColumns(index));
+                continue;
+            }
             let word_count = scope.get_word_count();
             let (mut id, mask) = allocate_mask(&mut self.words, word_count);
             match scope.tenant_rows {
                 TenantRows::Segment(segment, _) => segment.columns.evaluate(&filter, scope.rows.clone(), mask)?,
                 TenantRows::Memtable(memtable, _) => {
-                    let live_offset = scope.live_mask.map_or(0, |live| live.0 as usize);
+                    let live_offset = scope.live_mask.map_or(0, MaskId::get_index);
                     for index in 0..word_count {
                         let matching = iterate_word(self.words[live_offset + index])
                             .filter(|bit| filter.may_match(memtable.get_signature(index as u32 * 64 + bit)));
-                        self.words[id.0 as usize + index] = matching.fold(0, |word, bit| word | 1 << bit);
+                        self.words[id.get_index() + index] = matching.fold(0, |word, bit| word | 1 << bit);
                     }
                 }
             }
-            if scope.snapshot.counts.patches > 0 {
+            if scope.snapshot.get_changes().get_patch_count() > 0 {
                 scope.column_mask = Some(id);
                 self.words.resize(self.words.len() + word_count, u64::MAX);
-                let (column_mask, mask) = self.words[id.0 as usize..].split_at_mut(word_count);
+                let (column_mask, mask) = self.words[id.get_index()..].split_at_mut(word_count);
                 scope.snapshot.get_changes().retain_patched_rows(
                     scope.rows.start,
                     filter.get_required_signature(),
                     mask,
                 );
                 mask.iter_mut().zip(column_mask).for_each(|(word, matching)| *word |= *matching);
-                id.0 += word_count as u32;
+                id = MaskId::Computed((id.get_index() + word_count) as u32);
             }
-            let (earlier_words, mask) = self.words.split_at_mut(id.0 as usize);
+            let (earlier_words, mask) = self.words.split_at_mut(id.get_index());
             if let Some(live) = scope.live_mask {
-                mask.iter_mut().zip(&earlier_words[live.0 as usize..]).for_each(|(word, live)| *word &= live);
+                let live_words = match (live, &self.stored_live_mask) {
+                    (MaskId::StoredLive(_), Some(stored)) => &stored.words,
+                    _ => &*earlier_words,
+                };
+                mask.iter_mut().zip(&live_words[live.get_index()..]).for_each(|(word, live)| *word &= live);
             }
             clear_trailing_bits(mask, scope.rows.len() as u32);
             scope.candidate_mask = Some(id);
@@ -374,7 +463,13 @@ impl<'a> Scopes<'a> {
     /// Returns the words of one of the masks of `scope`.
     #[inline]
     pub fn get_mask(&self, scope: &Scope<'_>, id: Option<MaskId>) -> Option<&[u64]> {
-        id.map(|id| &self.words[id.0 as usize..][..scope.get_word_count()])
+        let words = match id? {
+            MaskId::Computed(_) => &self.words,
+            MaskId::StoredLive(_) => &self.stored_live_mask.as_ref()?.words,
+            MaskId::StoredCandidates(_) => &self.stored_filter_mask.as_ref()?.words,
+            MaskId::StoredColumns(_) => &self.stored_filter_mask.as_ref()?.column_words,
+        };
+        Some(&words[id?.get_index()..][..scope.get_word_count()])
     }
 
     /// Returns whether `row`, which is in the candidate mask of `scope`, matches the filter.
@@ -406,5 +501,5 @@ fn look_up_flags(flags: &[bool; MAX_SHARDS], shards: &[ShardId]) -> u64 {
 fn allocate_mask(words: &mut Vec<u64>, word_count: usize) -> (MaskId, &mut [u64]) {
     let start = words.len();
     words.resize(start + word_count, 0);
-    (MaskId(start as u32), &mut words[start..])
+    (MaskId::Computed(start as u32), &mut words[start..])
 }

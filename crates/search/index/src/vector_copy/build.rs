@@ -4,17 +4,19 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 
 use raftsearch_blockfile::{Corruption, ReadScope};
-use raftsearch_runtime::{HashMap, Reservation, Tasks};
+use raftsearch_runtime::{HashMap, Reservation, Runtime};
 use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
 
 use super::maintenance::JOB_COUNT;
-use super::{Batch, Part, SegmentSet, TenantCopy, find_part};
+use super::{Batch, MaskStore, Part, SegmentSet, TenantCopy, find_part};
 use crate::IndexError;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
 const MIN_TENANT_ROWS: u32 = 16;
 /// The build of a tenant is one step, which takes minutes at this size.
 const MAX_TENANT_ROWS: u32 = 32 << 20;
+/// A tenant gets a [`MaskStore`] from this many rows, if its parts have the second number on average.
+const MIN_STORED_MASK_ROWS: [usize; 2] = [4096, 512];
 /// A batch ends at about this size, which fills huge pages and takes about a second.
 const BATCH_BYTES: u64 = 32 << 20;
 
@@ -26,6 +28,27 @@ struct PlannedTenant {
     hash: u64,
     row_count: u32,
     parts: Vec<Part>,
+}
+
+impl PlannedTenant {
+    fn stores_masks(&self) -> bool {
+        self.row_count as usize >= MIN_STORED_MASK_ROWS[0].max(MIN_STORED_MASK_ROWS[1] * self.parts.len())
+    }
+
+    /// Lets each part start at a whole word of a mask.
+    fn align_parts(&mut self) {
+        self.row_count = 0;
+        for part in &mut self.parts {
+            part.offset = self.row_count.next_multiple_of(64);
+            self.row_count = part.offset + part.row_count;
+        }
+    }
+
+    /// Returns the memory of the tenant's entry in a half-empty table, and of its [`raftsearch_vector::RowLanes`].
+    fn count_entry_bytes(&self) -> u64 {
+        let lane_bytes = if self.stores_masks() { self.row_count as usize * size_of::<u32>() } else { 0 };
+        (2 * size_of::<(u64, TenantCopy)>() + size_of_val(&*self.parts) + lane_bytes) as u64
+    }
 }
 
 /// The tenants that a build has not copied yet.
@@ -47,7 +70,14 @@ impl Plan {
                 let partition = partition?;
                 let tenant = tenants.entry(partition.tenant_hash).or_default();
                 let (first_row, offset) = (partition.first_row, tenant.row_count);
-                tenant.parts.push(Part { segment_address, segment_index, first_row, offset });
+                tenant.parts.push(Part {
+                    segment_address,
+                    segment_index,
+                    partition: partition.index,
+                    first_row,
+                    row_count: partition.row_count,
+                    offset,
+                });
                 (tenant.hash, tenant.row_count) = (partition.tenant_hash, offset.saturating_add(partition.row_count));
             }
         }
@@ -55,6 +85,7 @@ impl Plan {
             tenant.parts.len() > 1 && (MIN_TENANT_ROWS..=MAX_TENANT_ROWS).contains(&tenant.row_count)
         };
         let mut tenants: Vec<_> = tenants.into_values().filter(is_copied).collect();
+        tenants.iter_mut().filter(|tenant| tenant.stores_masks()).for_each(PlannedTenant::align_parts);
         tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
         Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(JOB_COUNT).collect() })
     }
@@ -67,7 +98,7 @@ impl Plan {
             if byte_count >= BATCH_BYTES {
                 break;
             }
-            byte_count += u64::from(tenant.row_count) * row_bytes + count_entry_bytes(&tenant.parts);
+            byte_count += u64::from(tenant.row_count) * row_bytes + tenant.count_entry_bytes();
             tenant_count += 1;
         }
         (tenant_count > 0).then_some((tenant_count, byte_count))
@@ -83,7 +114,7 @@ impl Plan {
         &mut self,
         tenant_count: usize,
         mut memory: Reservation,
-        tasks: &dyn Tasks,
+        runtime: &Runtime,
     ) -> crate::Result<Vec<(u64, TenantCopy)>> {
         let tenants = self.tenants.split_off(self.tenants.len() - tenant_count);
         let segments: Vec<_> = self.segments.iter().map(Weak::upgrade).collect();
@@ -93,26 +124,28 @@ impl Plan {
         for PlannedTenant { row_count, parts, .. } in &tenants {
             writer.push_tenant_with(*row_count as usize, |offset| {
                 if offset.is_multiple_of(ROWS_PER_PAUSE) {
-                    tasks.pause_for_searches();
+                    runtime.tasks.pause_for_searches();
                 }
                 let (index, row) = find_part(parts, offset as u32);
-                let Some(segment) = &segments[parts[index].segment_index as usize] else { return Ok(None) };
+                let Part { segment_index, first_row, row_count, .. } = parts[index];
+                let Some(segment) = segments[segment_index as usize].as_ref().filter(|_| row < first_row + row_count)
+                else {
+                    return Ok(None);
+                };
                 Ok::<_, IndexError>(segment.rows.vectors.get_vector(row)?)
             })?;
         }
         let copy = writer.finish()?;
-        let entry_bytes: u64 = tenants.iter().map(|tenant| count_entry_bytes(&tenant.parts)).sum();
+        let entry_bytes: u64 = tenants.iter().map(PlannedTenant::count_entry_bytes).sum();
         memory.resize(copy.get_byte_count() as u64 + entry_bytes);
         let (batch, mut end_row) = (Arc::new(Batch { copy, segments: self.segments.clone(), _memory: memory }), 0);
-        let create_entry = |PlannedTenant { hash, row_count, parts }| {
-            end_row += row_count;
-            (hash, TenantCopy { batch: batch.clone(), rows: end_row - row_count..end_row, parts: parts.into() })
+        let create_entry = |tenant: PlannedTenant| {
+            let (rows, parts) = (end_row..end_row + tenant.row_count, Arc::<[Part]>::from(&*tenant.parts));
+            end_row = rows.end;
+            let row_lanes = tenant.stores_masks().then(|| batch.copy.list_row_lanes(rows.clone())).transpose()?;
+            let masks = row_lanes.map(|lanes| Arc::new(MaskStore::new(parts.clone(), lanes, runtime.memory.clone())));
+            Ok((tenant.hash, TenantCopy { batch: batch.clone(), rows, parts, masks }))
         };
-        Ok(tenants.into_iter().map(create_entry).collect())
+        tenants.into_iter().map(create_entry).collect()
     }
-}
-
-/// Returns the memory of a tenant's entry in a half-empty table.
-fn count_entry_bytes(parts: &[Part]) -> u64 {
-    (2 * size_of::<(u64, TenantCopy)>() + size_of_val(parts)) as u64
 }

@@ -191,7 +191,7 @@ impl Job {
             return Ok(if self.remove_earlier_builds(owner) { Progress::Pause } else { Progress::Finish });
         };
         let Ok(_build_memory) = budget.try_reserve(MemoryUse::Builds, build_bytes) else { return Ok(Progress::Pause) };
-        let tenants = plan.build_batch(tenant_count, memory, &*self.runtime.tasks)?;
+        let tenants = plan.build_batch(tenant_count, memory, &self.runtime)?;
         self.update_copies(owner, |copies| copies.extend(tenants));
         Ok(Progress::Continue)
     }

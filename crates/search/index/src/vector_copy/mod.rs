@@ -6,6 +6,7 @@
 
 mod build;
 mod maintenance;
+mod masks;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -19,6 +20,7 @@ use raftsearch_vector::QuantizedCopy;
 use crate::segment::Segment;
 use crate::source::Shared;
 use maintenance::Schedule;
+pub(crate) use masks::{MaskStore, StoredMask};
 
 /// The segments of one build. They may be dropped, but no other segment gets one of their addresses.
 type SegmentSet = Arc<[Weak<Shared<Segment>>]>;
@@ -36,12 +38,22 @@ pub(crate) struct Part {
     segment_address: usize,
     /// The index in the [`SegmentSet`].
     segment_index: u32,
+    /// The index in the segment.
+    partition: u32,
     pub first_row: u32,
-    /// The first row, counted from the tenant's first row in the copy.
+    row_count: u32,
+    /// The first row, counted from the tenant's first row in the copy. In a tenant that has a [`MaskStore`], it is a
+    /// multiple of 64, and the rows between two parts have no vectors.
     pub offset: u32,
 }
 
 impl Part {
+    /// Returns the words of the part in a [`StoredMask`].
+    #[inline]
+    pub fn get_word_range(&self) -> Range<usize> {
+        self.offset as usize / 64..(self.offset + self.row_count).div_ceil(64) as usize
+    }
+
     /// Returns whether these are the `rows` of `segment`.
     #[inline]
     pub fn has_rows(&self, segment: &Segment, rows: &Range<u32>) -> bool {
@@ -56,6 +68,8 @@ pub(crate) struct TenantCopy {
     pub rows: Range<u32>,
     /// In the order of their offsets.
     pub parts: Arc<[Part]>,
+    /// Only a large tenant has one.
+    pub masks: Option<Arc<MaskStore>>,
 }
 
 /// The copies by their tenants' hashes.
@@ -83,7 +97,7 @@ impl VectorCopy {
 
     /// Returns the copied rows, including those of segments that have been replaced.
     pub fn count_rows(&self) -> u64 {
-        self.published.load().values().map(|tenant| tenant.rows.len() as u64).sum()
+        self.published.load().values().flat_map(|tenant| &*tenant.parts).map(|part| u64::from(part.row_count)).sum()
     }
 }
 

@@ -194,6 +194,12 @@ impl<'a> Lists<'a> {
         })
     }
 
+    /// Iterates over the row of each lane.
+    pub fn iterate_lane_rows(&self) -> impl Iterator<Item = u32> {
+        let record_words = self.records.len().checked_div(self.details.len() * SIGN_BLOCK_ROWS);
+        self.records.iter().step_by(record_words.unwrap_or(1)).copied()
+    }
+
     /// Returns the row and the low bits of each lane, which take `WORDS` words.
     #[inline(always)]
     pub fn get_records<const WORDS: usize>(&self) -> &'a [[u32; WORDS]] {

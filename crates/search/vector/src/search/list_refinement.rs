@@ -76,7 +76,7 @@ impl<'a> ListRefinement<'_, 'a> {
                     if should_stop(2 * step.len() + 10 * batch.candidates.len()) {
                         return Ok(selectivity);
                     }
-                    self.blocks.take_rows(instruction_set, step, cutoff, &mut positions);
+                    tested_count += self.blocks.take_rows(instruction_set, step, cutoff, &mut positions);
                     next_batch.range_index = range_index;
                     next_batch
                         .candidates
@@ -84,7 +84,6 @@ impl<'a> ListRefinement<'_, 'a> {
                     for &(_, lane) in next_batch.candidates.iter().take(PREFETCH_DISTANCE) {
                         prefetch_record(records, lane);
                     }
-                    tested_count += positions.len();
                     match_count += self.refine_batch::<WORDS>(&mut batch, threshold, byte_stage)?;
                     std::mem::swap(&mut batch, &mut next_batch);
                 }

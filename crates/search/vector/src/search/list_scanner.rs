@@ -99,10 +99,16 @@ impl ListScanner {
     /// Appends everything but the levels of the selected blocks.
     #[inline(always)]
     fn append_formulas(&mut self, range: &ListedRange<'_>, query: &ListQuery) {
-        let ScannedBlocks { levels, offsets, weights, list_blocks, remaining_lanes, range_ends, .. } = &mut self.blocks;
+        let ScannedBlocks {
+            levels, offsets, weights, list_blocks, remaining_lanes, matching_lanes, range_ends, ..
+        } = &mut self.blocks;
         let (start, blocks, lists) = (offsets.len(), self.selected.get_positions(), range.lists);
         list_blocks.extend_from_slice(blocks);
         range_ends.push(levels.len());
+        match range.rows.mask.lanes {
+            [] => matching_lanes.resize(levels.len(), u32::MAX),
+            lanes => matching_lanes.extend(blocks.iter().map(|&block| lanes[block as usize])),
+        }
         // The outputs first receive the gathered inputs, so that the arithmetic can be vectorized.
         offsets.extend_from_slice(self.selected.get_scores());
         weights.extend(blocks.iter().map(|&block| lists.directory.radii[block as usize].to_f32()));

@@ -157,12 +157,21 @@ impl<'a> VectorSearch<'a> {
         rows: Range<u32>,
         mask: Option<&'a [u64]>,
     ) -> Result<(), SourceCorruption> {
+        self.add_masked_rows(source, segment, RowMask { first_row: rows.start, words: mask, lanes: &[] }, rows)
+    }
+
+    fn add_masked_rows(
+        &mut self,
+        source: u32,
+        segment: &'a SegmentVectors,
+        mask: RowMask<'a>,
+        rows: Range<u32>,
+    ) -> Result<(), SourceCorruption> {
         if rows.is_empty() || self.limit == 0 {
             return Ok(());
         }
         let source = self.push_source(source, Storage::Segment(segment));
         source.tag_error(segment.check_rows(&rows))?;
-        let mask = RowMask { first_row: rows.start, words: mask };
         self.space.instruction_set.vectorize(
             #[inline(always)]
             || {
@@ -183,19 +192,21 @@ impl<'a> VectorSearch<'a> {
         )
     }
 
-    /// Like [`Self::add_segment`]. `read_vector` is called only for rows in `mask`.
+    /// Like [`Self::add_segment`]. `read_vector` is called only for rows in `mask`. `lanes` is empty, or a
+    /// lane mask of a superset of them, which saves time and changes no result. See [`crate::RowLanes`].
     pub fn add_copy(
         &mut self,
         source: u32,
         copy: &'a QuantizedCopy,
         rows: Range<u32>,
         mask: Option<&'a [u64]>,
+        lanes: &'a [u32],
         read_vector: VectorReader<'a>,
     ) -> Result<(), SourceCorruption> {
         if !rows.is_empty() {
             self.exact_stage.vector_readers.push((self.sources.len() as u32, read_vector));
         }
-        self.add_segment(source, &copy.rows, rows, mask)
+        self.add_masked_rows(source, &copy.rows, RowMask { first_row: rows.start, words: mask, lanes }, rows)
     }
 
     /// Adds each row of `memtable` whose bit is set in `mask`. Its hits get the tag `source`.
@@ -221,7 +232,7 @@ impl<'a> VectorSearch<'a> {
                 first_word = mask.iter().rposition(|&word| word != 0).unwrap_or(0);
                 let kind =
                     if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
-                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) });
+                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask), lanes: &[] });
                 self.space.instruction_set.vectorize(
                     #[inline(always)]
                     || self.add_range(source, rows, kind, 0, mask),

@@ -12,6 +12,9 @@ use crate::kernels::{InstructionSet, LaneBytes, SIGN_BLOCK_ROWS};
 /// About this many bounds of a sample reach its cutoff.
 const SAMPLE_COUNT: usize = 6;
 
+/// This many lanes of a mask are extracted without a branch. Few masks have more.
+const UNCONDITIONAL_LANES: usize = 4;
+
 #[derive(Default)]
 pub(super) struct ScannedBlocks {
     /// These have one element for each block. No level is 255.
@@ -22,6 +25,8 @@ pub(super) struct ScannedBlocks {
     pub list_blocks: Vec<u32>,
     /// The lanes that have a row and have not been taken.
     pub remaining_lanes: Vec<u32>,
+    /// A superset of the lanes whose rows match.
+    pub matching_lanes: Vec<u32>,
     /// For each range, the index after its last block.
     pub range_ends: Vec<usize>,
     /// Scratch space.
@@ -87,7 +92,8 @@ impl ScannedBlocks {
         find_cutoff(&sample, sample_count, SAMPLE_COUNT / 2)
     }
 
-    /// Replaces `positions` with those of the remaining rows of `blocks` whose bounds reach `cutoff`.
+    /// Replaces `positions` with those of the remaining rows of `blocks` whose bounds reach `cutoff`, in ascending
+    /// order. Returns their number, which includes those that are left out because they cannot match.
     #[inline(always)]
     pub fn take_rows(
         &mut self,
@@ -95,7 +101,7 @@ impl ScannedBlocks {
         blocks: Range<usize>,
         cutoff: f32,
         positions: &mut Vec<u32>,
-    ) {
+    ) -> usize {
         if self.min_levels.len() < blocks.len() {
             self.min_levels.resize(blocks.len(), 0);
             self.lane_masks.resize(blocks.len(), (0, 0));
@@ -108,25 +114,33 @@ impl ScannedBlocks {
             *min_level = round_to_byte(if level < 255.0 { level } else { 255.0 }) as u8;
         }
         let (mut mask_count, mut first_position) = (0, (blocks.start * SIGN_BLOCK_ROWS) as u32);
-        let rows = self.levels[blocks.clone()].iter().zip(&mut self.remaining_lanes[blocks]);
-        for ((levels, remaining_lanes), &min_level) in rows.zip(&*min_levels) {
-            let mask = instruction_set.compare_levels(levels, min_level) & *remaining_lanes;
-            *remaining_lanes ^= mask;
+        let (mut taken_count, mut position_count) = (0, 0);
+        let lanes = self.remaining_lanes[blocks.clone()].iter_mut().zip(&self.matching_lanes[blocks.clone()]);
+        for ((levels, (remaining_lanes, matching_lanes)), &min_level) in
+            self.levels[blocks].iter().zip(lanes).zip(&*min_levels)
+        {
+            let taken_lanes = instruction_set.compare_levels(levels, min_level) & *remaining_lanes;
+            let mask = taken_lanes & matching_lanes;
+            *remaining_lanes ^= taken_lanes;
             masks[mask_count] = (first_position, mask);
             mask_count += usize::from(mask != 0);
+            taken_count += taken_lanes.count_ones() as usize;
+            position_count += mask.count_ones() as usize;
             first_position += SIGN_BLOCK_ROWS as u32;
         }
-        positions.clear();
-        // Each pass takes one lane of every mask, so that no branch depends on a single mask.
-        while mask_count > 0 {
-            let start = positions.len();
-            positions.resize(start + std::mem::take(&mut mask_count), 0);
-            for (index, position) in positions[start..].iter_mut().enumerate() {
-                let (first_position, mask) = masks[index];
-                *position = first_position + mask.trailing_zeros();
-                masks[mask_count] = (first_position, mask & (mask - 1));
-                mask_count += usize::from(mask & (mask - 1) != 0);
+        positions.resize(position_count + UNCONDITIONAL_LANES, 0);
+        let mut end = 0;
+        for &(first_position, mut mask) in &masks[..mask_count] {
+            let start = end;
+            end += mask.count_ones() as usize;
+            for start in (start..end).step_by(UNCONDITIONAL_LANES) {
+                for position in &mut positions[start..start + UNCONDITIONAL_LANES] {
+                    *position = first_position + mask.trailing_zeros();
+                    mask &= mask.wrapping_sub(1);
+                }
             }
         }
+        positions.truncate(position_count);
+        taken_count
     }
 }
