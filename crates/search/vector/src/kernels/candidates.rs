@@ -47,6 +47,12 @@ impl Candidates {
         &mut self.scores
     }
 
+    /// Adds `offset` to the positions from index `start` on.
+    #[inline(always)]
+    pub fn shift_positions(&mut self, start: usize, offset: u32) {
+        self.positions[start..].iter_mut().for_each(|position| *position += offset);
+    }
+
     /// Returns an appender for up to `count` more candidates.
     #[inline(always)]
     pub(super) fn create_appender(&mut self, count: usize) -> Appender<'_> {

@@ -69,6 +69,18 @@ impl BlockDirectory<'_> {
         list_scores: &mut Vec<[f32; BLOCK_ROWS]>,
         priorities: &mut [f32],
     ) {
+        self.compute_list_scores(instruction_set, query, list_scores);
+        self.compute_strided_priorities(query, uses_biases, list_scores.as_flattened(), 0, 1, priorities);
+    }
+
+    /// Replaces `list_scores` by the product of `query` with each centroid.
+    #[inline(always)]
+    pub fn compute_list_scores(
+        &self,
+        instruction_set: InstructionSet,
+        query: &CentroidQuery,
+        list_scores: &mut Vec<[f32; BLOCK_ROWS]>,
+    ) {
         let block_lines = count_centroid_lines(query.slices.len() * SLICE_DIMENSIONS);
         let mut later_lines = self.centroids.iter().skip(PREFETCH_LINES);
         list_scores.resize(self.centroids.len() / block_lines, [0.0; BLOCK_ROWS]);
@@ -79,21 +91,44 @@ impl BlockDirectory<'_> {
             let [products] = instruction_set.multiply_centroids(codes, [&query.slices]);
             *scores = map_lanes(|lane| (products[lane] as f32 - query.product_offset) * query.step);
         }
-        let (radius_weight, mut start) = (PRIORITY_DEVIATIONS * query.deviation, 0);
-        for &length in self.header.layer_lengths.iter().take_while(|&&length| length > 0) {
-            let layer = start..priorities.len().min(start + length as usize);
-            start = layer.end;
-            let blocks = self.gains[layer.clone()].iter().zip(&self.radii[layer.clone()]);
-            for ((priority, score), (gain, radius)) in
-                priorities[layer].iter_mut().zip(list_scores.as_flattened()).zip(blocks)
-            {
-                *priority = gain.to_f32() * score + radius.to_f32() * radius_weight;
+    }
+
+    /// Fills `priorities` with those of the blocks `first_block`, `first_block + stride` and so on.
+    #[inline(always)]
+    pub fn compute_strided_priorities(
+        &self,
+        query: &CentroidQuery,
+        uses_biases: bool,
+        list_scores: &[f32],
+        first_block: usize,
+        stride: usize,
+        priorities: &mut [f32],
+    ) {
+        let (radius_weight, mut layer_start, mut count) = (PRIORITY_DEVIATIONS * query.deviation, 0, 0);
+        for &length in &self.header.layer_lengths {
+            let layer_end = self.radii.len().min(layer_start + list_scores.len().min(length as usize));
+            let block = first_block + count * stride;
+            if block < layer_end && count < priorities.len() {
+                let (gains, radii) = (&self.gains[block..layer_end], &self.radii[block..layer_end]);
+                let scores = &list_scores[block - layer_start..][..gains.len()];
+                update_strided(&mut priorities[count..], gains.len(), stride, |_, index| {
+                    gains[index].to_f32() * scores[index] + radii[index].to_f32() * radius_weight
+                });
+                count += gains.len().div_ceil(stride);
             }
+            layer_start = layer_end;
         }
         if uses_biases {
-            for (priority, bias) in priorities.iter_mut().zip(self.biases) {
-                *priority += bias.to_f32();
-            }
+            let biases = self.biases.get(first_block..).unwrap_or_default();
+            update_strided(priorities, biases.len(), stride, |priority, index| priority + biases[index].to_f32());
         }
+    }
+}
+
+/// Replaces element `i` of `output` by `update(element, i * stride)`, while that index is below `input_count`.
+#[inline(always)]
+fn update_strided(output: &mut [f32], input_count: usize, stride: usize, update: impl Fn(f32, usize) -> f32) {
+    for (element, index) in output.iter_mut().zip(0..input_count.div_ceil(stride)) {
+        *element = update(*element, index * stride);
     }
 }

@@ -1,12 +1,18 @@
 //! Passes the rows of scanned blocks to the byte stage by descending bound, until the bounds fall below its threshold.
+//!
+//! The later tiers of a long scan follow in one pass: a few blocks at a time are scanned and refined under the threshold
+//! so far, so that their levels never leave the L1 cache.
+
+use std::ops::Range;
 
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
 
 use super::byte_stage::ByteStage;
 use super::list_query::ListQuery;
+use super::list_scanner::ListScanner;
 use super::listed_range::ListedRange;
-use super::scanned_blocks::ScannedBlocks;
+use super::scanned_blocks::ScannedRow;
 use super::source::SourceCorruption;
 use crate::kernels::InstructionSet;
 
@@ -16,6 +22,9 @@ const ROUND_GROWTH: usize = 30;
 /// The most blocks whose candidates are collected at once, which bounds their memory.
 const STEP_BLOCKS: usize = 1024;
 
+/// The blocks of later tiers that are scanned at once.
+const TIER_STEP_BLOCKS: usize = 256;
+
 /// The number of candidates by which the prefetch of records is ahead.
 const PREFETCH_DISTANCE: usize = 48;
 
@@ -23,7 +32,10 @@ const PREFETCH_DISTANCE: usize = 48;
 pub(super) struct ListRefinement<'s, 'a> {
     pub ranges: &'s [ListedRange<'a>],
     pub queries: &'s [ListQuery],
-    pub blocks: ScannedBlocks,
+    /// It has scanned the first tier of each range.
+    pub scanner: &'s mut ListScanner,
+    /// For each range, the indexes of its other tiers among the selected blocks.
+    pub later_tiers: &'s [Range<usize>],
     /// The rank of the hit that a candidate must be able to reach.
     pub threshold_rank: usize,
     /// How much smaller the margin is with low bits, in standard deviations of the scores.
@@ -34,8 +46,7 @@ pub(super) struct ListRefinement<'s, 'a> {
 #[derive(Default)]
 struct Batch {
     range_index: usize,
-    /// Each candidate's position in the scanned blocks, and the index of its record.
-    candidates: Vec<(u32, u32)>,
+    candidates: Vec<ScannedRow>,
 }
 
 impl<'a> ListRefinement<'_, 'a> {
@@ -67,23 +78,16 @@ impl<'a> ListRefinement<'_, 'a> {
         let (mut tested_count, mut match_count, mut selectivity) = (1, 1, 1f32);
         let (mut threshold, mut cutoff) = (self.raise_threshold(byte_stage), f32::INFINITY);
         while cutoff > threshold {
-            cutoff = threshold.max(self.blocks.estimate_bound(instruction_set, count));
-            for (range_index, range) in self.ranges.iter().enumerate() {
-                let (indexes, records) =
-                    (self.blocks.get_range_blocks(range_index), range.lists.get_records::<WORDS>());
+            cutoff = threshold.max(self.scanner.blocks.estimate_bound(instruction_set, count));
+            for range_index in 0..self.ranges.len() {
+                let indexes = self.scanner.blocks.get_range_blocks(range_index);
                 for start in indexes.clone().step_by(STEP_BLOCKS) {
                     let step = start..indexes.end.min(start + STEP_BLOCKS);
                     if should_stop(2 * step.len() + 10 * batch.candidates.len()) {
                         return Ok(selectivity);
                     }
-                    tested_count += self.blocks.take_rows(instruction_set, step, cutoff, &mut positions);
-                    next_batch.range_index = range_index;
-                    next_batch
-                        .candidates
-                        .extend(positions.iter().map(|&position| (position, self.blocks.get_lane(position))));
-                    for &(_, lane) in next_batch.candidates.iter().take(PREFETCH_DISTANCE) {
-                        prefetch_record(records, lane);
-                    }
+                    tested_count += self.scanner.blocks.take_rows(instruction_set, step, cutoff, &mut positions);
+                    self.fill_batch::<WORDS>(&mut next_batch, range_index, &positions);
                     match_count += self.refine_batch::<WORDS>(&mut batch, threshold, byte_stage)?;
                     std::mem::swap(&mut batch, &mut next_batch);
                 }
@@ -93,7 +97,38 @@ impl<'a> ListRefinement<'_, 'a> {
             threshold = threshold.max(self.raise_threshold(byte_stage));
             count = count.saturating_mul(ROUND_GROWTH);
         }
-        Ok(selectivity)
+        for (range_index, (range, indexes)) in self.ranges.iter().zip(self.later_tiers).enumerate() {
+            for start in indexes.clone().step_by(TIER_STEP_BLOCKS) {
+                let step = start..indexes.end.min(start + TIER_STEP_BLOCKS);
+                if should_stop(10 * batch.candidates.len()) {
+                    return Ok(selectivity);
+                }
+                self.scanner.blocks.clear();
+                let query = &self.queries[range.query_index];
+                self.scanner.scan_blocks(range, query, step.clone(), indexes.end, start > indexes.start);
+                threshold = threshold.max(self.raise_threshold(byte_stage));
+                match_count += self.refine_batch::<WORDS>(&mut batch, threshold, byte_stage)?;
+                tested_count +=
+                    self.scanner.blocks.take_rows(instruction_set, 0..step.len(), threshold, &mut positions);
+                self.fill_batch::<WORDS>(&mut batch, range_index, &positions);
+            }
+        }
+        match_count += self.refine_batch::<WORDS>(&mut batch, threshold, byte_stage)?;
+        if self.later_tiers.iter().any(|indexes| !indexes.is_empty()) {
+            byte_stage.raise_threshold();
+        }
+        Ok(selectivity.min(match_count as f32 / tested_count as f32))
+    }
+
+    /// Moves the rows at `positions` into the empty `batch`, and starts loading their records.
+    #[inline(always)]
+    fn fill_batch<const WORDS: usize>(&self, batch: &mut Batch, range_index: usize, positions: &[u32]) {
+        batch.range_index = range_index;
+        batch.candidates.extend(positions.iter().map(|&position| self.scanner.blocks.get_row(position as usize)));
+        let records = self.ranges[range_index].lists.get_records::<WORDS>();
+        for candidate in batch.candidates.iter().take(PREFETCH_DISTANCE) {
+            prefetch_record(records, candidate.lane);
+        }
     }
 
     /// Returns negative infinity until the byte stage has all of its hits.
@@ -106,7 +141,7 @@ impl<'a> ListRefinement<'_, 'a> {
     }
 
     /// Empties `batch`, and passes those candidates to `byte_stage` that match, and reach `threshold` with their low
-    /// bits. Returns the number that match.
+    /// bits. Returns about how many match.
     #[inline(always)]
     fn refine_batch<const WORDS: usize>(
         &self,
@@ -121,26 +156,31 @@ impl<'a> ListRefinement<'_, 'a> {
             (self.margin_reduction * query.centroid_query.deviation, threshold.max(byte_stage.get_threshold()));
         let compute_correction = query.create_corrector::<WORDS>(reduction);
         let mut candidates = &mut batch.candidates[..];
-        if rows.mask.words.is_some() {
+        if !range.is_dense() {
             candidates = retain_candidates(
                 candidates,
                 Some(records),
                 #[inline(always)]
-                |_, lane| rows.contains_row(records[lane][0]),
+                |row| rows.contains_row(records[row.lane as usize][0]),
             );
         }
-        let match_count = candidates.len();
+        let tested_count = candidates.len();
         candidates = retain_candidates(
             candidates,
-            rows.mask.words.is_none().then_some(records),
+            range.is_dense().then_some(records),
             #[inline(always)]
-            |position, lane| self.blocks.compute_bound(position, compute_correction(&records[lane])) >= threshold,
+            |row| row.bound + row.weight * compute_correction(&records[row.lane as usize]) >= threshold,
         );
-        for &(_, lane) in &*candidates {
-            let offset = records[lane as usize][0];
-            if rows.contains_row(offset) {
-                rows.push_row(offset, byte_stage)?;
-            }
+        let promising_count = candidates.len();
+        candidates = retain_candidates::<WORDS>(
+            candidates,
+            None,
+            #[inline(always)]
+            |row| rows.contains_row(records[row.lane as usize][0]),
+        );
+        let match_count = (tested_count * candidates.len()).checked_div(promising_count).unwrap_or(tested_count);
+        for candidate in &*candidates {
+            rows.push_row(records[candidate.lane as usize][0], byte_stage)?;
         }
         batch.candidates.clear();
         Ok(match_count)
@@ -151,18 +191,18 @@ impl<'a> ListRefinement<'_, 'a> {
 /// `records` of later candidates.
 #[inline(always)]
 fn retain_candidates<'c, const WORDS: usize>(
-    candidates: &'c mut [(u32, u32)],
+    candidates: &'c mut [ScannedRow],
     records: Option<&[[u32; WORDS]]>,
-    predicate: impl Fn(usize, usize) -> bool,
-) -> &'c mut [(u32, u32)] {
+    predicate: impl Fn(ScannedRow) -> bool,
+) -> &'c mut [ScannedRow] {
     let mut length = 0;
     for index in 0..candidates.len() {
-        if let (Some(records), Some(&(_, lane))) = (records, candidates.get(index + PREFETCH_DISTANCE)) {
+        if let (Some(records), Some(&ScannedRow { lane, .. })) = (records, candidates.get(index + PREFETCH_DISTANCE)) {
             prefetch_record(records, lane);
         }
-        let (position, lane) = candidates[index];
-        candidates[length] = (position, lane);
-        length += usize::from(predicate(position as usize, lane as usize));
+        let candidate = candidates[index];
+        candidates[length] = candidate;
+        length += usize::from(predicate(candidate));
     }
     &mut candidates[..length]
 }

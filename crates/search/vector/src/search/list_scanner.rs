@@ -1,12 +1,14 @@
 //! Selects blocks by priority, and scans them without a threshold or a branch that depends on their content.
 
+use std::ops::Range;
+
 use raftsearch_blockfile::{prefetch, prefetch_lines};
 use raftsearch_runtime::should_stop;
 
 use super::list_query::ListQuery;
 use super::listed_range::ListedRange;
 use super::scanned_blocks::ScannedBlocks;
-use super::selection::estimate_cutoff;
+use super::selection::{compute_sample_stride, find_cutoff};
 use super::unscanned_sample::UnscannedSample;
 use crate::kernels::{
     BLOCK_ROWS, Candidates, InstructionSet, LINE_BYTES, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
@@ -19,6 +21,13 @@ const PREFETCH_BYTES: usize = 8 << 10;
 /// The number of blocks between two calls of [`should_stop`].
 const STEP_BLOCKS: usize = 256;
 
+/// The priorities that are computed at once. They stay in the L1 cache.
+const PRIORITY_CHUNK_BLOCKS: usize = 2048;
+
+/// More selected blocks than this are split into tiers of descending priority, which end at these shares of them.
+const MAX_UNTIERED_BLOCKS: usize = 2048;
+const TIER_SHARES: [f32; 2] = [0.125, 0.4];
+
 /// The additional margin of a block whose rows all have the same offset, in standard deviations of the scores.
 const COMMON_ERROR: f32 = 2.0;
 
@@ -28,7 +37,9 @@ pub(super) struct ListScanner {
     margin: f32,
     list_scores: Vec<[f32; BLOCK_ROWS]>,
     priorities: Candidates,
+    /// The selected blocks of all ranges with their priorities, and scratch space for those of one range.
     selected: Candidates,
+    unordered: Candidates,
     pub blocks: ScannedBlocks,
     pub unscanned: UnscannedSample,
 }
@@ -36,7 +47,7 @@ pub(super) struct ListScanner {
 impl ListScanner {
     /// Reserves memory for `block_count` scanned blocks.
     pub fn new(instruction_set: InstructionSet, margin: f32, range_count: usize, block_count: usize) -> Self {
-        let (list_scores, priorities, selected) = Default::default();
+        let (list_scores, priorities, selected, unordered) = Default::default();
         let blocks = ScannedBlocks::with_capacity(block_count);
         Self {
             instruction_set,
@@ -44,51 +55,102 @@ impl ListScanner {
             list_scores,
             priorities,
             selected,
+            unordered,
             blocks,
             unscanned: UnscannedSample::new(range_count),
         }
     }
 
     /// Selects those of the best `share` of the blocks of `range` that have not been scanned and may reach `threshold`,
-    /// and lowers its cutoff.
-    pub fn select_blocks(&mut self, range: &mut ListedRange<'_>, query: &ListQuery, share: f32, threshold: f32) {
-        let Self { instruction_set, list_scores, priorities, selected, unscanned, .. } = self;
+    /// and lowers its cutoff. Returns the indexes among the selected blocks of its first tier, and of its other tiers.
+    pub fn select_blocks(
+        &mut self,
+        range: &mut ListedRange<'_>,
+        query: &ListQuery,
+        share: f32,
+        threshold: f32,
+    ) -> [Range<usize>; 2] {
+        let Self { instruction_set, list_scores, priorities, selected, unordered, unscanned, .. } = self;
         let (directory, query, last_cutoff) = (range.lists.directory, &query.centroid_query, range.cutoff);
+        let (block_count, uses_biases, start) = (directory.radii.len(), range.form.uses_biases, selected.len());
+        let count = (share * block_count as f32) as usize + 1;
         instruction_set.specialize(
             #[inline(always)]
             |instruction_set| {
-                let scores = priorities.resize_indexed(directory.radii.len());
-                directory.compute_priorities(instruction_set, query, range.form.uses_biases, list_scores, scores);
-                range.cutoff = last_cutoff.min(estimate_cutoff(scores, (share * scores.len() as f32) as usize + 1));
-                unscanned.add_range(range, scores, query.deviation);
-                if threshold > f32::NEG_INFINITY {
-                    let radius_weight =
-                        (directory.header.shares.max_deviations - PRIORITY_DEVIATIONS) * query.deviation;
-                    for (score, radius) in scores.iter_mut().zip(directory.radii) {
-                        let max_score = *score + range.form.constant + radius.to_f32() * radius_weight;
-                        *score = if max_score < threshold { f32::NAN } else { *score };
-                    }
+                directory.compute_list_scores(instruction_set, query, list_scores);
+                let (list_scores, stride) = (list_scores.as_flattened(), compute_sample_stride(count));
+                let mut sample = vec![0.0; block_count.div_ceil(stride)];
+                // Only a constant stride is vectorized.
+                match stride {
+                    1 => directory.compute_strided_priorities(query, uses_biases, list_scores, 0, 1, &mut sample),
+                    _ => directory.compute_strided_priorities(query, uses_biases, list_scores, 0, stride, &mut sample),
                 }
+                let sample_count = (share * sample.len() as f32) as usize + 1;
+                let tolerance = sample_count / if stride == 1 { 16 } else { 32 };
+                range.cutoff = last_cutoff.min(find_cutoff(&sample, sample_count, tolerance));
+                unscanned.add_range(range, &sample, stride, query.deviation);
+
+                unordered.clear();
+                let output = if count > MAX_UNTIERED_BLOCKS { &mut *unordered } else { &mut *selected };
+                output.reserve(count + count / 4 + PRIORITY_CHUNK_BLOCKS.min(block_count) + BLOCK_ROWS);
+                let radius_weight = (directory.header.shares.max_deviations - PRIORITY_DEVIATIONS) * query.deviation;
+                for block in (0..block_count).step_by(PRIORITY_CHUNK_BLOCKS) {
+                    let scores = priorities.resize_indexed(PRIORITY_CHUNK_BLOCKS.min(block_count - block));
+                    directory.compute_strided_priorities(query, uses_biases, list_scores, block, 1, scores);
+                    if threshold > f32::NEG_INFINITY {
+                        for (score, radius) in scores.iter_mut().zip(&directory.radii[block..]) {
+                            let max_score = *score + range.form.constant + radius.to_f32() * radius_weight;
+                            *score = if max_score < threshold { f32::NAN } else { *score };
+                        }
+                    }
+                    let earlier_count = output.len();
+                    instruction_set.select_candidates(priorities, range.cutoff, last_cutoff, output);
+                    output.shift_positions(earlier_count, block as u32);
+                }
+                if count <= MAX_UNTIERED_BLOCKS {
+                    return [start..selected.len(), 0..0];
+                }
+                sample.retain(|priority| (range.cutoff..last_cutoff).contains(priority));
+                let find_tier_cutoff = |share: f32| find_cutoff(&sample, (share * sample.len() as f32) as usize + 1, 4);
+                let [first_cutoff, second_cutoff] = TIER_SHARES.map(find_tier_cutoff);
+                selected.reserve(2 * unordered.len() + BLOCK_ROWS);
+                instruction_set.select_candidates(unordered, first_cutoff, f32::INFINITY, selected);
+                let first_end = selected.len();
+                instruction_set.select_candidates(unordered, second_cutoff, first_cutoff, selected);
+                instruction_set.select_candidates(
+                    unordered,
+                    f32::NEG_INFINITY,
+                    second_cutoff.min(first_cutoff),
+                    selected,
+                );
+                [start..first_end, first_end..selected.len()]
             },
-        );
-        selected.clear();
-        instruction_set.select_candidates(priorities, range.cutoff, last_cutoff, selected);
+        )
     }
 
-    /// Scans the selected blocks of `range`.
-    pub fn scan_blocks(&mut self, range: &ListedRange<'_>, query: &ListQuery) {
+    /// Scans the selected blocks of `range` at `indexes`, and starts loading those that follow them up to
+    /// `prefetch_end`. `is_prefetched` tells whether the previous call has done so for `indexes`.
+    pub fn scan_blocks(
+        &mut self,
+        range: &ListedRange<'_>,
+        query: &ListQuery,
+        indexes: Range<usize>,
+        prefetch_end: usize,
+        is_prefetched: bool,
+    ) {
         self.instruction_set.specialize(
             #[inline(always)]
             |instruction_set| {
-                let (start, blocks) = (self.blocks.levels.len(), self.selected.get_positions());
-                self.blocks.levels.resize(start + blocks.len(), LaneBytes::default());
+                let (start, blocks) =
+                    (self.blocks.levels.len(), &self.selected.get_positions()[indexes.start..prefetch_end]);
+                self.blocks.levels.resize(start + indexes.len(), LaneBytes::default());
                 let (levels, min_level) = (&mut self.blocks.levels[start..], query.zero_level as u8);
                 // The constant length lets the compiler keep the tables of one slice in registers.
                 match query.tables[..] {
-                    [tables] => scan_signs(instruction_set, range, blocks, &[tables], min_level, levels),
-                    ref tables => scan_signs(instruction_set, range, blocks, tables, min_level, levels),
+                    [tables] => scan_signs(instruction_set, range, blocks, is_prefetched, &[tables], min_level, levels),
+                    ref tables => scan_signs(instruction_set, range, blocks, is_prefetched, tables, min_level, levels),
                 }
-                self.append_formulas(range, query);
+                self.append_formulas(range, query, indexes);
                 if range.form.uses_biases {
                     self.apply_penalties(range, start);
                 }
@@ -96,13 +158,13 @@ impl ListScanner {
         );
     }
 
-    /// Appends everything but the levels of the selected blocks.
+    /// Appends everything but the levels of the selected blocks at `indexes`.
     #[inline(always)]
-    fn append_formulas(&mut self, range: &ListedRange<'_>, query: &ListQuery) {
+    fn append_formulas(&mut self, range: &ListedRange<'_>, query: &ListQuery, indexes: Range<usize>) {
         let ScannedBlocks {
             levels, offsets, weights, list_blocks, remaining_lanes, matching_lanes, range_ends, ..
         } = &mut self.blocks;
-        let (start, blocks, lists) = (offsets.len(), self.selected.get_positions(), range.lists);
+        let (start, blocks, lists) = (offsets.len(), &self.selected.get_positions()[indexes.clone()], range.lists);
         list_blocks.extend_from_slice(blocks);
         range_ends.push(levels.len());
         match range.rows.mask.lanes {
@@ -110,7 +172,7 @@ impl ListScanner {
             lanes => matching_lanes.extend(blocks.iter().map(|&block| lanes[block as usize])),
         }
         // The outputs first receive the gathered inputs, so that the arithmetic can be vectorized.
-        offsets.extend_from_slice(self.selected.get_scores());
+        offsets.extend_from_slice(&self.selected.get_scores()[indexes]);
         weights.extend(blocks.iter().map(|&block| lists.directory.radii[block as usize].to_f32()));
         remaining_lanes.extend(blocks.iter().map(|&block| bytemuck::cast::<_, u32>(lists.details[block as usize])));
         let (deviation, level_step, constant) = (query.centroid_query.deviation, query.level_step, range.form.constant);
@@ -141,13 +203,14 @@ impl ListScanner {
     }
 }
 
-/// Writes the levels of `blocks` to `output`. They are at least `min_level`, at which the estimate is 0: a negative
+/// Fills `output` with the levels of the first `blocks`. They are at least `min_level`, at which the estimate is 0: a negative
 /// estimate, scaled by the block's radius, would be too low for a row with a shorter offset.
 #[inline(always)]
 fn scan_signs(
     instruction_set: InstructionSet,
     range: &ListedRange<'_>,
     blocks: &[u32],
+    is_prefetched: bool,
     tables: &[SignTables],
     min_level: u8,
     output: &mut [LaneBytes],
@@ -156,12 +219,17 @@ fn scan_signs(
     let get_signs = |block: u32| &signs[block as usize * tables.len()..][..tables.len()];
     let prefetch_details = |block: u32| {
         prefetch(details.as_ptr().wrapping_add(block as usize));
+        prefetch(range.lists.directory.radii.as_ptr().wrapping_add(block as usize));
+        if let Some(lanes) = range.rows.mask.lanes.get(block as usize) {
+            prefetch(lanes);
+        }
         if uses_biases {
             prefetch(penalties.as_ptr().wrapping_add(block as usize));
         }
     };
-    let mut later_blocks = blocks.iter();
-    for &block in later_blocks.by_ref().take(PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>())) {
+    let distance = PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>()).min(blocks.len());
+    let mut later_blocks = blocks[distance..].iter();
+    for &block in &blocks[..if is_prefetched { 0 } else { distance }] {
         prefetch_details(block);
         get_signs(block).iter().for_each(prefetch_signs);
     }

@@ -112,7 +112,12 @@ impl<'a> ListStage<'a> {
             self.queries.push(ListQuery::new(query));
         }
         let (match_count, query_index) = (rows.mask.estimate_match_count(&rows.rows), self.queries.len() - 1);
-        self.ranges.push(ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY });
+        let mut range = ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY };
+        if range.is_dense() {
+            // Its share of matches is estimated from the candidates, which a lane mask would change.
+            range.rows.mask.lanes = &[];
+        }
+        self.ranges.push(range);
     }
 
     /// Removes and returns the rows whose codes cost less than their lists.
@@ -234,23 +239,26 @@ impl<'a> ListStage<'a> {
         let block_count: usize = self.ranges.iter().zip(&shares).map(count_blocks).sum();
         let margin = SIGN_MARGINS.interpolate(window) * get_code_model(CodeWidth::OneBit).error;
         let mut scanner = ListScanner::new(instruction_set, margin, self.ranges.len(), block_count + block_count / 4);
+        let mut later_tiers = Vec::with_capacity(shares.len());
         for (index, share) in shares.into_iter().enumerate() {
             let range = &mut self.ranges[index];
             if should_stop(range.lists.details.len()) {
                 return Ok((selectivity, scanner.unscanned));
             }
             let query = &self.queries[range.query_index];
-            scanner.select_blocks(range, query, share, byte_stage.get_threshold());
+            let [first_tier, other_tiers] = scanner.select_blocks(range, query, share, byte_stage.get_threshold());
             self.ranges.get(index + 1).inspect(|next| next.lists.directory.prefetch_start());
-            scanner.scan_blocks(&self.ranges[index], query);
+            scanner.scan_blocks(&self.ranges[index], query, first_tier.clone(), first_tier.end, false);
+            self.row_count += (first_tier.len() + other_tiers.len()) * SIGN_BLOCK_ROWS;
+            later_tiers.push(other_tiers);
         }
-        self.row_count += scanner.blocks.levels.len() * SIGN_BLOCK_ROWS;
 
         let low_bit_margin = LOW_BIT_MARGINS.interpolate(window) * get_code_model(CodeWidth::TwoBits).error;
         let refinement = ListRefinement {
             ranges: &self.ranges,
             queries: &self.queries,
-            blocks: scanner.blocks,
+            scanner: &mut scanner,
+            later_tiers: &later_tiers,
             threshold_rank: self.compute_threshold_rank(),
             margin_reduction: if self.queries[0].count_low_slices() > 0 { margin - low_bit_margin } else { 0.0 },
         };

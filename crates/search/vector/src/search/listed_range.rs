@@ -61,3 +61,11 @@ pub(super) struct ListedRange<'a> {
     /// The blocks with at least this priority have been scanned.
     pub cutoff: f32,
 }
+
+impl ListedRange<'_> {
+    /// Returns whether so many rows match that the mask is best tested after the low bits.
+    #[inline(always)]
+    pub fn is_dense(&self) -> bool {
+        self.match_count * 4 >= self.row_count * 3
+    }
+}

@@ -15,6 +15,16 @@ const SAMPLE_COUNT: usize = 6;
 /// This many lanes of a mask are extracted without a branch. Few masks have more.
 const UNCONDITIONAL_LANES: usize = 4;
 
+/// What the refinement needs of a scanned row.
+#[derive(Clone, Copy)]
+pub(super) struct ScannedRow {
+    /// The index among the lanes of its lists.
+    pub lane: u32,
+    pub bound: f32,
+    /// What one level adds to the bound.
+    pub weight: f32,
+}
+
 #[derive(Default)]
 pub(super) struct ScannedBlocks {
     /// These have one element for each block. No level is 255.
@@ -41,23 +51,23 @@ impl ScannedBlocks {
         Self { levels: Vec::with_capacity(count), offsets, weights, list_blocks, remaining_lanes, ..Self::default() }
     }
 
+    pub fn clear(&mut self) {
+        self.levels.clear();
+        [&mut self.offsets, &mut self.weights].into_iter().for_each(Vec::clear);
+        [&mut self.list_blocks, &mut self.remaining_lanes, &mut self.matching_lanes].into_iter().for_each(Vec::clear);
+        self.range_ends.clear();
+    }
+
     pub fn get_range_blocks(&self, range_index: usize) -> Range<usize> {
         range_index.checked_sub(1).map_or(0, |previous| self.range_ends[previous])..self.range_ends[range_index]
     }
 
-    /// Returns the index of the row at `position` among the lanes of its lists.
     #[inline(always)]
-    pub fn get_lane(&self, position: u32) -> u32 {
-        const LANES: u32 = SIGN_BLOCK_ROWS as u32;
-        self.list_blocks[(position / LANES) as usize] * LANES + position % LANES
-    }
-
-    /// Returns the bound of the row at `position`, with `correction` added to its level.
-    #[inline(always)]
-    pub fn compute_bound(&self, position: usize, correction: f32) -> f32 {
-        let index = position / SIGN_BLOCK_ROWS;
-        (f32::from(self.levels[index][position % SIGN_BLOCK_ROWS]) + correction) * self.weights[index]
-            + self.offsets[index]
+    pub fn get_row(&self, position: usize) -> ScannedRow {
+        let (index, lane) = (position / SIGN_BLOCK_ROWS, position % SIGN_BLOCK_ROWS);
+        let weight = self.weights[index];
+        let bound = f32::from(self.levels[index][lane]) * weight + self.offsets[index];
+        ScannedRow { lane: self.list_blocks[index] * SIGN_BLOCK_ROWS as u32 + lane as u32, bound, weight }
     }
 
     /// Returns a bound that about `count` rows reach, or negative infinity if there are fewer.
@@ -81,12 +91,12 @@ impl ScannedBlocks {
             for (index, maximum) in (0..).step_by(stride).zip(std::mem::take(&mut sample)) {
                 if maximum >= cutoff {
                     let positions = index * SIGN_BLOCK_ROWS..(index + 1) * SIGN_BLOCK_ROWS;
-                    sample.extend(positions.map(|position| self.compute_bound(position, 0.0)));
+                    sample.extend(positions.map(|position| self.get_row(position).bound));
                 }
             }
         } else {
             sample.extend(
-                (0..block_count * SIGN_BLOCK_ROWS).step_by(stride).map(|position| self.compute_bound(position, 0.0)),
+                (0..block_count * SIGN_BLOCK_ROWS).step_by(stride).map(|position| self.get_row(position).bound),
             );
         }
         find_cutoff(&sample, sample_count, SAMPLE_COUNT / 2)

@@ -43,16 +43,9 @@ pub(super) fn find_cutoff(scores: &[f32], count: usize, tolerance: usize) -> f32
     select_exactly(scores, count)
 }
 
-/// Returns a value that about `count` of `scores` reach, and at least one. Returns negative infinity if there are fewer
-/// than `count` scores. `count` is positive.
-#[inline(always)]
-pub(super) fn estimate_cutoff(scores: &[f32], count: usize) -> f32 {
-    let stride = (count / SAMPLE_COUNT) | 1;
-    if stride < MIN_SAMPLE_STRIDE || scores.len() < count {
-        return find_cutoff(scores, count, count / 16);
-    }
-    let sample: Vec<f32> = scores.iter().step_by(stride).copied().collect();
-    find_cutoff(&sample, count / stride, SAMPLE_COUNT / 32)
+/// Returns the stride of a sample of scores from which the cutoff of their best `count` can be estimated.
+pub(super) fn compute_sample_stride(count: usize) -> usize {
+    Some((count / SAMPLE_COUNT) | 1).filter(|&stride| stride >= MIN_SAMPLE_STRIDE).unwrap_or(1)
 }
 
 /// Converts between the bits of a float and an integer of the same order, whose minimum and maximum vectorize.

@@ -28,16 +28,18 @@ impl UnscannedSample {
         Self { blocks_per_range, blocks: Vec::with_capacity(blocks_per_range * range_count) }
     }
 
-    /// Samples the blocks of `range` whose `priorities` are below its cutoff. `deviation` is that of the query.
+    /// Samples the blocks of `range` whose priorities are below its cutoff. `priorities` has one in `block_stride`
+    /// blocks, and `deviation` is that of the query.
     #[inline(always)]
-    pub fn add_range(&mut self, range: &ListedRange<'_>, priorities: &[f32], deviation: f32) {
+    pub fn add_range(&mut self, range: &ListedRange<'_>, priorities: &[f32], block_stride: usize, deviation: f32) {
         if range.cutoff == f32::NEG_INFINITY {
             return;
         }
         let stride = priorities.len().div_ceil(self.blocks_per_range) | 1;
         let match_count = (range.match_count * stride) as f32 / priorities.len() as f32;
-        let blocks = priorities.iter().zip(range.lists.directory.radii).skip(stride / 2).step_by(stride);
-        self.blocks.extend(blocks.map(|(&priority, radius)| SampledBlock {
+        let blocks = (stride / 2..priorities.len()).step_by(stride);
+        let blocks = blocks.map(|index| (priorities[index], range.lists.directory.radii[index * block_stride]));
+        self.blocks.extend(blocks.map(|(priority, radius)| SampledBlock {
             mean: priority + range.form.constant - PRIORITY_DEVIATIONS * deviation * radius.to_f32(),
             deviation: deviation * radius.to_f32(),
             match_count: match_count * f32::from(priority < range.cutoff),
