@@ -140,6 +140,9 @@ def test_lost_shards_affect_only_their_own_tenants():
         assert search(tenant=tenant, shared_tenant="large").error["unreachable_shards"] == expected
         assert search(tenant="large", allow_partial=True).require_success()["unreachable_shards"] == expected
 
+        cluster.send_checked(node, "DELETE", f"{collection}/documents/absent?tenant={tenant}&external_version=7")
+        page = cluster.send_checked(node, "POST", f"{collection}/export_deleted_versions", {"tenant": tenant})
+        assert [version["external_version"] for version in page["versions"]] == [7]
         page = cluster.send_checked(node, "GET", f"{collection}/changes?tenant={tenant}")
         assert (len(page["changes"]), page["has_more"]) == (SIZES[tenant], False)
         cluster.send_checked(node, "POST", f"{collection}/delete_by_query", {"tenant": tenant, "text": "card"})
@@ -201,6 +204,35 @@ def test_purge_erases_a_tenant_from_both_generations():
         assert find_files_containing(cluster.get_data_directory(1), "erasedmarker")
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=60000")
         assert not find_files_containing(cluster.get_data_directory(1), "erasedmarker")
+
+
+def test_deleted_version_without_a_tenant_digest_holds_and_is_exported_once():
+    with Cluster(1) as cluster:
+        source = cluster.create_collection("source", multi_tenant=True)
+        deletes = [{"op": "delete", "tenant": tenant, "id": "old", "external_version": 10} for tenant in SIZES]
+        cluster.write_bulk(source, deletes)
+        versions = cluster.send_checked(1, "POST", f"{source}/export_deleted_versions", {})["versions"]
+        collection = cluster.create_collection(shards=8, **ROUTED)
+        request = {"versions": [version | {"tenant_digest": None} for version in versions]}
+        cluster.send_checked(1, "POST", f"{collection}/import_deleted_versions", request)
+        for option in ("--shards=3", "--routing=hash", "--routing=tenant"):
+            reindex(cluster, option)
+            for selection in ({}, {"tenant": "large"}):
+                page = cluster.send_checked(1, "POST", f"{collection}/export_deleted_versions", selection)
+                assert len(page["versions"]) == len(SIZES)
+            codes = {send_line(cluster, collection, line | {"op": "put", "external_version": 5}) for line in deletes}
+            assert codes == {"version_conflict"}
+
+
+def test_repeated_creation_takes_null_as_absent_and_counts_boundaries():
+    with Cluster(1) as cluster:
+        fields = ["routing", "tenant_sizes", "boundaries", "metric", "multi_tenant", "analyzer", "field_weights"]
+        cluster.create_collection("plain", **dict.fromkeys([*fields, "vector_type", "first_epoch"]))
+        cluster.create_collection("plain")
+        collection = cluster.create_collection(shards=2, **ROUTED)
+        for digits, status in [("1", 200), ("123", 409)]:
+            request = {"dimensions": 2, "boundaries": [digit * 32 for digit in digits], **ROUTED}
+            assert cluster.send(1, "PUT", collection, request).status == status
 
 
 def test_invalid_routing_settings_are_refused_with_their_cause(tmp_path):

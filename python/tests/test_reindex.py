@@ -41,3 +41,15 @@ def test_asynchronous_client_changes_settings(cluster: LocalCluster, name: str) 
             assert (info.shards, info.replicas, info.field_weights) == (2, 2, {"subject": 3})
 
     asyncio.run(change_settings())
+
+
+def test_session_survives_conversions_of_the_routing(client: Client, name: str) -> None:
+    sizes = {"large": 300, "small": 3}
+    info = client.create_collection(name, 2, shards=3, multi_tenant=True, routing="tenant", tenant_sizes=sizes)
+    assert (info.routing, [len(client.get_shards(name, tenant=tenant)) for tenant in sizes]) == ("tenant", [3, 1])
+    session = client.open_collection(name).start_session()
+    session.write_bulk(BulkLine(id=n, tenant=tenant, text="refund") for tenant in sizes for n in range(sizes[tenant]))
+    for routing, shard_count in [("hash", 3), ("tenant", 1)]:
+        assert client.reindex(name, routing=routing).routing == routing
+        result = session.search("refund", tenant="small")
+        assert (len(result.hits), result.total_shards) == (3, shard_count)

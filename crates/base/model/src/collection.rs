@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use crate::{CollectionId, FieldWeights, ReindexStatus, Routing, RoutingKey, VectorType};
@@ -27,37 +27,37 @@ pub struct CollectionRequest {
     /// The length of every vector.
     pub dimensions: u32,
     /// The type in which vectors are stored; by default `f32`.
-    #[serde(default, with = "crate::tagged", skip_serializing_if = "VectorType::is_f32")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "VectorType::is_f32")]
     pub vector_type: VectorType,
     /// How vectors are compared.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_or_default")]
     pub metric: Metric,
     /// The shard count; by default 4 per node.
     pub shards: Option<u32>,
     /// The replicas per shard; by default 3, or the node count if that is smaller.
     pub replicas: Option<u32>,
     /// Whether every document and search names a tenant.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_or_default")]
     pub multi_tenant: bool,
     /// How documents are assigned to shards; by default `hash`. `tenant` needs `multi_tenant`.
-    #[serde(default, skip_serializing_if = "Routing::is_hash")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Routing::is_hash")]
     pub routing: Routing,
     /// Under `tenant` routing, the expected document count of each tenant, from which the ranges are cut. By default the
     /// ranges have equal widths, and each tenant lies in one shard.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "BTreeMap::is_empty")]
     pub tenant_sizes: BTreeMap<String, u64>,
     /// In place of `tenant_sizes`, the first routing key of each shard but shard 0, in ascending order. A restore sets it.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Vec::is_empty")]
     pub boundaries: Vec<RoutingKey>,
     /// The analyzer's name; by default `standard`.
-    #[serde(default = "get_default_analyzer")]
+    #[serde(default = "get_default_analyzer", deserialize_with = "deserialize_analyzer")]
     pub analyzer: String,
     /// Weights of named text fields, for searches that give none.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_or_default")]
     #[schema(value_type = BTreeMap<String, f64>)]
     pub field_weights: FieldWeights,
     /// The recovery epoch in which the shards begin; by default 0. A restore raises it, so that no version is reused.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_or_default")]
     pub first_epoch: u64,
     /// The restore that creates the collection at cluster version 3, which has no restore jobs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -85,6 +85,11 @@ pub struct RestoreStatus {
 }
 
 impl CollectionRequest {
+    /// Returns the shard count that `shards` or `boundaries` asks for.
+    pub fn get_shard_count(&self) -> Option<u32> {
+        self.shards.or((!self.boundaries.is_empty()).then_some(self.boundaries.len() as u32 + 1))
+    }
+
     /// Creates a request with the default value of every other setting.
     pub fn new(dimensions: u32) -> Self {
         Self {
@@ -103,6 +108,17 @@ impl CollectionRequest {
             restore: None,
         }
     }
+}
+
+/// Reads `null` as an absent field.
+fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
+
+fn deserialize_analyzer<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or_else(get_default_analyzer))
 }
 
 fn get_default_analyzer() -> String {

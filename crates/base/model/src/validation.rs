@@ -51,7 +51,7 @@ impl CollectionRequest {
         }
         check_limit("`first_epoch`", self.first_epoch as usize, crate::MAX_FIRST_EPOCH as usize)?;
         check_limit("`dimensions`", self.dimensions as usize, MAX_DIMENSIONS)?;
-        check_limit("`shards`", self.shards.unwrap_or(self.boundaries.len() as u32 + 1) as usize, MAX_SHARDS)?;
+        check_limit("`shards`", self.get_shard_count().unwrap_or(1) as usize, MAX_SHARDS)?;
         self.check_ranges()
     }
 

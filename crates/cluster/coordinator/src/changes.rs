@@ -232,12 +232,13 @@ impl Coordinator {
     }
 
     /// Like [`Self::get_all_read_indexes`], with 0 for each shard outside `span`.
-    async fn get_span_read_indexes(
+    pub(crate) async fn get_span_read_indexes(
         &self,
         routes: &CollectionRoutes,
         span: &Span,
         deadline: Instant,
     ) -> Result<Vec<LogIndex>> {
+        routes.check_coverage(span, span.get_shards().iter().copied())?;
         let mut indexes = vec![0; routes.shard_map.get_id_limit()];
         for (shard, index) in self.require_read_indexes(routes, span.get_shards().to_vec(), deadline).await? {
             indexes[shard as usize] = index;

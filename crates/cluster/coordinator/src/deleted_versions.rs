@@ -23,7 +23,10 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<VersionPage> {
         let mut cursor = open_cursor(routes, request)?;
-        let read_indexes = self.get_all_read_indexes(routes, deadline).await?;
+        let span = routes.shard_map.find_span(request.tenant.as_deref());
+        let read_indexes = self.get_span_read_indexes(routes, &span, deadline).await?;
+        // Every shard has the records without an owner, and this one exports them.
+        let first_shard = routes.shard_map.iter_shards_by_key().find(|&shard| span.has_shard(shard));
         let (previous_positions, now) = (cursor.positions.clone(), self.runtime.now());
         let last_call_time = now + (deadline - now) / 2;
         let (mut versions, mut is_full, mut has_more) = (Vec::new(), false, false);
@@ -35,8 +38,7 @@ impl Coordinator {
                 let (page, last_index) = self.call_any_replica(routes, shard, call, select, deadline).await?;
                 versions.extend(page.into_iter().filter(|version| {
                     let owner = routes.shard_map.find_record_shard(version.tenant_digest, version.key_hash);
-                    version.may_belong_to(request.tenant.as_deref())
-                        && (owner.is_some() || shard == routes.shard_map.get_first_shard())
+                    version.may_belong_to(request.tenant.as_deref()) && (owner.is_some() || Some(shard) == first_shard)
                 }));
                 position.version = last_index;
                 is_full = versions.len() >= MAX_IMPORTED_VERSIONS || self.runtime.now() > last_call_time;

@@ -109,6 +109,15 @@ impl CollectionRoutes {
         self.shard_map.find_span(tenant.into_iter().chain(request.shared_tenant.as_deref()))
     }
 
+    /// Fails unless each key of `span` is in the range of exactly one of `shards`.
+    pub(crate) fn check_coverage(&self, span: &Span, shards: impl IntoIterator<Item = ShardId>) -> Result<()> {
+        let describe = |cause: StaleRoute| Error {
+            unreachable_shards: span.get_shards().to_vec(),
+            ..cause.into_error(&self.name)
+        };
+        self.shard_map.check_coverage(span, shards).map_err(describe)
+    }
+
     /// Sets each shard's placement. Searches prefer the nodes with the lowest `get_distance`, from 0 to 3. Those up to 1
     /// form the coordinator's zone.
     pub fn set_placements(&self, placements: Vec<Placement>, get_distance: impl Fn(NodeId) -> u32) {

@@ -23,11 +23,11 @@ pub fn plan_collection(
     analyzer_version: u32,
     is_alive: impl Fn(NodeId) -> bool,
 ) -> Result<Collection> {
+    let shards = request.get_shard_count();
     let CollectionRequest {
         dimensions,
         vector_type,
         metric,
-        shards,
         replicas,
         multi_tenant,
         analyzer,
@@ -44,7 +44,6 @@ pub fn plan_collection(
     state.check_name_unreserved(name)?;
     let node_count = state.count_active_nodes();
     routing.check(multi_tenant, state.version)?;
-    let shards = shards.or((!boundaries.is_empty()).then_some(boundaries.len() as u32 + 1));
     let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
     let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
     state.check_replica_count(replicas)?;
@@ -98,7 +97,7 @@ pub fn compute_index_offset(id: CollectionId, first_epoch: u64) -> LogIndex {
 }
 
 /// Checks that `request` asks for `existing`. An omitted count matches any, because its default follows the node count.
-/// `tenant_sizes` and `boundaries` are not compared, because a reindex changes the ranges.
+/// The ranges are not compared, because a reindex changes them.
 pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) -> Result<()> {
     let settings = &existing.settings;
     let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
@@ -106,7 +105,7 @@ pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) 
         ("dimensions", describe(&settings.dimensions), describe(&request.dimensions)),
         ("vector_type", describe(&settings.vector_type), describe(&request.vector_type)),
         ("metric", describe(&settings.metric), describe(&request.metric)),
-        ("shards", describe(&settings.shards), describe(&request.shards.unwrap_or(settings.shards))),
+        ("shards", describe(&settings.shards), describe(&request.get_shard_count().unwrap_or(settings.shards))),
         ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),
         ("multi_tenant", describe(&settings.multi_tenant), describe(&request.multi_tenant)),
         ("routing", describe(&settings.routing), describe(&request.routing)),

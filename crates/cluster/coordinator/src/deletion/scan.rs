@@ -102,6 +102,7 @@ impl<'a> Selection<'a> {
             scan.request.filter = Some(Filter::Or(Vec::new()));
             scan.text_query = Some(query.clone());
             let span = routes.find_search_span(&scan.request);
+            routes.check_coverage(&span, span.get_shards().iter().copied())?;
             scan.pending_shards = span.get_shards().iter().map(|&shard| (shard, String::new())).collect();
         }
         let analyzer = routes.analyzer;

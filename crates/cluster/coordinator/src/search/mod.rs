@@ -452,10 +452,7 @@ impl Search<'_> {
     /// Proves that each key of the span is in the range of exactly one searched or abandoned shard.
     fn check_coverage(&self) -> Result<()> {
         let shards = self.parts.iter().flat_map(|part| part.shards.iter()).chain(&self.abandoned_shards);
-        self.routes.shard_map.check_coverage(&self.span, shards.copied()).map_err(|cause| Error {
-            unreachable_shards: self.span.get_shards().to_vec(),
-            ..cause.into_error(&self.routes.name)
-        })
+        self.routes.check_coverage(&self.span, shards.copied())
     }
 
     fn describe_coverage(&self, response: SearchResponse) -> SearchResponse {
