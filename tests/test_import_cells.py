@@ -199,3 +199,9 @@ def test_keyword_in_a_vector_cell_is_not_base64(convert_file):
         "AQID",
     ]
     assert "is not a list of numbers" in convert_file("id,vector\n1,TRUE\n")[1]
+
+
+@pytest.mark.parametrize("suffix", ["000", "0000", "00000", "0" * 20])
+def test_generated_ids_of_short_rows_are_distinct(convert_file, suffix):
+    lines, _ = convert_file("text\n" + "".join(f"{index % 7}{suffix}\n" for index in range(5000)))
+    assert len({line["id"] for line in lines}) == 5000

@@ -198,7 +198,7 @@ impl Mapping {
             Some(name) => self
                 .take_identifier(&mut columns, name)?
                 .with_context(|| format!("the row has no `{name}`; see --id-column"))?,
-            None => format!("{:032x}", xxh3_128_with_seed(row.json.as_bytes(), row_index)),
+            None => generate_id(&row.json, row_index),
         };
         let row_tenant = self.take_identifier(&mut columns, self.get_tenant_column())?;
         if let Some((row_tenant, tenant)) = row_tenant.as_ref().zip(self.tenant.as_ref()) {
@@ -307,6 +307,13 @@ impl Mapping {
         let is_unique = self.text_columns.iter().filter(|other| other.rsplit('.').next() == last_key).count() == 1;
         last_key.filter(|_| is_unique).unwrap_or(path)
     }
+}
+
+/// XXH3 combines a short input with its seed by XOR, so two rows could differ just as their indexes do, and get one id.
+fn generate_id(row_json: &str, row_index: u64) -> String {
+    const MAX_SHORT_INPUT_BYTES: usize = 16;
+    let seed = if row_json.len() <= MAX_SHORT_INPUT_BYTES { xxh3_64(&row_index.to_le_bytes()) } else { row_index };
+    format!("{:032x}", xxh3_128_with_seed(row_json.as_bytes(), seed))
 }
 
 /// Removes the text at `path`. The elements of a list become paragraphs. Of a list of comments, only the texts are
