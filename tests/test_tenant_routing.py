@@ -188,10 +188,12 @@ def test_session_keeps_a_lost_token_through_a_search_of_another_tenant():
         copy_stopped_directory(cluster, cluster.directory / "copy", cluster.get_data_directory(1))
         for number in range(5):
             session.put(number, tenant="large", text="refund")
-        assert session.search("refund", tenant="shared").hits == []
-        assert session.count("refund", tenant="shared") == 0
-        with pytest.raises(ApiError, match="rollback"):
-            session.search("refund", tenant="large")
+        for option in ("--shards=8", "--shards=2"):
+            reindex(cluster, option)
+            assert session.search("refund", tenant="shared").hits == []
+            assert session.count("refund", tenant="shared") == 0
+            with pytest.raises(ApiError, match="rollback"):
+                session.search("refund", tenant="large")
 
 
 def test_purge_erases_a_tenant_from_both_generations():

@@ -33,6 +33,48 @@ a search asks costs 110 to 140 µs of CPU time. A shard was also an array index:
 - Sessions dropped a shard's older token once any search had accepted it beside a newer one. A search of another tenant ignores both, so a write that a rollback had lost went unnoticed.
   The response now lists `unchecked_shards`. Checking such tokens on the server was the alternative, but it would let one tenant's lost shard fail the others' searches.
 
+## Planted mistakes
+
+Each ran on 60 seeds of `raftsearch-simulator --routing tenant`.
+
+| Mistake | Failed seeds | First check |
+|---|--:|---|
+| A boundary belongs to the shard before it | 29 | `UnexpectedResponse`, `ShardDropped` |
+| A span omits a shard, and nothing checks the coverage | 27 | `ShardDropped` |
+| The same with the check | 28 | Searches were refused, but a tenant's feed gave `StaleRead`. It now checks its coverage too |
+| A search keeps only the tokens of its span's first shard | 7 | `TokenIgnored` |
+| A token of the other routing overlaps no shard, with `--reindex` | 1 | `TokenIgnored` |
+
+The oracle compares keys with boundaries by its own code, and groups the keys that share a shard in every generation. Three final checks of the simulator assumed that every
+search covers every shard. Under `tenant`, they now search a tenant of the shard in question, or expect only the lost shards of the span.
+
+## Measurements
+
+One optimized binary without LTO, before placement by load and shared probes. Three cores ran the nodes, and one the driver, on a host whose other cores were overloaded. The routings
+alternated three times. No run had a wrong answer.
+
+`helpdesk` with writes, 300,000 documents in 510 shards of one replica, 30 processes, 6 s for each rate:
+
+| | `hash` | `tenant` |
+|---|---|---|
+| CPU ms per search at 400/s | 6.5, 6.4, 6.4 | 3.8, 3.6, 3.7 |
+| The same without the 0.5 to 0.9 cores of the idle cluster | 4.3, 4.9, 4.8 | 2.0, 2.4, 2.3 |
+| p99 ms at 400/s | 96, 395, 315 | 30, 11, 13 |
+| Served of 788/s | 103, 285, 185 | All, with a p99 of 514, 21 and 16 ms |
+| Served of 2,400/s | Not run | 898, 1,301, 1,470 |
+| Loading, thousands of documents/s | 26, 22, 28 | 21, 27, 25 |
+
+Loading 1M documents into 12 shards on three nodes of one core each, with 48,000 documents in flight, in thousands per second:
+
+| Order | `hash` | `tenant` | Ratio of the medians |
+|---|---|---|--:|
+| `helpdesk`, shuffled | 57, 44, 51 | 56, 18, 45 | 89% |
+| `helpdesk`, sorted by tenant | 53, 50, 52 | 66, 55, 54 | 106% |
+| 12 tenants of one shard each, sorted | 54, 56, 60 | 27, 40, 43 | 70% |
+
+The run at 18 had three failovers, whose cause I did not find. The last row misses the target of 80%: all requests in flight go to one or two shards, so more nodes would
+lower the ratio further. Splits will not help while a tenant fits one shard. An importer would have to read several parts of the file at once, which reorders the rows of one id.
+
 ## What splits still need
 
 `ShardMap::new` accepts parents, and lookups, spans, shares and the coverage check work on sparse ids. These places assume that every id is live:

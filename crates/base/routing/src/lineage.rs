@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raftsearch_model::{
-    CollectionId, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, History, LogIndex, Result, ShardId, Token,
+    CollectionId, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, History, LogIndex, Result, SearchRequest, ShardId, Token,
+    TokenSet,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -125,6 +126,35 @@ impl<'a> TokenTranslator<'a> {
         let create_token = |shard| Token::new(self.id, shard, self.lineage.import_indexes[shard as usize].into());
         translated.extend(shards.into_iter().map(create_token));
         Ok(translated)
+    }
+
+    /// Returns the tokens that `request` must reflect, which are all of shards of its span.
+    pub fn translate_search_tokens(self, request: &SearchRequest) -> Result<Vec<Token>> {
+        let (mut tokens, mut is_outside_span) = (request.tokens.clone(), self.create_span_filter(request));
+        tokens.retain(|token| !is_outside_span(token) || self.check_issuer(token).is_ok());
+        let (mut tokens, span) = (self.translate_tokens(&tokens)?, self.shard_map.find_search_span(request));
+        tokens.retain(|token| span.has_shard(token.shard));
+        Ok(tokens)
+    }
+
+    /// Returns the [`raftsearch_model::SearchResponse::unchecked_shards`] of `request`.
+    pub fn list_unchecked_shards(self, request: &SearchRequest) -> Vec<ShardId> {
+        let unchecked = Vec::from_iter(request.tokens.iter().copied().filter(self.create_span_filter(request)));
+        let shards = Vec::from_iter(TokenSet::from(unchecked).iter().map(|token| token.shard));
+        shards.chunk_by(PartialEq::eq).filter_map(|repetitions| repetitions.get(1).copied()).collect()
+    }
+
+    /// Returns a function that tells whether a token is from a shard that cannot have held the tenants of `request`.
+    fn create_span_filter(self, request: &SearchRequest) -> impl FnMut(&Token) -> bool {
+        let mut spans = BTreeMap::new();
+        move |token| {
+            self.find_issuer(token).filter(|issuer| issuer.has_shard(token.shard)).is_some_and(|issuer| {
+                !spans
+                    .entry(token.get_collection_tag())
+                    .or_insert_with(|| issuer.find_search_span(request))
+                    .has_shard(token.shard)
+            })
+        }
     }
 
     /// Returns `None` for a token of a live shard, which knows its own history. Any other must be in the history that the

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use raftsearch_model::{KeyRange, RoutingKey, ShardId};
+use raftsearch_model::{KeyRange, RoutingKey, SearchRequest, ShardId};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{ShardMap, StaleRoute};
@@ -49,6 +49,12 @@ impl ShardMap {
         shards.sort_unstable();
         shards.dedup();
         Span { ranges, shards: shards.as_slice().into() }
+    }
+
+    /// Returns the span of the tenants of `request`. A request without a tenant concerns all shards.
+    pub fn find_search_span(&self, request: &SearchRequest) -> Span {
+        let tenant = Some(request.tenant.as_str()).filter(|tenant| !tenant.is_empty());
+        self.find_span(tenant.into_iter().chain(request.shared_tenant.as_deref()))
     }
 
     /// Returns the expected fraction of a tenant's documents that are in `shards`, which must be distinct shards of

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    DocumentKey, ExpectedVersion, FormatVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token, TokenSet,
+    DocumentKey, ExpectedVersion, FormatVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token,
 };
 use raftsearch_routing::{Lineage, ShardMap, StaleRoute, TokenTranslator};
 use raftsearch_runtime::Instant;
@@ -84,22 +84,13 @@ impl CollectionRoutes {
         TokenTranslator { id: self.id, name: &self.name, shard_map: &self.shard_map, lineage: &self.generation.lineage }
     }
 
-    /// Returns the [`raftsearch_model::SearchResponse::unchecked_shards`] of `request`.
-    pub fn list_unchecked_shards(&self, request: &SearchRequest) -> Vec<ShardId> {
-        let span = std::cell::LazyCell::new(|| self.find_search_span(request));
-        let ignored = request.tokens.iter().filter(|token| token.is_from(self.id) && !span.has_shard(token.shard));
-        let shards = Vec::from_iter(TokenSet::from(Vec::from_iter(ignored.copied())).iter().map(|token| token.shard));
-        shards.chunk_by(PartialEq::eq).filter_map(|repetitions| repetitions.get(1).copied()).collect()
-    }
-
     /// Returns `request` with tokens of the shards of its span. The other shards have no write that it could reflect.
     pub(crate) fn translate_search<'a>(&self, request: &'a SearchRequest) -> Result<Cow<'a, SearchRequest>> {
         let span = std::cell::LazyCell::new(|| self.find_search_span(request));
         if request.tokens.iter().all(|token| token.is_from(self.id) && span.has_shard(token.shard)) {
             return Ok(Cow::Borrowed(request));
         }
-        let mut tokens = self.get_translator().translate_tokens(&request.tokens)?;
-        tokens.retain(|token| span.has_shard(token.shard));
+        let tokens = self.get_translator().translate_search_tokens(request)?;
         Ok(Cow::Owned(SearchRequest { tokens, ..request.clone() }))
     }
 }

@@ -103,10 +103,9 @@ impl CollectionRoutes {
         Ok(Self { shards: self.shards.clone(), last_feed_read: Mutex::new(self.get_last_feed_read()), ..routes })
     }
 
-    /// Returns the shards that can hold the tenants of `request`. A request without a tenant concerns all shards.
+    /// Returns the shards that can hold the tenants of `request`.
     pub fn find_search_span(&self, request: &SearchRequest) -> Span {
-        let tenant = Some(request.tenant.as_str()).filter(|tenant| !tenant.is_empty());
-        self.shard_map.find_span(tenant.into_iter().chain(request.shared_tenant.as_deref()))
+        self.shard_map.find_search_span(request)
     }
 
     /// Fails unless each key of `span` is in the range of exactly one of `shards`.

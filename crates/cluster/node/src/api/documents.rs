@@ -164,7 +164,10 @@ impl Node {
             entry.routes.settings.check_search(request)?;
             request.check_text_features(member.catalog.get_cluster_version())?;
             let response = member.coordinator.search(&entry.routes, request, deadline).await?;
-            Ok(SearchResponse { unchecked_shards: entry.routes.list_unchecked_shards(request), ..response })
+            Ok(SearchResponse {
+                unchecked_shards: entry.routes.get_translator().list_unchecked_shards(request),
+                ..response
+            })
         };
         let search = || context.run_on_collection(collection, |_| false, search);
         let result = context.search_with_current_settings(collection, request, search).await;
