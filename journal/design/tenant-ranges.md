@@ -64,6 +64,9 @@ alternated three times. No run had a wrong answer.
 | Served of 2,400/s | Not run | 898, 1,301, 1,470 |
 | Loading, thousands of documents/s | 26, 22, 28 | 21, 27, 25 |
 
+A repetition with placement by load and shared probes met a busier host. At 400/s, `tenant` took 4.1, 4.4 and 4.1 ms, and `hash` served only 125, 271 and 67 searches per second. The
+earlier binary then failed that rate under `hash` too, so the repetition does not compare the two binaries.
+
 Loading 1M documents into 12 shards on three nodes of one core each, with 48,000 documents in flight, in thousands per second:
 
 | Order | `hash` | `tenant` | Ratio of the medians |
