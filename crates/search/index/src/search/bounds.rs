@@ -22,6 +22,9 @@ pub(super) struct ImpactTable {
     upper_bounds: [f32; IMPACT_CODE_COUNT],
     /// By length class, the least ratio of an impact to its upper bound.
     lower_ratios: [f32; CLASS_COUNT],
+    /// By length class, the norm of its shortest document.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    pub norms: [f32; CLASS_COUNT],
     /// The norm is `base_norm + norm_per_token * length`.
     base_norm: f32,
     norm_per_token: f32,
@@ -47,7 +50,7 @@ impl ImpactTable {
             let (saturated, max_norm) = (SATURATED_FREQUENCY as f32, norms[1] * weight_ratio);
             *ratio = ((1.0 + norms[0]) / (1.0 + max_norm)).min(saturated / (saturated + max_norm));
         }
-        Self { upper_bounds, lower_ratios, base_norm, norm_per_token }
+        Self { upper_bounds, lower_ratios, norms, base_norm, norm_per_token }
     }
 
     #[inline]

@@ -15,8 +15,9 @@ use super::candidate_rows::CandidateRows;
 use super::extended::PatternReader;
 use super::lists::{TermLists, Unit};
 use super::options::RowBoosts;
+use super::passes::BoundedRow;
 use super::prefetching::UnitPrefetcher;
-use super::scanner::{BoundedRow, Scanner, ScoredList, count_essential_postings, prefetch_lists};
+use super::scanner::{Scanner, ScoredList, count_essential_postings, prefetch_lists};
 use super::ties::Ranking;
 use super::{Bm25, Candidate, KeywordCandidate};
 use crate::bitmap::{count_bits, get_bit, iterate_bits};
@@ -227,7 +228,9 @@ impl<'a> Ranker<'a, '_, '_> {
                 return Ok(());
             }
         }
-        for &BoundedRow { posting, bound } in scanner.find_rows(lists, mask, &self.impacts, text_threshold) {
+        for &BoundedRow { posting, bound } in
+            scanner.find_rows(lists, mask, self.rows.is_restricted(), &self.impacts, text_threshold)
+        {
             let row = posting.get_row() as u32;
             let [lower_bound, upper_bound] = self.bound_factor(unit, row)?.map(|factor| bound * factor);
             if upper_bound >= self.threshold.value && self.rows.contains(unit.scope, unit.first_row + row) {

@@ -12,6 +12,7 @@ mod lists;
 mod lookup;
 mod nearest;
 mod options;
+mod passes;
 mod prefetching;
 mod query;
 mod scanner;

@@ -8,10 +8,9 @@ use bytemuck::Zeroable;
 use raftsearch_blockfile::{prefetch, prefetch_slice};
 
 use super::bounds::ImpactTable;
-use crate::bitmap::get_bit;
-use crate::posting::{CHUNK_ROWS, Posting, WidePosting, count_earlier_rows};
+use super::passes::{BoundedRow, ROW_COUNT, RowBuffers, Summands, TermScores, has_row};
+use crate::posting::{Posting, count_earlier_rows};
 
-const ROW_COUNT: usize = CHUNK_ROWS as usize;
 const WORD_COUNT: usize = ROW_COUNT / 64;
 /// A binary search for one row costs as much as spreading this many postings over the accumulators.
 const POSTINGS_PER_SEARCH: usize = 12;
@@ -31,22 +30,10 @@ pub(super) struct ScoredList<'a> {
     pub cumulative_bound: f32,
 }
 
-/// A row and the upper bound of its score.
-#[derive(Clone, Copy, Zeroable)]
-pub(super) struct BoundedRow {
-    /// One of the row's postings.
-    pub posting: WidePosting,
-    pub bound: f32,
-}
-
 /// The buffers of a scan.
 #[derive(Zeroable)]
 pub(super) struct Scanner {
-    /// By row. Every element is 0 between two passes.
-    accumulators: [f32; ROW_COUNT],
-    /// The first `row_count` are the rows that may still reach the threshold. The last is only written.
-    rows: [BoundedRow; ROW_COUNT + 1],
-    row_count: usize,
+    buffers: RowBuffers,
     /// For the rows that a dense list has, the index in `rows` and that of the posting.
     matches: [(u16, u16); ROW_COUNT],
 }
@@ -84,28 +71,27 @@ pub(super) fn prefetch_lists(lists: &[ScoredList<'_>], threshold: f32) -> usize 
 
 impl Scanner {
     /// Returns the rows in `mask` whose upper bound reaches the positive `threshold`, and some others. `lists` are
-    /// sorted by ascending bound.
+    /// sorted by ascending bound. Unless `mask` `is_selective`, it is read only for the rows that remain.
     #[inline(always)]
     pub fn find_rows(
         &mut self,
         lists: &[ScoredList<'_>],
         mask: Option<&[u64]>,
+        is_selective: bool,
         impacts: &ImpactTable,
         threshold: f32,
     ) -> &[BoundedRow] {
         let (optional, essential) = split_lists(lists, threshold);
         self.sum_lists(essential, optional.last().map_or(0.0, |list| list.cumulative_bound), impacts, threshold);
-        if let Some(mask) = mask {
-            self.retain_rows(|_, row| get_bit(mask, row.posting.get_row() as u32));
-        }
+        self.apply_mask(mask.filter(|_| is_selective));
         let mut remaining = optional;
         while let [earlier @ .., list] = remaining
-            && self.row_count > 0
+            && self.buffers.row_count > 0
         {
             if !list.bitmap.is_empty() {
-                self.probe_bitmap(list, threshold);
+                self.buffers.probe_bitmap(list.bitmap, list.bound, threshold);
                 remaining = earlier;
-            } else if self.row_count * POSTINGS_PER_SEARCH < list.postings.len() {
+            } else if self.buffers.row_count * POSTINGS_PER_SEARCH < list.postings.len() {
                 self.search_list(list, impacts, threshold);
                 remaining = earlier;
             } else {
@@ -113,7 +99,7 @@ impl Scanner {
                 let mut posting_count = list.postings.len();
                 let last_excluded = earlier.iter().rposition(|list| {
                     posting_count += list.postings.len();
-                    posting_count > self.row_count || !list.bitmap.is_empty()
+                    posting_count > self.buffers.row_count || !list.bitmap.is_empty()
                 });
                 let lists;
                 (remaining, lists) = remaining.split_at(last_excluded.map_or(0, |index| index + 1));
@@ -122,55 +108,51 @@ impl Scanner {
         }
         // The postings of dense lists are read last, because they are the only data that was not prefetched.
         for list in optional.iter().rev().filter(|list| !list.bitmap.is_empty()) {
-            if self.row_count > 0 {
+            if self.buffers.row_count > 0 {
                 self.add_dense_list(list, impacts, threshold);
             }
         }
-        &self.rows[..self.row_count]
+        self.apply_mask(mask.filter(|_| !is_selective));
+        &self.buffers.rows[..self.buffers.row_count]
+    }
+
+    #[inline(always)]
+    fn apply_mask(&mut self, mask: Option<&[u64]>) {
+        const _: () = assert!(cfg!(target_endian = "little"), "a mask's words are read as those of a bitmap");
+        if let Some(mask) = mask {
+            self.buffers.probe_bitmap(bytemuck::cast_slice(mask), f32::INFINITY, 0.0);
+        }
     }
 
     /// Collects the rows of `lists` whose sum plus `optional_bound`, which is less than `threshold`, reaches it.
     #[inline(always)]
     fn sum_lists(&mut self, lists: &[ScoredList<'_>], optional_bound: f32, impacts: &ImpactTable, threshold: f32) {
-        self.row_count = 0;
+        self.buffers.row_count = 0;
         // The first list tends to be the longest. It is read once, and the other lists are summed into its rows.
         let Some((first, others)) = lists.split_first() else { return };
         self.accumulate_lists(others, impacts);
-        let mut count = 0;
-        let mut push_row = |posting: WidePosting, sum: f32| {
-            let bound = sum + optional_bound;
-            self.rows[count.min(ROW_COUNT)] = BoundedRow { posting, bound };
-            count += usize::from(bound >= threshold);
+        let summands = Summands {
+            scores: Some(TermScores { idf: first.idf, impacts }),
+            takes_accumulator: true,
+            constant: optional_bound,
         };
-        let mut take_sum = |posting: WidePosting| std::mem::take(&mut self.accumulators[posting.get_row()]);
-        let idf = first.idf;
         if others.is_empty() {
-            WidePosting::visit_all(first.postings, |posting| push_row(posting, idf * impacts.get_upper_bound(posting)));
-        } else {
-            WidePosting::visit_all(first.postings, |posting| {
-                push_row(posting, idf * impacts.get_upper_bound(posting) + take_sum(posting))
-            });
+            return self.buffers.append_rows(
+                first.postings,
+                Summands { takes_accumulator: false, ..summands },
+                threshold,
+            );
         }
+        self.buffers.append_rows(first.postings, summands, threshold);
         for list in others {
-            WidePosting::visit_all(list.postings, |posting| push_row(posting, take_sum(posting)));
+            self.buffers.append_rows(list.postings, Summands { scores: None, ..summands }, threshold);
         }
-        self.row_count = count.min(ROW_COUNT);
-    }
-
-    /// Removes the bound of the dense `list` from the rows that it does not have.
-    #[inline(always)]
-    fn probe_bitmap(&mut self, list: &ScoredList<'_>, threshold: f32) {
-        let (bitmap, deductions) = (list.bitmap, [list.bound, 0.0]);
-        self.retain_rows(|_, row| {
-            row.bound -= deductions[usize::from(has_row(bitmap, row.posting.get_row()))];
-            row.bound >= threshold
-        });
     }
 
     /// Replaces the bound of the dense `list` by its score in the rows that it has.
     #[inline(always)]
     fn add_dense_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, threshold: f32) {
-        let (rows, mut row_count, mut match_count) = (&mut self.rows[..self.row_count], 0, 0);
+        let (rows, mut row_count, mut match_count) = (&mut self.buffers.rows[..self.buffers.row_count], 0, 0);
         for index in 0..rows.len() {
             let row = rows[index];
             let is_retained = row.bound >= threshold;
@@ -179,7 +161,7 @@ impl Scanner {
             match_count += usize::from(is_retained & has_row(list.bitmap, row.posting.get_row()));
             row_count += usize::from(is_retained);
         }
-        self.row_count = row_count;
+        self.buffers.row_count = row_count;
         let matches = &mut self.matches[..match_count];
         if match_count <= MAX_SEPARATELY_RANKED_ROWS {
             matches.iter_mut().for_each(|(_, row)| *row = count_earlier_rows(list.bitmap, usize::from(*row)) as u16);
@@ -206,7 +188,7 @@ impl Scanner {
     /// Replaces the bound of `list` by its score, with one binary search for each row.
     #[inline(always)]
     fn search_list(&mut self, list: &ScoredList<'_>, impacts: &ImpactTable, threshold: f32) {
-        self.retain_rows(
+        self.buffers.retain_rows(
             #[inline(always)]
             |_, row| {
                 let target = row.posting.get_row() as u32;
@@ -224,40 +206,16 @@ impl Scanner {
     fn add_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable, threshold: f32) {
         self.accumulate_lists(lists, impacts);
         let total_bound: f32 = lists.iter().map(|list| list.bound).sum();
-        self.retain_rows(|accumulators, row| {
-            row.bound += accumulators[row.posting.get_row()] - total_bound;
-            row.bound >= threshold
-        });
+        self.buffers.add_accumulators(total_bound, threshold);
         for list in lists {
-            for posting in list.postings {
-                self.accumulators[posting.get_row() as usize] = 0.0;
-            }
+            self.buffers.clear_accumulators(list.postings);
         }
     }
 
     #[inline(always)]
     fn accumulate_lists(&mut self, lists: &[ScoredList<'_>], impacts: &ImpactTable) {
         for &ScoredList { postings, idf, .. } in lists {
-            WidePosting::visit_all(postings, |posting| {
-                self.accumulators[posting.get_row()] += idf * impacts.get_upper_bound(posting)
-            });
+            self.buffers.accumulate_scores(postings, TermScores { idf, impacts });
         }
     }
-
-    #[inline(always)]
-    fn retain_rows(&mut self, is_retained: impl Fn(&[f32; ROW_COUNT], &mut BoundedRow) -> bool) {
-        let (rows, mut count) = (&mut self.rows[..self.row_count], 0);
-        for index in 0..rows.len() {
-            let mut row = rows[index];
-            let is_retained = is_retained(&self.accumulators, &mut row);
-            rows[count] = row;
-            count += usize::from(is_retained);
-        }
-        self.row_count = count;
-    }
-}
-
-#[inline(always)]
-fn has_row(bitmap: &[[u8; 8]], row: usize) -> bool {
-    bitmap.get(row / 64).map_or(0, |&word| u64::from_le_bytes(word)) >> (row % 64) & 1 != 0
 }
