@@ -56,6 +56,12 @@ impl ParsedRow {
         filter.may_match(self.signature) && self.matches_node(&filter.root)
     }
 
+    /// Starts loading what [`Self::matches`] reads after the signature.
+    #[inline]
+    pub fn prefetch_values(&self) {
+        raftsearch_blockfile::prefetch_slice(&self.entries[..self.entries.len().min(MAX_UNCHECKED_BYTES)]);
+    }
+
     /// Returns the argument of [`CompiledFilter::may_match`], for callers that keep signatures in a dense array.
     pub fn get_signature(&self) -> u64 {
         self.signature

@@ -185,6 +185,19 @@ impl Changes {
         link.checked_sub(1).map(|index| self.patches.get_value(index))
     }
 
+    /// Starts loading what [`Changes::get_patch`] reads in `step` 0 or 1. Each step reads what the previous has loaded.
+    #[inline]
+    pub fn prefetch_patch(&self, row: u32, step: usize) {
+        if !get_bit(&self.patched_rows, row) {
+            return;
+        }
+        let link = &self.latest_patches[row as usize];
+        if step == 0 {
+            return prefetch(link);
+        }
+        prefetch_slice(std::slice::from_ref(self.patches.get(link.load(Acquire) - 1)));
+    }
+
     /// Returns false if none of the changes that the caller's view reflects is a deletion in `partition`.
     #[inline]
     pub fn may_have_deletions(&self, partition: u32) -> bool {

@@ -40,6 +40,6 @@ mod stored;
 pub use copy::{QuantizedCopy, QuantizedCopyWriter, RowLanes};
 pub use kernels::InstructionSet;
 pub use memtable::MemtableVectors;
-pub use search::{RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorReader, VectorSearch};
+pub use search::{BatchFilter, RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorReader, VectorSearch};
 pub use segment::{SegmentVectors, SegmentVectorsWriter};
 pub use space::{MAX_DIMENSIONS, VectorSpace};

@@ -37,10 +37,12 @@ pub(super) fn rank_documents(
         let (scope, row) = find_origin(COPY_TAG, row);
         scope.snapshot.as_segment().expect("a copy has only rows of segments").vectors.read_stored_vector(row)
     };
+    let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
     search.set_window(query.window, query.estimate_share());
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
+        search.set_batch_filter(&test_rows);
     }
     if let Some(CopiedRows { copy, other_scopes, mask, lanes, .. }) = &copied {
         search

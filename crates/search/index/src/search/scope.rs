@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
-use raftsearch_columns::CompiledFilter;
+use raftsearch_columns::{CompiledFilter, ParsedRow};
 use raftsearch_model::limits::MAX_SHARDS;
 use raftsearch_model::{Filter, FormatVersion, ShardId};
 use raftsearch_routing::ShardMap;
@@ -475,11 +475,15 @@ impl<'a> Scopes<'a> {
     /// Returns whether `row`, which is in the candidate mask of `scope`, matches the filter.
     #[inline]
     pub fn matches_filter(&self, scope: &Scope<'_>, row: u32) -> bool {
+        self.filter.is_none()
+            || row < scope.rows.end && self.matches_parsed_row(scope, row, scope.snapshot.get_parsed_metadata(row))
+    }
+
+    /// Like [`Self::matches_filter`], given the row's [`Snapshot::get_parsed_metadata`].
+    #[inline]
+    pub fn matches_parsed_row(&self, scope: &Scope<'_>, row: u32, parsed: Option<&ParsedRow>) -> bool {
         let Some(filter) = &self.filter else { return true };
-        if row >= scope.rows.end {
-            return false;
-        }
-        match scope.snapshot.get_parsed_metadata(row) {
+        match parsed {
             Some(parsed) => parsed.matches(filter),
             None => self.get_mask(scope, scope.column_mask).is_none_or(|mask| get_bit(mask, row - scope.rows.start)),
         }

@@ -181,6 +181,34 @@ fn searches_are_right_through_writes_merges_and_rebuilds() {
 }
 
 #[test]
+fn stored_masks_change_no_result() {
+    let mut node = Node::new(5, Metric::Cosine, 0.0, 1 << 30);
+    node.run_maintenance(4);
+    let (copy_bytes, memory) = (node.get_copy_bytes(), node.host.runtime.memory.clone());
+    let mut searches = Vec::new();
+    for write_count in [1, 3, 10, 300, 2, 20] {
+        node.apply_writes(write_count);
+        for _ in 0..20 {
+            let vector = Some(VectorQuery { vector: node.draw_vector(), limit: 3, window: 3, exact: false });
+            searches
+                .push((node.pin_views(), Query { tenant: TENANTS[0].into(), vector, ..node.generator.draw_query() }));
+        }
+    }
+    let run_search = |(views, query): &(Views, Query)| {
+        let (shards, views): (Vec<ShardId>, Vec<&View>) = views.iter().map(|(shard, view)| (*shard, &**view)).unzip();
+        node.combined.search_views(&shards, &views, query, |_| true).unwrap().unwrap()
+    };
+    let all_memory = memory.charge(MemoryUse::VectorCopies, memory.get_share_bytes(MemoryUse::VectorCopies));
+    let expected: Vec<_> = searches.iter().map(run_search).collect();
+    drop(all_memory);
+    assert_eq!(node.get_copy_bytes(), copy_bytes, "a mask was stored without memory");
+    for index in (0..searches.len()).chain((0..searches.len()).rev()) {
+        assert_eq!(run_search(&searches[index]), expected[index], "search {index}");
+    }
+    assert!(node.get_copy_bytes() > copy_bytes + u64::from(TENANT_SIZES[0]) / 2, "no filter's mask was stored");
+}
+
+#[test]
 fn copy_keeps_no_replaced_segment_and_may_lose_one_during_its_build() {
     let mut node = Node::new(3, Metric::Cosine, 0.0, 1 << 30);
     let build_memory = node.host.runtime.memory.charge(MemoryUse::Builds, 1 << 30);

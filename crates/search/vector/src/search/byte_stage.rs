@@ -2,14 +2,15 @@
 
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
+use smallvec::SmallVec;
 
 use super::query::QueryForms;
 use super::row_mask::iterate_set_bits;
 use super::selection::find_cutoff;
 use super::source::{Source, SourceCorruption};
-use super::{BATCH_BYTES, RowFilter, prefetch_slice};
+use super::{BATCH_BYTES, BatchFilter, RowFilter, prefetch_slice};
 use crate::encoding::ABSENT_BYTE;
-use crate::kernels::{CodeWidth, InstructionSet};
+use crate::kernels::{CodeWidth, InstructionSet, SLICE_DIMENSIONS};
 use crate::space::VectorSpace;
 
 /// Loops collect a mask of this many rows before they move any, for the reason given in `kernels::simd`.
@@ -49,6 +50,7 @@ pub(super) struct ByteStage<'a> {
     /// The number of survivors at which the threshold is raised.
     prune_length: usize,
     pub row_filter: Option<RowFilter<'a>>,
+    pub batch_filter: Option<BatchFilter<'a>>,
     /// The number of leading survivors that `row_filter` has accepted.
     accepted_count: usize,
     /// The number of rows that `row_filter` has tested, and has rejected.
@@ -72,6 +74,7 @@ impl<'a> ByteStage<'a> {
             threshold: f32::NEG_INFINITY,
             prune_length: 3 * limit + 64,
             row_filter: None,
+            batch_filter: None,
             accepted_count: 0,
             tested_count: 0,
             rejected_count: 0,
@@ -128,23 +131,27 @@ impl<'a> ByteStage<'a> {
         self.bound_batch();
         if let Some(filter) = self.row_filter {
             let survivor_count = self.survivors.len();
-            self.retain_survivors(self.accepted_count, |_, reference| filter(reference.source, reference.row));
+            let batch_filter = self.batch_filter;
+            self.retain_survivors(self.accepted_count, |chunk| {
+                let rows: SmallVec<[_; MASK_BITS]> = chunk.iter().map(|(_, it)| (it.source, it.row)).collect();
+                let test_each_row = || collect_mask(&rows, |&(source, row)| filter(source, row));
+                batch_filter.map_or_else(test_each_row, |filter| filter(&rows) & u64::MAX >> (MASK_BITS - rows.len()))
+            });
             self.tested_count += survivor_count - self.accepted_count;
             self.rejected_count += survivor_count - self.survivors.len();
         }
         self.threshold = self.threshold.max(self.find_lower_bound(self.limit));
         let threshold = self.threshold;
-        self.retain_survivors(0, |upper_bound, _| upper_bound >= threshold);
+        self.retain_survivors(0, |chunk| collect_mask(chunk, |&(upper_bound, _)| upper_bound >= threshold));
         self.accepted_count = self.survivors.len();
         self.prune_length = 3 * self.survivors.len().max(self.limit) + 64;
     }
 
-    /// Removes the survivors from index `start` on that fail `is_retained`.
-    fn retain_survivors(&mut self, start: usize, is_retained: impl Fn(f32, RowReference) -> bool) {
+    /// Removes the survivors from index `start` on whose bits `test_chunk` leaves 0.
+    fn retain_survivors(&mut self, start: usize, test_chunk: impl Fn(&[(f32, RowReference)]) -> u64) {
         let (survivors, lower_bounds, mut length) = (&mut self.survivors[..], &mut self.lower_bounds[..], start);
         for chunk_start in (start..survivors.len()).step_by(MASK_BITS) {
-            let chunk = survivors[chunk_start..].iter().take(MASK_BITS).rev();
-            let mask = chunk.fold(0, |mask, &(bound, reference)| mask << 1 | u64::from(is_retained(bound, reference)));
+            let mask = test_chunk(&survivors[chunk_start..survivors.len().min(chunk_start + MASK_BITS)]);
             for index in iterate_set_bits(mask).map(|bit| chunk_start + bit) {
                 (survivors[length], lower_bounds[length]) = (survivors[index], lower_bounds[index]);
                 length += 1;
@@ -166,27 +173,46 @@ impl<'a> ByteStage<'a> {
         }
         let (instruction_set, threshold) = (self.instruction_set, self.threshold);
         let (batch, forms) = (&self.batch[..], &self.forms);
-        let mut bounds = [(0.0, 0.0); MASK_BITS];
-        let mask = instruction_set.vectorize(
+        let [mut upper_bounds, mut lower_bounds] = [[0.0; MASK_BITS]; 2];
+        let mask = instruction_set.specialize(
             #[inline(always)]
-            || {
-                let (mut mask, mut form_index, mut form) = (0, 0, forms.get_form(0, CodeWidth::TwoBits));
-                for (index, (row, bounds)) in batch.iter().zip(&mut bounds).enumerate() {
-                    if row.form_index != form_index {
-                        (form_index, form) = (row.form_index, forms.get_form(row.form_index, CodeWidth::TwoBits));
+            |instruction_set| {
+                let (mut products, mut norms, mut present_rows, mut start) = ([0; MASK_BITS], [0.0; MASK_BITS], 0, 0);
+                for rows in batch.chunk_by(|left, right| left.form_index == right.form_index) {
+                    let (query, formulas) = forms.get_form(rows[0].form_index, CodeWidth::TwoBits);
+                    let indexes = start..MASK_BITS.min(start + rows.len());
+                    for (index, row) in indexes.clone().zip(rows) {
+                        // The constant length removes a loop from each product.
+                        let product = match (query, row.byte_row.first_chunk::<SLICE_DIMENSIONS>()) {
+                            (&[slice], Some(bytes)) => instruction_set.multiply_bytes(bytes, &[slice]),
+                            _ => instruction_set.multiply_bytes(row.byte_row, query),
+                        };
+                        (products[index], norms[index]) = (product - formulas.byte_bias, *row.norm);
+                        present_rows |= u64::from(row.byte_row[0] != ABSENT_BYTE) << index;
                     }
-                    let (query, formulas) = form;
-                    let product = instruction_set.multiply_bytes(row.byte_row, query) - formulas.byte_bias;
-                    let upper_bound = formulas.byte_upper.evaluate(product, *row.norm);
-                    *bounds = (upper_bound, formulas.byte_lower.evaluate(product, *row.norm));
-                    mask |= u64::from((upper_bound >= threshold) & (row.byte_row[0] != ABSENT_BYTE)) << index;
+                    let (upper, lower) = (formulas.byte_upper, formulas.byte_lower);
+                    for index in indexes {
+                        upper_bounds[index] = upper.evaluate(products[index], norms[index]);
+                        lower_bounds[index] = lower.evaluate(products[index], norms[index]);
+                    }
+                    start += rows.len();
                 }
-                mask
+                present_rows & collect_mask(&upper_bounds, |&bound| bound >= threshold)
             },
         );
-        self.survivors.extend(iterate_set_bits(mask).map(|index| (bounds[index].0, batch[index].reference)));
-        self.lower_bounds.extend(iterate_set_bits(mask).map(|index| bounds[index].1));
+        self.survivors.extend(iterate_set_bits(mask).map(|index| (upper_bounds[index], batch[index].reference)));
+        self.lower_bounds.extend(iterate_set_bits(mask).map(|index| lower_bounds[index]));
         self.row_count += self.batch.len();
         self.batch.clear();
     }
+}
+
+/// Returns one bit for `predicate` of each of at most [`MASK_BITS`] `items`.
+#[inline(always)]
+fn collect_mask<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
+    let mut mask = 0;
+    for (index, item) in items.iter().enumerate() {
+        mask |= u64::from(predicate(item)) << index;
+    }
+    mask
 }

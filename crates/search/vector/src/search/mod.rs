@@ -52,6 +52,9 @@ const MIN_SCANNED_ROWS_PER_WORD: usize = 12;
 /// Tells whether the row with this source tag and number may be a hit.
 pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
 
+/// Returns one bit for the [`RowFilter`] of each of at most 64 rows. Further bits are arbitrary.
+pub type BatchFilter<'a> = &'a dyn Fn(&[(u32, u32)]) -> u64;
+
 /// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of a [`QuantizedCopy`] was built from.
 pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<&'a [u8], Corruption>;
 
@@ -143,6 +146,11 @@ impl<'a> VectorSearch<'a> {
         if let Some(byte_stage) = &mut self.byte_stage {
             byte_stage.row_filter = Some(filter);
         }
+    }
+
+    /// Sets a faster form of the filter of [`Self::set_row_filter`].
+    pub fn set_batch_filter(&mut self, filter: BatchFilter<'a>) {
+        self.byte_stage.iter_mut().for_each(|byte_stage| byte_stage.batch_filter = Some(filter));
     }
 
     /// Adds `rows` of `segment`, whose hits get the tag `source`. With a `mask`, row `rows.start + i` is added only if
