@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{CollectionRequest, Consistency, WriteOptions};
+use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, WriteOptions};
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::SimulatedNode;
 
@@ -16,6 +16,14 @@ impl Harness<'_> {
         let latency = Duration::from_micros(latency_us);
         let conditions = LinkConditions { latency: latency..=latency, ..LinkConditions::default() };
         self.cluster.simulation.get_network().set_link_conditions(&source.host, &target.host, conditions);
+    }
+
+    /// Lets a probe of `coordinator` reach its peer before `follower` learns of a commit, and `coordinator` of the entry.
+    fn delay_replication(&self, leader: &SimulatedNode, follower: &SimulatedNode, coordinator: &SimulatedNode) {
+        self.set_link_latency(leader, coordinator, 40_000);
+        self.set_link_latency(follower, coordinator, 40_000);
+        self.set_link_latency(leader, follower, 3000);
+        self.set_link_latency(coordinator, follower, 100);
     }
 
     async fn count_request_messages<T>(&self, requests: impl Future<Output = T>) -> u64 {
@@ -35,10 +43,7 @@ fn probe_confirms_no_hit_whose_deletion_the_coordinator_has_yet_to_receive() {
             for (coordinator, follower) in [(&first, &second), (&second, &first)] {
                 harness.commit(&leader, [create_put(0, "open"), create_put(1, "open")]).await;
                 harness.converge().await;
-                harness.set_link_latency(&leader, coordinator, 40_000);
-                harness.set_link_latency(follower, coordinator, 40_000);
-                harness.set_link_latency(&leader, follower, 3000);
-                harness.set_link_latency(coordinator, follower, 100);
+                harness.delay_replication(&leader, follower, coordinator);
                 let search = || harness.find_hits(coordinator, create_search(Consistency::Validated));
                 let delete_and_search = async {
                     harness.sleep_millis(2).await;
@@ -50,6 +55,40 @@ fn probe_confirms_no_hit_whose_deletion_the_coordinator_has_yet_to_receive() {
                 futures::join!(join_all(has_earlier_search.then(search)), delete_and_search);
             }
             assert!(harness.get_counter("raftsearch_search_inconclusive_probes_total") >= 2);
+        });
+    }
+}
+
+/// The probed node has the drop in its unapplied log or in its state, and its metadata may not show that yet.
+#[test]
+fn probe_confirms_no_hit_of_a_collection_whose_drop_the_coordinator_has_yet_to_receive() {
+    for is_swapped in [false, true] {
+        run_scenario(0..4, (1, 3), async |harness| {
+            let ([leader, first, second], timeout) = (harness.list_metadata_roles(), Duration::from_secs(60));
+            let (coordinator, follower) = if is_swapped { (&second, &first) } else { (&first, &second) };
+            // Only a drop for which the coordinator leads no group can return before the coordinator has it.
+            let mut name = String::new();
+            for index in 0..6 {
+                name = format!("other{index}");
+                let name = name.clone();
+                let create = leader.call(timeout, async move |node| {
+                    node.create_collection(&name, CollectionRequest { shards: Some(1), ..CollectionRequest::new(2) })
+                        .await?;
+                    node.write(&name, create_put(0, "open"), WriteOptions::default()).await?;
+                    node.get_shards(&name, false).await
+                });
+                let shards = create.await.unwrap().unwrap();
+                harness.sleep_millis(1000).await;
+                if shards[0].leader == Some(leader.id) {
+                    break;
+                }
+            }
+            harness.delay_replication(&leader, follower, coordinator);
+            let dropped_name = name.clone();
+            leader.call(timeout, async move |node| node.drop_collection(&dropped_name).await).await.unwrap().unwrap();
+            let search = coordinator
+                .call(timeout, async move |node| node.search(&name, create_search(Consistency::Validated)).await);
+            assert_eq!(search.await.unwrap().unwrap_err().code, ErrorCode::CollectionNotFound);
         });
     }
 }
