@@ -106,23 +106,30 @@ impl Service {
 
     /// Answers `request`, or reports in the response why it cannot by `deadline`.
     pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
+        // The other futures are boxed, because each call of a search would otherwise copy the largest of them.
         let response = match request {
             Request::Search(call) => self.search_shards(call, origin, deadline).await,
             Request::Confirm(call) => self.confirm_hits(call, deadline).await,
             Request::Probe(call) => Ok(self.answer_probe(&call)),
             Request::ReadIndexes(groups) => Ok(Box::pin(self.list_read_indexes(groups, deadline)).await),
-            Request::Leader { group, action } => self.handle_leader_request(GroupId(group), action, deadline).await,
+            Request::Leader { group, action } => {
+                Box::pin(self.handle_leader_request(GroupId(group), action, deadline)).await
+            }
             Request::Purge { collection, indexes, is_final } => {
-                Ok(self.purge_replicas(collection, &indexes, is_final, deadline).await)
+                Ok(Box::pin(self.purge_replicas(collection, &indexes, is_final, deadline)).await)
             }
-            Request::Export(call) => self.export_page(call).await,
-            Request::Changes(call) => self.read_changes(call, deadline).await,
-            Request::ChangesWithHistory(call, index) => self.read_changes_with_history(call, index, deadline).await,
+            Request::Export(call) => Box::pin(self.export_page(call)).await,
+            Request::Changes(call) => Box::pin(self.read_changes(call, deadline)).await,
+            Request::ChangesWithHistory(call, index) => {
+                Box::pin(self.read_changes_with_history(call, index, deadline)).await
+            }
             Request::DeletedVersions { collection, shard, minimum_index, after } => {
-                self.list_deleted_versions(collection, shard, minimum_index, after, deadline).await
+                Box::pin(self.list_deleted_versions(collection, shard, minimum_index, after, deadline)).await
             }
-            Request::TextScan(call) => self.scan_text(call, deadline).await,
-            Request::Describe { collection, with_digest } => self.describe_replicas(collection, with_digest).await,
+            Request::TextScan(call) => Box::pin(self.scan_text(call, deadline)).await,
+            Request::Describe { collection, with_digest } => {
+                Box::pin(self.describe_replicas(collection, with_digest)).await
+            }
             // The coordinator answers this request.
             Request::Forward(_)
             | Request::ForwardAfter(..)

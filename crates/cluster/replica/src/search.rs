@@ -138,6 +138,9 @@ impl Service {
     }
 
     async fn wait_for_indexes(&self, replicas: &LocalReplicas, call: &SearchCall) {
+        if call.minimum_indexes.is_empty() {
+            return;
+        }
         let wait = async {
             for &MinimumIndex(shard, Position { index, .. }) in &call.minimum_indexes {
                 if let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.is_ready()) {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use raftsearch_blockfile::prefetch_slice;
 use raftsearch_context::LocalReplicas;
 use raftsearch_coordinator::protocol::{MinimumIndex, Omission, PinnedViews, SearchCall};
 use raftsearch_model::{LogIndex, NO_LEADERSHIP, Position, ShardId};
@@ -19,6 +20,11 @@ pub(super) fn take_views(
     replicas: &LocalReplicas,
     call: &SearchCall,
 ) -> Result<(PinnedViews, Omissions), DroppedError> {
+    // Each replica's state is a few cache misses, which the branches below would take one after another.
+    for replica in call.shards.iter().filter_map(|&shard| replicas.find_replica(shard)) {
+        prefetch_slice(std::slice::from_ref(&*replica.handle));
+        std::hint::black_box(replica.reader.is_disputed());
+    }
     let mut views = replicas.views.load_full();
     let mut has_changed = false;
     let mut omissions = Vec::new();

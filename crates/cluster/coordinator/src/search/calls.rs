@@ -68,6 +68,8 @@ pub(super) struct HedgedCalls<'a, T> {
     /// The further calls that hedges have paid for. It is `None` before the first hedge.
     prepaid_call_count: Option<u64>,
     responses: FuturesUnordered<BoxFuture<'a, Completion>>,
+    /// The last timer and its time. A wait for a later time keeps it, because most waits end with a response.
+    timer: Option<(Instant, BoxFuture<'static, ()>)>,
 }
 
 impl<'a, T> HedgedCalls<'a, T> {
@@ -81,6 +83,7 @@ impl<'a, T> HedgedCalls<'a, T> {
             tenant_latency: None,
             prepaid_call_count: None,
             responses: FuturesUnordered::new(),
+            timer: None,
         }
     }
 
@@ -137,13 +140,21 @@ impl<'a, T> HedgedCalls<'a, T> {
     /// Returns the next call that finishes and the time, or `None` at `wake_at`.
     pub async fn wait_for_response(&mut self, wake_at: Instant) -> Option<(Completion, Instant)> {
         let Coordinator { runtime, health, node_id, .. } = self.coordinator;
-        let completion = async {
-            match self.responses.next().await {
-                Some(completion) => completion,
-                None => std::future::pending().await,
+        let timer = &mut self.timer;
+        let sleep = async {
+            timer.take_if(|(time, _)| *time > wake_at);
+            loop {
+                timer.get_or_insert_with(|| (wake_at, runtime.clock.sleep_until(wake_at))).1.as_mut().await;
+                if timer.take().is_some_and(|(time, _)| time == wake_at) {
+                    break;
+                }
             }
         };
-        let (index, response) = runtime.timeout_at(wake_at, completion).await.ok()?;
+        let (index, response) = tokio::select! {
+            biased;
+            Some(completion) = self.responses.next() => completion,
+            () = sleep => return None,
+        };
         let (call, now) = (&mut self.sent[index], runtime.now());
         call.state = CallState::Finished;
         call.answered_at = matches!(response, Ok(Response::Search(_) | Response::Confirm(_))).then_some(now);
