@@ -70,6 +70,8 @@ machines that made 8.5 calls per search, and on 90 it would make about 48. Three
 | Probe the log positions of another zone during the first round, to finish in one round trip | 30 probes replace about 9 calls, and any write in flight to a hit's shard still needs the second round: an estimated half of the searches |
 | Let the searched node collect the second vote, in batches | Fewer packets, but the vote's round trip then follows the request's, inside the slowest of 30 calls |
 
+A node that has all shards of a search gets the votes from a [shared probe](shared-probe.md) instead.
+
 ## Exact BM25 in one round
 
 Each node scores with its own statistics and returns its best candidates with their term frequencies and lengths. A

@@ -28,3 +28,52 @@ at an index after the searched view.
 - The search then finds the hash of its hit after its view, and derives no vote. A collision of hashes only costs a call.
 
 Nothing in this needs the vote to be later than the view. So one probe also serves the repetitions of its search. A drop or a retirement counts as a write of every key.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| When is a probe sent? | By a task that runs after those that are ready | An idle node waits for no timer, and a busy one shares more. A limit of one probe in flight would add half a round trip |
+| What if it is late? | It becomes one of the page's hedged calls | The prototype waited for one hedge delay and then asked the same peer again. Now the budgets and penalties of hedging apply unchanged |
+| How many shards? | At most 32 | A probe examines each, and a page of 10 hits has at most 10. The limit is an estimate |
+| A separate short path for a node that has all shards? | **Not built** | The prototype saved about 15 of 400 µs, with a second copy of voting and fetching that lacked the limits on memory and size |
+| Answer on the I/O thread? | Not built | In the prototype it saved 0.5 ms more, for 20 to 45 µs |
+
+## Planted mistakes
+
+| Mistake | Scenarios in `shared_calls.rs` | Failures in 100 random seeds with `--reindex` |
+|---|---|---:|
+| None | Pass | 0 |
+| The unapplied writes are left out | Fail | 0 |
+| The applied writes are left out | Fail | 6 |
+| An entry with too many keys is skipped | Fail | Not run |
+| The applied writes always count as complete | Fail | Not run |
+| A probe can be joined until its reply arrives | Fail | 0 |
+| An applied drop is ignored | Fail | 0 |
+| An unapplied drop is ignored | **Pass** | 0 |
+
+Random faults found one of five, so the scenarios set each link's latency. The last mistake stays uncaught, probably because a drop returns only after one more metadata entry, when the
+peer has applied it. A view before the probed position has only a unit test.
+
+## Gain
+
+Three nodes on 5 cores, 12 shards, 300,000 documents, 6,000 searches/s with writes, 7 s, no LTO. One binary ran with and without probes, alternately.
+
+| | Without | With |
+|---|---|---|
+| CPU µs per search | 373, 426, 469 | 350, 413, 439 |
+| Median, ms | 22, 31, 63 | 17, 30, 47 |
+
+That is 3 to 6% less CPU time. **The latencies say nothing about the target of 2.5 ms:** the machine had a load of 84 to 140 on 32 cores, the nodes got only half of their cores, and
+in the last two pairs both variants refused searches. Adding a worker after 1 ms instead of 4 gave 390, 406 and 411 µs, and medians of 15, 21 and 31 ms. It needs an idle machine, and is not in the product.
+
+## Read indexes and aliases
+
+A linearizable search sends one call to each node that probably leads some of its shards. The node leaves out a group that refuses or takes half of the call's time, and only those
+shards look for their leader one by one.
+
+Requests through an alias share a call to the metadata leader by the rule of the read index rounds, in `SharedRounds`: a request uses only a round that started after it.
+
+My first version shared every update of the catalog, which changed the order of events at each start. Two scenarios then failed, and they pass again since only the lookups of names share calls.
+**Neither cause is fixed.** In `long_replay_of_the_metadata_fails_only_searches_with_a_text` the replay was not slow, and the search returned the right answer. In
+`overwrites_that_fit_wait_for_a_follower_with_slow_builds` the slow follower's disk filled, and a write that should have waited got `disk_full`.
