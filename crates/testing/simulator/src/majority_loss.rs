@@ -39,7 +39,15 @@ impl Workload<'_> {
             return Ok(());
         }
         cluster.wait_until_healthy().await?;
-        let shards = client.get_shards(&cluster.choose_member()).await?;
+        // A moving shard also lists the replica that leaves, which may no longer vote.
+        let list_settled_shards = async || {
+            let result = client.get_shards(&cluster.choose_member()).await;
+            match result.iter().flatten().find(|status| status.replicas.len() > client.replica_count.get() as usize) {
+                Some(status) => Err(format!("{status:?} is moving")),
+                None => Ok(result),
+            }
+        };
+        let shards = cluster.wait_until(crate::convergence::PROGRESS_TIMEOUT, list_settled_shards).await??;
         let (outage, failed_nodes) = {
             let generator = &mut *cluster.get_generator();
             let replicas = &shards[0].replicas;
