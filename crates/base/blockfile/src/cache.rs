@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub struct CacheStatistics {
     pub loaded_bytes: u64,
     /// The reads that had to wait for a file.
     pub miss_count: u64,
+    /// The batches in which those of them ran that bypassed the cache.
+    pub batch_count: u64,
     /// The reads that found a damaged or unreadable block.
     pub failed_read_count: u64,
 }
@@ -60,6 +62,10 @@ pub(crate) struct CacheState {
     pub used_bytes: AtomicU64,
     pub loaded_bytes: AtomicU64,
     pub miss_count: AtomicU64,
+    pub batch_count: AtomicU64,
+    /// Whether the open files exceed the capacity, and [`BlockCache::set_memory_bytes`].
+    pub is_oversubscribed: AtomicBool,
+    pub exceeds_memory: AtomicBool,
     pub failed_read_count: AtomicU64,
     pub spare_pages: SparePages,
     is_single_threaded: bool,
@@ -74,6 +80,8 @@ struct Files {
     /// By the number of the first extent, with the extent count.
     by_extent: BTreeMap<u64, (u64, Weak<Residency>)>,
     next_extent: u64,
+    byte_count: u64,
+    memory_bytes: Option<u64>,
     /// The extent that the eviction visits next. It goes round all files.
     clock_hand: u64,
     lap_count: u64,
@@ -86,6 +94,11 @@ impl Files {
     fn find_extent(&self, extent: u64) -> Option<(Weak<Residency>, usize)> {
         let (first_extent, (extent_count, file)) = self.by_extent.range(..=extent).next_back()?;
         (extent - first_extent < *extent_count).then(|| (file.clone(), (extent - first_extent) as usize))
+    }
+
+    /// Moves the clock hand by `count`, unless another thread has moved it from `extent`.
+    fn skip_extents(&mut self, extent: u64, count: u64) {
+        self.clock_hand += if self.clock_hand == extent { count } else { 0 };
     }
 
     fn advance_clock_hand(&mut self) -> Option<(Weak<Residency>, usize)> {
@@ -130,6 +143,9 @@ impl BlockCache {
             used_bytes: 0.into(),
             loaded_bytes: 0.into(),
             miss_count: 0.into(),
+            batch_count: 0.into(),
+            is_oversubscribed: false.into(),
+            exceeds_memory: false.into(),
             failed_read_count: 0.into(),
             spare_pages: SparePages::default(),
             is_single_threaded,
@@ -141,13 +157,22 @@ impl BlockCache {
     /// Changes the capacity, up to its maximum, and evicts what exceeds it.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.capacity_bytes.store(capacity_bytes.min(self.0.max_capacity_bytes.load(Relaxed)), Relaxed);
+        self.0.compare_sizes(&self.0.files.lock());
         self.0.evict_excess();
+    }
+
+    /// Sets the size of the open files above which [`crate::Section::exceeds_memory`] is true.
+    pub fn set_memory_bytes(&self, memory_bytes: u64) {
+        let mut files = self.0.files.lock();
+        files.memory_bytes = Some(memory_bytes);
+        self.0.compare_sizes(&files);
     }
 
     /// Changes the maximum of the capacity. The next miss or [`BlockCache::set_capacity`] evicts what exceeds it.
     pub fn set_max_capacity(&self, max_capacity_bytes: u64) {
         self.0.max_capacity_bytes.store(max_capacity_bytes, Relaxed);
         self.0.capacity_bytes.fetch_min(max_capacity_bytes, Relaxed);
+        self.0.compare_sizes(&self.0.files.lock());
     }
 
     /// Returns whether `byte_count` more bytes can be preloaded.
@@ -163,6 +188,7 @@ impl BlockCache {
             spare_bytes: self.0.spare_pages.get_byte_count(),
             loaded_bytes: self.0.loaded_bytes.load(Relaxed),
             miss_count: self.0.miss_count.load(Relaxed),
+            batch_count: self.0.batch_count.load(Relaxed),
             failed_read_count: self.0.failed_read_count.load(SeqCst),
         }
     }
@@ -178,7 +204,7 @@ impl BlockCache {
     pub fn preload_files(&self, max_bytes: usize) -> bool {
         let mut remaining_extents = 0..max_bytes.div_ceil(EXTENT_BYTES);
         let mut should_continue = || remaining_extents.next().is_some();
-        for priority in [Priority::High, Priority::Medium, Priority::Low] {
+        for priority in self.0.iterate_preloaded_priorities() {
             let mut files = self.0.iterate_files().filter(|file| file.damage.get().is_none());
             let is_interrupted = files.any(|file| {
                 let Some(_guard) = file.preload_lock.try_lock() else { return false };
@@ -223,16 +249,36 @@ impl CacheState {
         let file = Arc::new(create_file(files.next_extent));
         files.by_extent.insert(file.first_extent, (extent_count as u64, Arc::downgrade(&file)));
         files.next_extent += extent_count.max(1) as u64;
+        files.byte_count += file.reader.get_length();
+        self.compare_sizes(&files);
         file
     }
 
-    pub fn remove_file(&self, first_extent: u64) {
-        self.files.lock().by_extent.remove(&first_extent);
+    pub fn remove_file(&self, first_extent: u64, byte_count: u64) {
+        let mut files = self.files.lock();
+        files.by_extent.remove(&first_extent);
+        files.byte_count -= byte_count;
+        self.compare_sizes(&files);
+    }
+
+    fn compare_sizes(&self, files: &Files) {
+        self.is_oversubscribed.store(files.byte_count > self.capacity_bytes.load(Relaxed), Relaxed);
+        self.exceeds_memory.store(files.memory_bytes.is_some_and(|limit| files.byte_count > limit), Relaxed);
+    }
+
+    /// Returns the priorities that are worth a preload, in descending order.
+    pub fn iterate_preloaded_priorities(&self) -> impl Iterator<Item = Priority> + use<> {
+        let count = if self.exceeds_memory.load(Relaxed) { 2 } else { usize::MAX };
+        [Priority::High, Priority::Elevated, Priority::Medium, Priority::Low].into_iter().take(count)
+    }
+
+    pub fn get_preload_capacity(&self) -> u64 {
+        let capacity_bytes = self.capacity_bytes.load(Relaxed);
+        capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
     }
 
     pub fn has_spare_capacity(&self, byte_count: u64) -> bool {
-        let capacity_bytes = self.capacity_bytes.load(Relaxed);
-        self.used_bytes.load(Relaxed) + byte_count < capacity_bytes - capacity_bytes / MISS_RESERVE_DIVISOR
+        self.used_bytes.load(Relaxed) + byte_count < self.get_preload_capacity()
     }
 
     /// Returns the share of the capacity that one fill takes at least.
@@ -291,21 +337,27 @@ impl CacheState {
         let mut pinned_count = 0;
         while has_excess() && pinned_count < MAX_PINNED_VISITS {
             let mut files = self.files.lock();
-            if files.lap_count > last_lap {
+            if files.lap_count > last_lap + 1 {
                 return;
             }
+            // One more lap takes hot extents too.
+            let counts_pass = files.lap_count <= last_lap;
             let found = files.advance_clock_hand();
             drop(files);
-            match try_evict(found, true) {
-                Some(Eviction::InUse) => pinned_count += 1,
-                Some(Eviction::Done) => pinned_count = 0,
+            let Some((Some(file), index)) = found.map(|(file, index)| (file.upgrade(), index)) else { continue };
+            let victim = file.find_victim(index, counts_pass);
+            let (Ok(last_index) | Err(last_index)) = victim;
+            self.files.lock().skip_extents(file.first_extent + index as u64 + 1, (last_index - index) as u64);
+            match victim.map(|index| file.try_evict_extent(index, counts_pass)) {
+                Ok(Eviction::InUse) => pinned_count += 1,
+                Ok(Eviction::Done) => pinned_count = 0,
                 _ => {}
             }
         }
     }
 
     /// Keeps only one file open at a time, so that it does not delay the removal of others.
-    fn iterate_files(&self) -> impl Iterator<Item = Arc<Residency>> {
+    pub fn iterate_files(&self) -> impl Iterator<Item = Arc<Residency>> {
         let files: Vec<_> = self.files.lock().by_extent.values().map(|(_, file)| file.clone()).collect();
         files.into_iter().filter_map(|file| file.upgrade())
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::residency::{Priority, Residency};
+use crate::residency::Residency;
 use crate::{BlockCache, BlockReader, Corruption, Section};
 
 /// An open file whose blocks are loaded into a [`BlockCache`] on demand. Cloning is cheap. The file is closed and its
@@ -36,20 +36,25 @@ impl BlockFile {
         self.0.reader.get_length()
     }
 
-    /// Loads the file onto huge pages by descending [`Priority`], as long as the cache has spare capacity and
+    /// Loads the file onto huge pages by descending [`crate::Priority`], as long as the cache has spare capacity and
     /// `should_continue` returns true. It blocks.
     pub fn preload_blocks(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
         let _guard = self.0.preload_lock.lock();
-        [Priority::High, Priority::Medium, Priority::Low]
-            .into_iter()
+        self.0
+            .cache
+            .iterate_preloaded_priorities()
             .try_for_each(|priority| self.0.preload_extents(priority, false, &mut should_continue).map(drop))
     }
 
     /// Preloads a file that was just written and is about to replace others. The blocks that searches read may take
-    /// half of the cache from other files, because all searches would otherwise miss them at once. It blocks.
+    /// half of the cache from other files, because all searches would otherwise miss them at once. Where the files exceed
+    /// the memory, [`BlockCache::update_hot_set`] decides instead. It blocks.
     pub fn preload_replacement(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
         self.0.is_new.store(true, std::sync::atomic::Ordering::Relaxed);
         self.preload_blocks(&mut should_continue)?;
+        if self.0.cache.exceeds_memory.load(std::sync::atomic::Ordering::Relaxed) {
+            return Ok(());
+        }
         let _guard = self.0.preload_lock.lock();
         self.0.force_preload(should_continue)
     }

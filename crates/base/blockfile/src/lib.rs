@@ -9,10 +9,12 @@
 //! instead of a signal. A [`BlockReader`] copies into the caller's memory, and a [`BlockFile`] into a [`BlockCache`].
 //! A file with [parity blocks](BlockFileWriter::with_parity) repairs itself at such a read. Numbers are little-endian.
 
+mod bypass;
 mod cache;
 mod data_reserve;
 mod file;
 mod format;
+mod hot_set;
 mod parity;
 mod pins;
 mod prefetch;
@@ -23,6 +25,7 @@ mod section;
 mod spare_pages;
 mod writer;
 
+pub use bypass::load_in_batches;
 pub use cache::{BlockCache, CacheStatistics};
 pub use file::BlockFile;
 pub use format::{BLOCK_BYTES, SECTION_ALIGNMENT};

@@ -15,6 +15,8 @@ use parking_lot::RwLock;
 #[cfg(target_os = "linux")]
 use rustix::thread::{MembarrierCommand, membarrier};
 
+use crate::bypass::{count_runs, release_buffer, release_runs};
+
 /// Identifies an extent in the bitmaps.
 pub(crate) type ExtentIndex = u16;
 
@@ -93,7 +95,7 @@ impl Drop for ThreadPins {
 
 /// Pins what its thread reads from a [`crate::Section`], until the thread's last scope is dropped.
 ///
-/// The result of a read must not be used after that, because an eviction replaces it with zeros. So a scope belongs
+/// The result of a read must not be used after that, because an eviction or another read replaces it. So a scope belongs
 /// at the start of a function that returns owned values. A read outside of any scope pins its whole file for good.
 pub struct ReadScope(PhantomData<*const ()>);
 
@@ -112,7 +114,9 @@ impl ReadScope {
     pub fn run_step<T: 'static>(step: impl FnOnce() -> T) -> T {
         let _scope = Self::enter();
         let retained_count = PINS.with_borrow(|pins| pins.slots.len());
+        let run_count = count_runs();
         let output = step();
+        release_runs(run_count);
         PINS.with_borrow_mut(|pins| pins.release_slots(retained_count));
         output
     }
@@ -125,6 +129,7 @@ impl Drop for ReadScope {
             pins.scope_count -= 1;
             if pins.scope_count == 0 {
                 pins.release_slots(0);
+                release_buffer();
             }
         });
     }

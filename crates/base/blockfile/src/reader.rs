@@ -172,6 +172,10 @@ impl BlockReader {
     fn read_stored_blocks(&self, first_block: usize, buffer: &mut [u8]) -> Result<(), Corruption> {
         read_bytes(&*self.file, buffer, (first_block * BLOCK_BYTES) as u64)
             .map_err(|defect| self.create_error(defect))?;
+        self.verify_blocks(first_block, buffer)
+    }
+
+    pub(crate) fn verify_blocks(&self, first_block: usize, buffer: &[u8]) -> Result<(), Corruption> {
         for (index, block) in (first_block..).zip(buffer.chunks(BLOCK_BYTES)) {
             if self.tail.checksums.get(index) != Some(&compute_block_checksum(index, block)) {
                 let offset = index * BLOCK_BYTES;

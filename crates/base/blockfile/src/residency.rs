@@ -11,9 +11,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use raftsearch_runtime::CacheAdvice;
 
+use crate::bypass::activate_bypass;
 use crate::cache::CacheState;
 use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
-use crate::pins::{ExtentIndex, try_pin_slot};
+use crate::hot_set::ExtentUsage;
+use crate::pins::{ExtentIndex, is_pinned_by_this_thread, try_pin_slot};
 use crate::region::{PAGE_BYTES, Region};
 use crate::{BlockReader, Corruption};
 
@@ -33,6 +35,8 @@ pub enum Priority {
     Low = 0,
     /// The candidates of a search are read.
     Medium = 1,
+    /// A search reads a few short ranges.
+    Elevated = 2,
     /// The default.
     High = 3,
 }
@@ -51,10 +55,19 @@ struct ExtentState {
     read_ahead_blocks: usize,
 }
 
+#[derive(Default)]
 struct Extent {
     /// Its holder alone changes the extent's bits in `loaded_blocks`, and the memory of its absent blocks.
     state: Mutex<ExtentState>,
     priority: AtomicU8,
+    /// Lets an eviction pass an empty extent without its lock.
+    has_blocks: AtomicBool,
+    /// Whether the extent is evicted only after all others. See [`crate::BlockCache::update_hot_set`].
+    is_hot: AtomicBool,
+    /// The searches that have pinned the extent since [`Residency::update_usage`], and the bits of the `f32` of all
+    /// recent ones.
+    read_count: AtomicU32,
+    recent_reads: AtomicU32,
 }
 
 /// The state of one file in a cache.
@@ -77,14 +90,14 @@ pub(crate) struct Residency {
     pub idle_interval_count: AtomicU32,
     /// The first failed read.
     pub damage: OnceLock<Corruption>,
-    cache: Arc<CacheState>,
+    pub cache: Arc<CacheState>,
 }
 
 impl Residency {
     pub fn create(reader: BlockReader, cache: &Arc<CacheState>) -> Arc<Self> {
         let extent_count = reader.get_data_length().div_ceil(EXTENT_BYTES);
         reader.file.advise_cache(CacheAdvice::NoReadAhead, 0..reader.get_length());
-        let create_extent = |_| Extent { state: Mutex::default(), priority: AtomicU8::new(Priority::High as u8) };
+        let create_extent = |_| Extent { priority: AtomicU8::new(Priority::High as u8), ..Extent::default() };
         let region = Region::new(extent_count, cache.has_strict_commit);
         cache.add_file(extent_count, |first_extent| Self {
             reader,
@@ -115,11 +128,54 @@ impl Residency {
     #[inline]
     pub fn pin_blocks(&self, first_slot: ExtentIndex, blocks: &Range<usize>) {
         let mut extents = blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS);
+        if self.cache.is_oversubscribed.load(Relaxed) {
+            self.record_reads(first_slot, extents.clone());
+        }
         if !extents.all(|extent| try_pin_slot(first_slot.wrapping_add(extent as ExtentIndex)))
             && !self.is_pinned.load(SeqCst)
         {
             self.is_pinned.store(true, SeqCst);
         }
+    }
+
+    /// Counts a read of each of `extents` that the thread's search has not pinned yet.
+    fn record_reads(&self, first_slot: ExtentIndex, extents: Range<usize>) {
+        activate_bypass();
+        for extent in
+            extents.filter(|&extent| !is_pinned_by_this_thread(first_slot.wrapping_add(extent as ExtentIndex)))
+        {
+            if raftsearch_runtime::is_in_job() {
+                self.extents[extent].read_count.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
+    /// Multiplies the recent reads of each extent by `decay`, and adds the new ones.
+    pub fn update_usage(&self, decay: f32) -> impl Iterator<Item = ExtentUsage> {
+        self.extents.iter().enumerate().map(move |(index, extent)| {
+            let recent_reads =
+                decay * f32::from_bits(extent.recent_reads.load(Relaxed)) + extent.read_count.swap(0, Relaxed) as f32;
+            extent.recent_reads.store(recent_reads.to_bits(), Relaxed);
+            let block_count = self.get_blocks(index).len();
+            ExtentUsage {
+                recent_reads,
+                byte_count: if block_count < MIN_HUGE_PAGE_BLOCKS { block_count * BLOCK_BYTES } else { EXTENT_BYTES },
+                priority: extent.priority.load(Relaxed),
+                is_complete: extent.state.lock().is_complete,
+            }
+        })
+    }
+
+    pub fn set_hot(&self, extent: usize, is_hot: bool) {
+        self.extents[extent].is_hot.store(is_hot, Relaxed);
+    }
+
+    /// Damage is only recorded.
+    pub fn load_hot_extent(&self, extent: usize) {
+        let state = &mut *self.extents[extent].state.lock();
+        self.set_hot(extent, self.complete_extent(extent, state).is_ok());
+        let start = (extent * EXTENT_BYTES) as u64;
+        self.reader.file.advise_cache(CacheAdvice::Release, start..start + EXTENT_BYTES as u64);
     }
 
     /// Loads those of the pinned `blocks` that are absent.
@@ -195,7 +251,7 @@ impl Residency {
                 extent.priority.load(Relaxed) == priority as u8 && !extent.state.lock().is_complete
             })
         };
-        let extents = [Priority::High, Priority::Medium].into_iter().flat_map(list_missing);
+        let extents = [Priority::High, Priority::Elevated, Priority::Medium].into_iter().flat_map(list_missing);
         let extents = extents.take(self.cache.count_forced_extents());
         for (index, extent) in extents.take_while(|_| should_continue()) {
             self.complete_extent(index, &mut extent.state.lock())?;
@@ -223,7 +279,7 @@ impl Residency {
             }
             self.region.fill_huge_page(extent, !is_empty, || self.fill_absent_blocks(extent, state, blocks))?;
             state.is_reusable = is_empty && cfg!(target_os = "linux");
-            self.set_resident_bytes(state, EXTENT_BYTES);
+            self.set_resident_bytes(extent, state, EXTENT_BYTES);
         }
         state.is_complete = true;
         self.complete_extent_count.fetch_add(1, Relaxed);
@@ -243,7 +299,7 @@ impl Residency {
         // other fills.
         unsafe { self.region.install_page(extent, scratch.split_off_page(0)) };
         self.cache.loaded_bytes.fetch_add(byte_count as u64, Relaxed);
-        self.set_resident_bytes(state, EXTENT_BYTES);
+        self.set_resident_bytes(extent, state, EXTENT_BYTES);
         state.is_reusable = true;
         self.mark_loaded(blocks);
         Ok(())
@@ -276,10 +332,17 @@ impl Residency {
             self.record_result(result)?;
             self.cache.loaded_bytes.fetch_add(range.len() as u64, Relaxed);
             let charged_bytes = range.len().next_multiple_of(*PAGE_BYTES).max(self.cache.get_min_fill_bytes());
-            self.set_resident_bytes(state, state.resident_bytes + charged_bytes);
+            self.set_resident_bytes(extent, state, state.resident_bytes + charged_bytes);
             self.mark_loaded(start..end);
         }
         Ok(())
+    }
+
+    /// Returns the first extent from `start` on that has blocks, and with `skips_hot` is not hot. Otherwise the last one.
+    pub fn find_victim(&self, start: usize, skips_hot: bool) -> Result<usize, usize> {
+        let is_victim =
+            |extent: &Extent| extent.has_blocks.load(Relaxed) && !(skips_hot && extent.is_hot.load(Relaxed));
+        self.extents[start..].iter().position(is_victim).map(|offset| start + offset).ok_or(self.extents.len() - 1)
     }
 
     /// Evicts `extent` unless it is in use. If `counts_pass` is set, its priority protects it for some calls.
@@ -301,9 +364,10 @@ impl Residency {
         }
         // SAFETY: no thread has pinned the extent, and one that does so from now on waits for `state`.
         unsafe { self.region.clear_extent(extent) };
-        self.set_resident_bytes(&mut state, 0);
+        self.set_resident_bytes(extent, &mut state, 0);
         self.complete_extent_count.fetch_sub(state.is_complete.into(), Relaxed);
         *state = ExtentState::default();
+        self.set_hot(extent, false);
         Eviction::Done
     }
 
@@ -330,7 +394,8 @@ impl Residency {
         })
     }
 
-    fn set_resident_bytes(&self, state: &mut ExtentState, byte_count: usize) {
+    fn set_resident_bytes(&self, extent: usize, state: &mut ExtentState, byte_count: usize) {
+        self.extents[extent].has_blocks.store(byte_count > 0, Relaxed);
         let previous = std::mem::replace(&mut state.resident_bytes, byte_count);
         self.cache.used_bytes.fetch_add((byte_count as u64).wrapping_sub(previous as u64), Relaxed);
     }
@@ -349,14 +414,14 @@ impl Drop for Residency {
     fn drop(&mut self) {
         for (index, extent) in self.extents.iter().enumerate() {
             let state = &mut *extent.state.lock();
-            self.set_resident_bytes(state, 0);
+            self.set_resident_bytes(index, state, 0);
             if state.is_reusable {
                 // SAFETY: no section of the file is left, and the indexes ascend.
                 self.cache.spare_pages.add_page(unsafe { self.region.split_off_page(index) });
             }
         }
         self.cache.limit_spare_pages();
-        self.cache.remove_file(self.first_extent);
+        self.cache.remove_file(self.first_extent, self.reader.get_length());
     }
 }
 

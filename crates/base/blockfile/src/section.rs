@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::bypass::read_uncached;
 use crate::format::{BLOCK_BYTES, EXTENT_BYTES};
 use crate::pins::{ExtentIndex, is_pinned_by_this_thread};
 use crate::region::Region;
@@ -17,7 +18,8 @@ use crate::residency::{EXTENT_BLOCKS, Priority, Residency, iterate_masks};
 use crate::{Corruption, ReadScope, prefetch};
 
 /// A byte range of a [`crate::BlockFile`]. Cloning is cheap. Every read checks its bounds, so offsets and lengths may
-/// come from untrusted bytes. Reads belong in a [`crate::ReadScope`], and block while they load absent blocks.
+/// come from untrusted bytes. Reads belong in a [`crate::ReadScope`], and block while they load absent blocks. In a job
+/// that must not block, such a read fails and interrupts the job.
 #[derive(Clone)]
 pub struct Section {
     /// `storage` owns `length` bytes at this address.
@@ -113,6 +115,13 @@ impl Section {
         }
     }
 
+    /// Returns whether the open files of the section's cache exceed [`crate::BlockCache::set_memory_bytes`]. That does
+    /// not depend on which blocks are loaded.
+    #[inline]
+    pub fn exceeds_memory(&self) -> bool {
+        matches!(&self.storage, Storage::File(file) if file.cache.exceeds_memory.load(Ordering::Relaxed))
+    }
+
     /// Returns the `length` bytes at `offset`.
     #[inline]
     pub fn read(&self, offset: usize, length: usize) -> Result<&[u8], Corruption> {
@@ -123,8 +132,9 @@ impl Section {
             let is_ready = first_block == last_block
                 && is_pinned_by_this_thread(self.first_slot.wrapping_add((first_block / EXTENT_BLOCKS) as ExtentIndex))
                 && self.loaded_blocks[first_block / 64].load(Ordering::SeqCst) >> (first_block % 64) & 1 != 0;
-            if !is_ready {
-                self.prepare_blocks(file, first_block..last_block + 1)?;
+            if !is_ready && let Some(copy) = self.prepare_blocks(file, first_block..last_block + 1)? {
+                // SAFETY: the copy has these blocks, and nothing writes to it while they would be pinned.
+                return Ok(unsafe { std::slice::from_raw_parts(copy.add(start % BLOCK_BYTES), length) });
             }
         }
         // SAFETY: the range is in bounds. Its blocks are loaded and pinned, so nothing writes to them.
@@ -208,15 +218,20 @@ impl Section {
         self.create_error(format_args!("{length} bytes at offset {offset} exceed its length {}", self.len()))
     }
 
-    /// Pins `blocks`, and then loads those that are absent.
+    /// Pins `blocks`, and then loads those that are absent. Returns their address if they are outside of the cache.
     #[inline(never)]
-    fn prepare_blocks(&self, file: &Residency, blocks: Range<usize>) -> Result<(), Corruption> {
+    fn prepare_blocks(&self, file: &Arc<Residency>, blocks: Range<usize>) -> Result<Option<*const u8>, Corruption> {
         file.pin_blocks(self.first_slot, &blocks);
         let mut masks = iterate_masks(&self.loaded_blocks, blocks.clone());
         if masks.all(|(word, mask)| word.load(Ordering::SeqCst) & mask == mask) {
-            Ok(())
-        } else {
-            file.load_blocks(blocks)
+            return Ok(None);
+        }
+        if raftsearch_runtime::defer_disk_read() {
+            return Err(Corruption::new("the read is deferred to a thread that may block"));
+        }
+        match read_uncached(file, &blocks)? {
+            None => file.load_blocks(blocks).map(|()| None),
+            copy => Ok(copy),
         }
     }
 }

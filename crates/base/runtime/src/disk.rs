@@ -8,6 +8,7 @@
 use std::any::Any;
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 
 /// The size of a file system.
@@ -35,6 +36,8 @@ pub enum CacheAdvice {
     NoReadAhead,
     /// Drop the cached pages that are clean, and start writing the others.
     Release,
+    /// Start reading the pages.
+    WillNeed,
 }
 
 fn is_media_error(error: &io::Error) -> bool {
@@ -75,6 +78,11 @@ pub trait File: Send + Sync {
 
     /// Gives `advice` on the bytes in `range`. It changes no content, and may be ignored.
     fn advise_cache(&self, _advice: CacheAdvice, _range: Range<u64>) {}
+
+    /// Returns a descriptor whose reads bypass the page cache, for [`crate::read_batch`], if the file can have one.
+    fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }
 
 /// An open directory.

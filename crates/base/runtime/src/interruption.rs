@@ -3,7 +3,8 @@
 //! [`Runtime::run_interruptible`] sets limits for the calling thread. The job's loops call [`should_stop`] and, once it
 //! returns true, exit with any value. The result of such a job is discarded, so it needs no error path of its own.
 //!
-//! Invariant: code that may run in such a job calls `should_stop(0)` before it stores a result in shared state.
+//! Invariant: code that may run in such a job calls `should_stop(0)` before it stores a result in shared state. That
+//! includes the error of a read, which may only be deferred.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -34,6 +35,9 @@ pub enum Interruption {
     /// The job has used up [`JobLimits::time_slice`].
     #[error("the time slice expired")]
     TimeSlice,
+    /// The job has a [`JobLimits::time_slice`], and would have to wait for the disk.
+    #[error("the job needs a disk read")]
+    DiskRead,
     /// Other searches use the memory that the job needs.
     #[error("the memory for searches is exhausted")]
     MemoryExhausted,
@@ -67,7 +71,7 @@ impl Drop for CancellationGuard {
 pub struct JobLimits {
     /// When the job stops.
     pub deadline: Option<Instant>,
-    /// How long the job may run.
+    /// How long the job may run. Such a job shares its thread, so it also stops at [`defer_disk_read`].
     pub time_slice: Option<Duration>,
     /// Lets another thread stop the job.
     pub cancellation: Option<CancellationToken>,
@@ -111,6 +115,32 @@ pub fn should_stop(cost_ns: usize) -> bool {
         return false;
     }
     check_current_job(cost_ns)
+}
+
+/// Call it before a read that waits for the disk. If the thread's job must not block, interrupts it and returns true.
+#[must_use]
+pub fn defer_disk_read() -> bool {
+    CURRENT_JOB.with_borrow_mut(|job| {
+        let Some(job) = job.as_mut().filter(|job| job.limits.time_slice.is_some()) else { return false };
+        job.interruption = Some(Interruption::DiskRead);
+        REMAINING_WORK_NS.set(0);
+        true
+    })
+}
+
+/// Returns whether [`defer_disk_read`] has interrupted the thread's job, whose errors then indicate no damage.
+pub fn has_deferred_read() -> bool {
+    CURRENT_JOB.with_borrow(|job| job.as_ref().is_some_and(|job| job.interruption == Some(Interruption::DiskRead)))
+}
+
+/// Returns whether the thread runs an interruptible job.
+pub fn is_in_job() -> bool {
+    CURRENT_JOB.with_borrow(Option::is_some)
+}
+
+/// Returns whether the thread runs an interruptible job that may wait for the disk.
+pub fn is_blocking_job() -> bool {
+    CURRENT_JOB.with_borrow(|job| job.as_ref().is_some_and(|job| job.limits.time_slice.is_none()))
 }
 
 /// Charges the thread's job for `byte_count` bytes of a cache that it keeps from being evicted.

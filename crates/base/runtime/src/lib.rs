@@ -8,6 +8,7 @@
 //! - no iteration over a randomly seeded hash map: use [`HashMap`] and [`HashSet`] of this crate, or a `BTreeMap`;
 //! - no blocking wait for another task, because the simulator has one thread.
 
+mod batch_read;
 mod clock;
 mod cpu_meter;
 mod disk;
@@ -22,12 +23,14 @@ mod working_memory;
 
 use std::sync::Arc;
 
+pub use batch_read::{BatchRead, DIRECT_READ_ALIGNMENT, read_batch};
 pub use clock::{Clock, Instant, TimeoutError};
 pub use cpu_meter::{CpuMeter, CpuTimer};
 pub use disk::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
 pub use interruption::{
-    CancellationGuard, CancellationToken, Interruption, JobLimits, run_uninterrupted, set_pinned_bytes, should_stop,
+    CancellationGuard, CancellationToken, Interruption, JobLimits, defer_disk_read, has_deferred_read, is_blocking_job,
+    is_in_job, run_uninterrupted, set_pinned_bytes, should_stop,
 };
 pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};

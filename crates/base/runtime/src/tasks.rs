@@ -30,6 +30,10 @@ impl Pool {
     pub const RESERVE_SEARCH_THREAD_COUNT: usize = 16;
     /// Further threads of [`Pool::Search`], which read large documents by id.
     pub const DOCUMENT_READ_THREAD_COUNT: usize = 4;
+    /// Further threads of [`Pool::Search`], for cheap searches that wait for the disk. Each has dozens of reads in flight.
+    pub const DISK_SEARCH_THREADS_PER_CORE: usize = 3;
+    /// Further threads of [`Pool::Search`], which read the hits of searches from the disk.
+    pub const DISK_FETCH_THREADS_PER_CORE: usize = 2;
 }
 
 /// An executor.

@@ -1,7 +1,8 @@
 //! Decides on which thread the steps of a search run. See `journal/design/search-interruption.md`.
 //!
 //! A step starts on the worker that polls it. If it uses up its time slice there, it is interrupted and starts again on
-//! [`Pool::Search`], where it stops at its deadline or when its future is dropped.
+//! [`Pool::Search`], where it stops at its deadline or when its future is dropped. So does a step that would wait for the
+//! disk.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,11 +28,26 @@ pub enum ExecutionError {
 impl From<Interruption> for ExecutionError {
     fn from(interruption: Interruption) -> Self {
         match interruption {
-            Interruption::Deadline | Interruption::Cancelled | Interruption::TimeSlice => Self::Deadline,
+            Interruption::Deadline | Interruption::Cancelled | Interruption::TimeSlice | Interruption::DiskRead => {
+                Self::Deadline
+            }
             Interruption::MemoryExhausted => Self::Overloaded,
             Interruption::MemoryLimit => Self::MemoryLimit,
         }
     }
+}
+
+/// Why a step runs on [`Pool::Search`]. Each kind has slots of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StepKind {
+    /// It needs more than a time slice.
+    Costly,
+    /// It reads one document.
+    DocumentRead,
+    /// It searches blocks that are not in memory.
+    DiskSearch,
+    /// It reads hits that are not in memory.
+    DiskFetch,
 }
 
 /// One node's threads for searches.
@@ -43,6 +59,9 @@ pub struct SearchExecutor {
     offloaded: Arc<Scheduler>,
     /// A read of one document takes milliseconds, so it must not wait for costly steps either.
     reads: Arc<Scheduler>,
+    /// Cheap steps that wait for the disk. Fetches have their own slots, so that a search queues only once.
+    disk_searches: Arc<Scheduler>,
+    disk_fetches: Arc<Scheduler>,
     refusals: Counter,
 }
 
@@ -70,6 +89,10 @@ impl SearchExecutor {
                 .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT)
                 .into(),
             reads: Scheduler::new(Pool::DOCUMENT_READ_THREAD_COUNT, MAX_OFFLOADED_WAIT, 0).into(),
+            disk_searches: Scheduler::new(core_count * (Pool::DISK_SEARCH_THREADS_PER_CORE - 1), MAX_OFFLOADED_WAIT, 0)
+                .with_reserve(core_count)
+                .into(),
+            disk_fetches: Scheduler::new(core_count * Pool::DISK_FETCH_THREADS_PER_CORE, MAX_OFFLOADED_WAIT, 0).into(),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
         }
     }
@@ -89,37 +112,27 @@ impl<'a> StepRunner<'a> {
         Ok(slot)
     }
 
-    /// Runs `step` on the calling thread. Returns `None` if it needs more than one time slice.
-    pub fn try_inline<T>(self, step: impl FnOnce() -> T) -> Option<T> {
+    /// Runs `step` on the calling thread. Fails if it needs more than one time slice, or the disk.
+    pub fn try_inline<T>(self, step: impl FnOnce() -> T) -> Result<T, Interruption> {
         let limits = JobLimits { time_slice: Some(self.executor.time_slice), ..JobLimits::default() };
         let result = self.executor.runtime.run_interruptible(limits, step);
-        result.inspect_err(record_interruption).ok()
+        result.inspect_err(record_interruption)
     }
 
     /// Runs `step` on [`Pool::Search`], and charges it for `input_bytes` and for its allocations, unless the former is
     /// `None`. Dropping the future interrupts it.
     pub async fn offload<T: Send + 'static>(
         self,
+        kind: StepKind,
         input_bytes: Option<usize>,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ExecutionError> {
-        self.run_on_pool(&self.executor.offloaded, input_bytes, step).await
-    }
-
-    /// Runs `read`, which reads one document, on [`Pool::Search`] without waiting for searches.
-    pub async fn offload_read<T: Send + 'static>(
-        self,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, ExecutionError> {
-        self.run_on_pool(&self.executor.reads, None, read).await
-    }
-
-    async fn run_on_pool<T: Send + 'static>(
-        self,
-        scheduler: &'a Arc<Scheduler>,
-        input_bytes: Option<usize>,
-        step: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, ExecutionError> {
+        let scheduler = match kind {
+            StepKind::Costly => &self.executor.offloaded,
+            StepKind::DocumentRead => &self.executor.reads,
+            StepKind::DiskSearch => &self.executor.disk_searches,
+            StepKind::DiskFetch => &self.executor.disk_fetches,
+        };
         // A step that stops late keeps its slot, so that its tenant cannot take further threads.
         let slot = self.acquire_slot(scheduler).await?.into_owned(scheduler.clone());
         let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
@@ -153,6 +166,7 @@ fn record_interruption(interruption: &Interruption) {
         Interruption::Deadline => "deadline",
         Interruption::Cancelled => "cancellation",
         Interruption::TimeSlice => "time_slice",
+        Interruption::DiskRead => "disk_read",
         Interruption::MemoryExhausted | Interruption::MemoryLimit => "memory",
     };
     counter!("raftsearch_search_interruptions_total", "cause" => cause).increment(1);

@@ -26,7 +26,7 @@ mod write_limiter;
 mod write_quotas;
 
 pub use controller::{Access, Bottleneck};
-pub use executor::{ExecutionError, SearchExecutor, StepRunner};
+pub use executor::{ExecutionError, SearchExecutor, StepKind, StepRunner};
 pub use hedging::{Hedge, StepProgress};
 pub use node_health::NodeHealth;
 pub use penalty::{Cause, Penalty};

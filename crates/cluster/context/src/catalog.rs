@@ -75,6 +75,9 @@ impl LocalReplica {
 
     /// Logs a failed read, and has the replica rebuilt from a peer if its data is damaged.
     pub fn report_error(&self, error: &IndexError) {
+        if raftsearch_runtime::has_deferred_read() {
+            return;
+        }
         tracing::error!(group = %self.handle.get_group(), "cannot read the replica: {error}");
         if matches!(error, IndexError::Corruption(_)) {
             self.handle.report_corruption();

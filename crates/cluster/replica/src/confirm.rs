@@ -3,12 +3,13 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
+use raftsearch_admission::StepKind;
 use raftsearch_context::{LocalReplica, LocalReplicas};
 use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
 use raftsearch_index::{Candidates, HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
-use raftsearch_runtime::{Instant, should_stop};
+use raftsearch_runtime::{Instant, Interruption, should_stop};
 use raftsearch_shard::may_write_key;
 use smallvec::SmallVec;
 
@@ -49,7 +50,7 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
             RequestedDocument { shard: check.shard, tenant, location, max_version: check.position }
         }));
     }
-    prefetch_hits(&call.tenant, requests.iter().filter_map(|request| request.location));
+    let _scope = prefetch_hits(&call.tenant, requests.iter().filter_map(|request| request.location));
 
     let (mut documents, mut byte_count) = (Vec::with_capacity(requests.len()), 0);
     for RequestedDocument { shard, tenant, location, max_version } in requests {
@@ -76,21 +77,27 @@ fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View
 }
 
 impl Service {
-    /// Answers `call` on the calling thread, unless that takes more than a time slice.
+    /// Answers `call` on the calling thread, unless that takes more than a time slice or needs the disk.
     pub fn try_confirm_hits(&self, call: &ConfirmCall, deadline: Instant) -> Option<Response> {
+        self.confirm_inline(call, deadline).ok()
+    }
+
+    fn confirm_inline(&self, call: &ConfirmCall, deadline: Instant) -> Result<Response, Interruption> {
         let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call);
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
-        Some(runner.try_inline(confirm)?.unwrap_or(Response::Dropped))
+        Ok(runner.try_inline(confirm)?.unwrap_or(Response::Dropped))
     }
 
     pub(super) async fn confirm_hits(&self, call: ConfirmCall, deadline: Instant) -> Result<Response, DroppedError> {
-        if let Some(response) = self.try_confirm_hits(&call, deadline) {
-            return Ok(response);
-        }
+        let kind = match self.confirm_inline(&call, deadline) {
+            Ok(response) => return Ok(response),
+            Err(Interruption::DiskRead) => StepKind::DiskFetch,
+            Err(_) => StepKind::Costly,
+        };
         let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
         let (replicas, pins) = (self.get_replicas(call.collection)?, self.pins.clone());
         // A batch is reserved by its recipient, whose earlier batches may fill the share.
-        let result = Box::pin(runner.offload(None, move || build_reply(&replicas, &pins, &call))).await;
+        let result = Box::pin(runner.offload(kind, None, move || build_reply(&replicas, &pins, &call))).await;
         result.unwrap_or_else(|error| Ok(describe_execution_error(error)))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use raftsearch_admission::WriteQuotas;
+use raftsearch_admission::{StepKind, WriteQuotas};
 use raftsearch_context::{LocalReplica, get_shard_reader, has_disputed_results};
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
@@ -139,12 +139,11 @@ impl Service {
         if replica.reader.is_dropped() {
             return Err(DroppedError);
         }
-        let result = if view.estimate_document_bytes(key.compute_hash()) <= MAX_INLINE_DOCUMENT_BYTES {
-            Ok(view.get_document(&key))
-        } else {
-            let first_group = self.get_first_group(&replica.reader);
-            let runner = self.executor.create_runner(first_group, &key.tenant, deadline);
-            Box::pin(runner.offload_read(move || view.get_document(&key))).await
+        let runner = self.executor.create_runner(self.get_first_group(&replica.reader), &key.tenant, deadline);
+        let is_small = || view.estimate_document_bytes(key.compute_hash()) <= MAX_INLINE_DOCUMENT_BYTES;
+        let result = match runner.try_inline(|| is_small().then(|| view.get_document(&key))) {
+            Ok(Some(result)) => Ok(result),
+            _ => Box::pin(runner.offload(StepKind::DocumentRead, None, move || view.get_document(&key))).await,
         };
         Ok(match result {
             Ok(Ok(document)) => Ok(LeaderReply { document: document.map(Box::new), ..create_reply(index) }),

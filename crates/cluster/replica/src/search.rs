@@ -5,12 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftsearch_admission::search_cost::*;
-use raftsearch_admission::{ExecutionError, SearchPermit, StepRunner};
+use raftsearch_admission::{ExecutionError, SearchPermit, StepKind};
 use raftsearch_context::LocalReplicas;
 use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
 use raftsearch_model::{LogIndex, Position, ShardId};
 use raftsearch_protocol::{MinimumIndex, Omission, Pin, PinnedViews, Response, SearchCall, SearchReply, ViewSet};
-use raftsearch_runtime::{Instant, should_stop};
+use raftsearch_runtime::{Instant, Interruption, should_stop};
 use tokio::sync::oneshot;
 
 use super::confirm::cast_early_votes;
@@ -92,11 +92,14 @@ impl Service {
                 let _timer = start_search_timer(&self.runtime, replicas, &call.shards);
                 run_search(replicas, &views, call, &omissions, MAX_INLINE_COST)
             };
-            let mut shard_results = runner.try_inline(search_inline).unwrap_or(Ok(None))?;
+            let (mut shard_results, kind) = match runner.try_inline(search_inline) {
+                Err(Interruption::DiskRead) => (None, StepKind::DiskSearch),
+                result => (result.unwrap_or(Ok(None))?, StepKind::Costly),
+            };
             drop(slot);
             if shard_results.is_none() {
                 shard_results =
-                    Box::pin(self.offload_search(runner, replicas, &views, call, &omissions, deadline)).await?;
+                    Box::pin(self.offload_search(kind, replicas, &views, call, &omissions, deadline)).await?;
             }
             if let Some(shard_results) = shard_results {
                 return Ok((views, omissions, shard_results));
@@ -107,18 +110,19 @@ impl Service {
     /// Returns `None` if `views` are evicted before the search ends.
     async fn offload_search(
         &self,
-        runner: StepRunner<'_>,
+        kind: StepKind,
         replicas: &Arc<LocalReplicas>,
         views: &PinnedViews,
         call: &SearchCall,
         omissions: &Omissions,
         deadline: Instant,
     ) -> Result<Option<ShardResults>, SearchError> {
+        let runner = self.executor.create_runner(call.collection, &call.query.tenant, deadline);
         let (eviction_signal, eviction) = oneshot::channel();
         let _pin = self.pin_views(call.collection, views.clone(), Some(eviction_signal), deadline);
         let (replicas, views, call, omissions) = (replicas.clone(), views.clone(), call.clone(), omissions.clone());
         let runtime = self.runtime.clone();
-        let search = runner.offload(Some(0), move || {
+        let search = runner.offload(kind, Some(0), move || {
             let _timer = start_search_timer(&runtime, &replicas, &call.shards);
             run_search(&replicas, &views, &call, &omissions, u64::MAX)
         });

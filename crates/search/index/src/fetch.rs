@@ -1,6 +1,6 @@
 //! Reads the documents of a search's hits.
 
-use raftsearch_blockfile::{ReadScope, prefetch_lines};
+use raftsearch_blockfile::{ReadScope, load_in_batches, prefetch_lines};
 use raftsearch_model::Document;
 use smallvec::SmallVec;
 
@@ -25,7 +25,10 @@ pub struct HitLocation<'a> {
 impl HitLocation<'_> {
     /// Returns the document, or `None` if its row is unknown and `tenant` has no document with its id.
     pub fn fetch_document(&self, tenant: &str, include_vector: bool) -> Result<Option<Document>> {
-        let _scope = ReadScope::enter();
+        ReadScope::run_step(|| self.read_document(tenant, include_vector))
+    }
+
+    fn read_document(&self, tenant: &str, include_vector: bool) -> Result<Option<Document>> {
         if self.row != RowAddress::UNKNOWN {
             return self.view.fetch_document(self.row, include_vector).map(Some);
         }
@@ -48,9 +51,9 @@ impl View {
 }
 
 /// Starts loading what [`HitLocation::fetch_document`] reads for `hits`, which belong to `tenant`. Each read depends on
-/// the previous one, so each step runs over all hits.
-pub fn prefetch_hits<'a>(tenant: &str, hits: impl Iterator<Item = HitLocation<'a>>) {
-    let _scope = ReadScope::enter();
+/// the previous one, so each step runs over all hits. What it reads from the disk lasts as long as the result.
+pub fn prefetch_hits<'a>(tenant: &str, hits: impl Iterator<Item = HitLocation<'a>>) -> ReadScope {
+    let scope = ReadScope::enter();
     let tenant = HashedTenant::new(tenant);
     let mut rows = SmallVec::<[(&Snapshot, u32); 16]>::new();
     let mut keys = SmallVec::<[(&View, HashedKey<'_>); 16]>::new();
@@ -66,6 +69,7 @@ pub fn prefetch_hits<'a>(tenant: &str, hits: impl Iterator<Item = HitLocation<'a
         || keys.iter().flat_map(|(view, key)| view.snapshots.iter().map(|snapshot| (snapshot, *key)));
     iterate_snapshots().for_each(|(snapshot, _)| snapshot.prefetch_key_fields());
     iterate_snapshots().for_each(|(snapshot, key)| snapshot.prefetch_key(key));
+    load_in_batches(|| iterate_snapshots().for_each(|(snapshot, key)| _ = snapshot.guess_row(key)));
     for (view, key) in &keys {
         rows.extend(view.snapshots.iter().rev().find_map(|snapshot| Some((snapshot, snapshot.guess_row(*key)?))));
     }
@@ -75,4 +79,10 @@ pub fn prefetch_hits<'a>(tenant: &str, hits: impl Iterator<Item = HitLocation<'a
         snapshot.get_changes().prefetch_patches(row);
     }
     rows.iter().for_each(|&(snapshot, row)| snapshot.prefetch_content(row));
+    load_in_batches(|| {
+        for &(snapshot, row) in &rows {
+            snapshot.as_segment().inspect(|segment| _ = segment.read_record(row));
+        }
+    });
+    scope
 }

@@ -84,7 +84,8 @@ impl QuantizedCopyWriter {
     pub fn new(space: VectorSpace, row_count: usize) -> Self {
         let bytes = Vec::with_capacity(row_count * QuantizedCopy::estimate_row_bytes(space).unwrap_or(0));
         let space = VectorSpace { stores_vectors: false, ..space };
-        Self { space, writer: SegmentVectorsWriter::new(space, FormatVersion::LATEST), bytes }
+        // Version 4 adds only the codes for a search from the disk.
+        Self { space, writer: SegmentVectorsWriter::new(space, FormatVersion::V3), bytes }
     }
 
     /// See [`SegmentVectorsWriter::push_tenant_with`].

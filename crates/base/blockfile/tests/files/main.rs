@@ -1,5 +1,6 @@
 //! Round trips and damage.
 
+mod bypass;
 mod cache;
 mod parity;
 mod read_errors;

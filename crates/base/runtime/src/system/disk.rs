@@ -4,6 +4,7 @@ use std::any::Any;
 use std::collections::BTreeSet;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 use std::{fs, io};
@@ -18,7 +19,8 @@ static PENDING_READS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 pub(super) struct SystemDisk;
 
-struct SystemFile(fs::File);
+/// The file, and from its first batched read on, a second descriptor of it with `O_DIRECT`.
+struct SystemFile(fs::File, #[cfg_attr(not(target_os = "linux"), expect(dead_code))] OnceLock<Option<fs::File>>);
 
 struct SystemDirectory(fs::File, PathBuf);
 
@@ -46,13 +48,18 @@ fn open_for_update(path: &Path, options: &mut fs::OpenOptions) -> io::Result<fs:
     options.read(true).write(true).mode(0o600).open(path).map_err(add_path(path))
 }
 
+/// Runs `read`, during which [`Disk::get_oldest_pending_read`] counts it.
+pub(super) fn track_read<T>(read: impl FnOnce() -> T) -> T {
+    let number = READ_COUNT.fetch_add(1, Ordering::Relaxed);
+    PENDING_READS.lock().insert(number);
+    let result = read();
+    PENDING_READS.lock().remove(&number);
+    result
+}
+
 impl File for SystemFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let number = READ_COUNT.fetch_add(1, Ordering::Relaxed);
-        PENDING_READS.lock().insert(number);
-        let result = self.0.read_exact_at(buffer, offset);
-        PENDING_READS.lock().remove(&number);
-        result
+        track_read(|| self.0.read_exact_at(buffer, offset))
     }
 
     fn write_all_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
@@ -76,8 +83,18 @@ impl File for SystemFile {
         let advice = match advice {
             crate::CacheAdvice::NoReadAhead => rustix::fs::Advice::Random,
             crate::CacheAdvice::Release => rustix::fs::Advice::DontNeed,
+            crate::CacheAdvice::WillNeed => rustix::fs::Advice::WillNeed,
         };
         rustix::fs::fadvise(&self.0, range.start, std::num::NonZero::new(range.end - range.start), advice).ok();
+    }
+
+    #[cfg(target_os = "linux")]
+    fn get_direct_descriptor(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        use std::os::fd::{AsFd, AsRawFd};
+        // This path also reaches a file that was renamed or removed.
+        let get_path = || format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        let open = || fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(get_path()).ok();
+        self.1.get_or_init(open).as_ref().map(AsFd::as_fd)
     }
 }
 
@@ -89,11 +106,14 @@ impl Directory for SystemDirectory {
 
 impl Disk for SystemDisk {
     fn create_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(SystemFile(open_for_update(path, fs::File::options().create(true).truncate(true))?)))
+        Ok(Box::new(SystemFile(
+            open_for_update(path, fs::File::options().create(true).truncate(true))?,
+            OnceLock::new(),
+        )))
     }
 
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(SystemFile(open_for_update(path, &mut fs::File::options())?)))
+        Ok(Box::new(SystemFile(open_for_update(path, &mut fs::File::options())?, OnceLock::new())))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {

@@ -17,6 +17,8 @@ mod log_output;
 mod memory;
 mod network;
 mod resolver;
+#[cfg(target_os = "linux")]
+mod ring;
 mod tasks;
 mod tls;
 
@@ -30,6 +32,8 @@ pub use exit::start_memory_holder;
 pub use log_output::LogOutput;
 pub use memory::{read_resident_bytes, read_spare_memory};
 pub use network::bind_listener;
+#[cfg(target_os = "linux")]
+pub(crate) use ring::read_directly;
 pub use tasks::{create_tokio_runtime, set_core_count};
 pub use tls::{TlsNetwork, create_crypto_provider};
 

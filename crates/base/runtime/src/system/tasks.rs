@@ -66,7 +66,10 @@ pub(super) struct SystemTasks {
 impl SystemTasks {
     pub(super) fn new() -> Self {
         let parallelism = count_cores();
-        let search_thread_count = parallelism + Pool::RESERVE_SEARCH_THREAD_COUNT + Pool::DOCUMENT_READ_THREAD_COUNT;
+        let search_thread_count = parallelism
+            + Pool::RESERVE_SEARCH_THREAD_COUNT
+            + Pool::DOCUMENT_READ_THREAD_COUNT
+            + parallelism * (Pool::DISK_SEARCH_THREADS_PER_CORE + Pool::DISK_FETCH_THREADS_PER_CORE);
         Self {
             parallelism,
             log_jobs: start_pool("log", 1, || ()),

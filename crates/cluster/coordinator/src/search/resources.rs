@@ -1,7 +1,7 @@
 //! Bounds the time and the memory that a search takes on its coordinator.
 
 use parking_lot::Mutex;
-use raftsearch_admission::{ExecutionError, StepRunner};
+use raftsearch_admission::{ExecutionError, StepKind, StepRunner};
 use raftsearch_model::{Error, ErrorCode, Result, SearchRequest};
 use raftsearch_runtime::{Instant, MemoryBudget, WorkingMemory};
 
@@ -33,7 +33,7 @@ impl<'a> SearchResources<'a> {
         state: &mut S,
         step: impl Fn(&mut S, &SearchRequest) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        if let Some(result) = self.runner.try_inline(|| step(state, self.request)) {
+        if let Ok(result) = self.runner.try_inline(|| step(state, self.request)) {
             return result;
         }
         let (mut moved_state, request) = (std::mem::take(state), Box::new(self.request.clone()));
@@ -41,7 +41,7 @@ impl<'a> SearchResources<'a> {
         // The job takes over the reservation, because only a search with a single one may exceed the share.
         let held_bytes = std::mem::take(&mut *self.memory.lock()).get_byte_count();
         let result;
-        (result, *state) = Box::pin(self.runner.offload(Some(held_bytes), job))
+        (result, *state) = Box::pin(self.runner.offload(StepKind::Costly, Some(held_bytes), job))
             .await
             .map_err(|error| self.describe_step_error(error))?;
         self.set_memory(held_bytes).and(result)

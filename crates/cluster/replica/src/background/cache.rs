@@ -19,7 +19,15 @@ pub(super) async fn maintain_block_cache(member: &MemberContext) -> Infallible {
             runtime.run_blocking(Pool::Background, move || released.release_page_cache()).await;
         }
     };
-    futures::join!(monitor_block_cache(member), release_page_cache).0
+    let update_hot_set = async {
+        loop {
+            runtime.sleep(MAINTENANCE_INTERVAL).await;
+            let updated = cache.clone();
+            runtime.run_blocking(Pool::Disk, move || updated.update_hot_set()).await;
+        }
+    };
+    cache.set_memory_bytes(runtime.memory.get_limit_bytes());
+    futures::join!(monitor_block_cache(member), release_page_cache, update_hot_set).0
 }
 
 /// It is separate from the release of the page cache, whose jobs wait behind merges.
@@ -37,6 +45,7 @@ async fn monitor_block_cache(member: &MemberContext) -> Infallible {
         gauge!("raftsearch_block_cache_used_bytes").set(statistics.used_bytes as f64);
         counter!("raftsearch_block_cache_loaded_bytes_total").absolute(statistics.loaded_bytes);
         counter!("raftsearch_block_cache_misses_total").absolute(statistics.miss_count);
+        counter!("raftsearch_block_cache_batches_total").absolute(statistics.batch_count);
         counter!("raftsearch_block_cache_failed_reads_total").absolute(statistics.failed_read_count);
         // A preload, a merge or a combined index has no way to tell the replica whose segment it has read.
         if statistics.failed_read_count > 0 {

@@ -91,7 +91,8 @@ impl CombinedIndex {
                 for &index in &direct_indexes {
                     let (shard, view) = (shards[index], views[index]);
                     if change_count < MAX_FOLLOWED_CHANGES
-                        && let Some(cost_ns) = follower.estimate_cost_ns(shard, view, 4 * MAX_FOLLOWED_CHANGES)?
+                        && let Some(cost_ns) =
+                            run_uninterrupted(|| follower.estimate_cost_ns(shard, view, 4 * MAX_FOLLOWED_CHANGES))?
                         && cost_ns <= MAX_FOLLOWING_COST_NS
                         && !should_stop(cost_ns)
                     {

@@ -329,6 +329,9 @@ impl<'a> Ranker<'a, '_, '_> {
             (unit, unit.first_row + pending.row)
         };
         batch.iter().map(locate_row).for_each(|(unit, row)| unit.scope.snapshot.prefetch_id(row));
+        raftsearch_blockfile::load_in_batches(|| {
+            batch.iter().map(locate_row).for_each(|(unit, row)| _ = unit.scope.snapshot.read_id_and_length(row));
+        });
         let term_count = self.idfs.len();
         let mut frequencies = vec![0; batch.len() * term_count];
         for (pending, frequencies) in batch.iter().zip(frequencies.chunks_mut(term_count)) {

@@ -4,6 +4,7 @@ mod bm25;
 mod bounds;
 mod candidate_rows;
 mod copied_rows;
+mod disk_reads;
 mod document_filter;
 mod extended;
 mod keyword;
@@ -134,6 +135,16 @@ impl<'a> SearchPlan<'a> {
             return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
         }
         vector_copy.into_iter().for_each(|copy| scopes.set_copy(copy));
+        let term_hashes: SmallVec<[u64; 8]> = match extension.and_then(|extension| extension.text.as_ref()) {
+            Some(text) => text.patterns.iter().map(|pattern| hash_term(&pattern.term)).collect(),
+            None => query.keyword.iter().flat_map(|keyword| &keyword.terms).map(|term| hash_term(term)).collect(),
+        };
+        let compile_filter = || match DocumentFilter::new(query.filter.as_ref()?, query.version) {
+            DocumentFilter::Columns(filter) => Some(filter),
+            _ => None,
+        };
+        let scans_vectors = vector_copy.is_none() && query.vector.as_ref().is_some_and(|query| !query.exact);
+        disk_reads::load_scanned_blocks(&scopes, &term_hashes, compile_filter, scans_vectors);
         scopes.compute_live_masks()?;
         first_view_shards.map_or(Ok(()), |(shard_map, shards)| scopes.restrict_first_view(shard_map, shards))?;
         if let Some(term) = &query.language_term {
@@ -149,10 +160,6 @@ impl<'a> SearchPlan<'a> {
             }
         }
         let mut candidates = Candidates::default();
-        let term_hashes: SmallVec<[u64; 8]> = match extension.and_then(|extension| extension.text.as_ref()) {
-            Some(text) => text.patterns.iter().map(|pattern| hash_term(&pattern.term)).collect(),
-            None => query.keyword.iter().flat_map(|keyword| &keyword.terms).map(|term| hash_term(term)).collect(),
-        };
         let mut lists = TermLists::find(&scopes, &term_hashes)?;
         let matches = match (extension, extended_views.first()) {
             (Some(extension), Some(view)) => Some(Matches::find(&scopes, query, extension, view.analyzer, &mut lists)?),
@@ -170,9 +177,9 @@ impl<'a> SearchPlan<'a> {
             neighbors = match &options {
                 Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
                     let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, space, &query)?)
+                    Ok(nearest::rank_documents(rows, space, &query, false)?)
                 })?,
-                None => nearest::rank_documents(rows, space, vector_query)?,
+                None => nearest::rank_documents(rows, space, vector_query, query.keyword.is_some())?,
             };
         }
         let mut all_scores = Vec::new();

@@ -1,6 +1,6 @@
 //! The vector ranking: passes every scope to one vector search.
 
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, load_in_batches};
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
 
@@ -13,14 +13,18 @@ use super::{Candidate, VectorQuery};
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
 const MIN_BATCH_HITS: usize = 1024;
+/// A fusion window is this many times its page by default. An error in its later ranks seldom changes the page.
+const FUSED_RANKS_PER_PRECISE_RANK: usize = 5;
 /// The tag of a vector copy. Every other source has the index of its scope.
 const COPY_TAG: u32 = u32::MAX;
 
-/// Returns the best `query.limit` documents by descending score and ascending id.
+/// Returns the best `query.limit` documents by descending score and ascending id. `is_fused` tells whether the search
+/// also has a keyword ranking.
 pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
     space: VectorSpace,
     query: &VectorQuery,
+    is_fused: bool,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
@@ -40,6 +44,9 @@ pub(super) fn rank_documents(
     let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
     search.set_window(query.window, query.estimate_share());
+    if is_fused {
+        search.set_precise_count(query.limit.div_ceil(FUSED_RANKS_PER_PRECISE_RANK));
+    }
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
         search.set_batch_filter(&test_rows);
@@ -55,6 +62,7 @@ pub(super) fn rank_documents(
     let hits = search.finish().map_err(remove_tag)?;
 
     let prefetched_hits = hits.iter().take(query.limit).map(|hit| find_origin(hit.source, hit.row));
+    load_in_batches(|| prefetched_hits.clone().for_each(|(scope, row)| _ = scope.snapshot.read_id_and_length(row)));
     prefetched_hits.for_each(|(scope, row)| scope.snapshot.prefetch_id(row));
     let mut ranking = Ranking::new(Vec::with_capacity(hits.len().min(query.limit)));
     // Any number of hits may tie with the last, so they are sorted in batches.

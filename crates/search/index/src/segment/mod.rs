@@ -23,6 +23,7 @@ use raftsearch_blockfile::{BlockFile, Corruption, Priority, ReadScope, Section, 
 use raftsearch_columns::ColumnsReader;
 use raftsearch_model::{FormatVersion, ShardId};
 use raftsearch_routing::ShardMap;
+use raftsearch_runtime::{has_deferred_read, is_blocking_job, is_in_job};
 use raftsearch_vector::{SegmentVectors, VectorSpace};
 
 use crate::files::SegmentFile;
@@ -90,10 +91,12 @@ impl Segment {
         let (vocabulary, symbols) = (Vocabulary::open(&blocks)?, blocks.get_section(section::SYMBOLS)?);
         let records = blocks.get_section(section::RECORDS)?;
         records.set_priority(Priority::Low);
+        let postings = blocks.get_section(section::POSTINGS)?;
+        postings.set_priority(Priority::Elevated);
         let mixed_keys = blocks.get_section(section::MIXED_KEYS);
         Ok(Self {
             tenants: blocks.get_section(section::TENANTS)?,
-            postings: blocks.get_section(section::POSTINGS)?,
+            postings,
             row_count,
             partition_count: (partitions.len() / size_of::<Partition>()) as u32,
             key_layout: KeyLayout::new(vocabulary.get_term_count()),
@@ -128,7 +131,7 @@ impl Segment {
 
     /// Returns the rows by their stored versions. The first call sorts them, and may block.
     pub fn load_version_order(&self) -> Result<&[u32], Corruption> {
-        self.version_order.get_or_init(|| crate::feed::compute_version_order(self)).as_deref().map_err(Clone::clone)
+        Ok(load_once(&self.version_order, || crate::feed::compute_version_order(self))?)
     }
 
     /// Returns the lengths of all rows of `partition`. Below version 4, the first call reads every row header.
@@ -144,9 +147,10 @@ impl Segment {
         let count_rows = |partition: Result<&Partition, _>| {
             partition?.get_tenant_rows().map(|row| Ok(u32::from(self.read_row_header(row)?.length == 0))).sum()
         };
-        let counts =
-            self.empty_row_counts.get_or_init(|| self.iterate_tenants().map::<Result<u32, _>, _>(count_rows).collect());
-        Ok(counts.as_deref().map_err(Clone::clone)?.get(partition.index as usize).copied().unwrap_or(0))
+        let counts = load_once(&self.empty_row_counts, || {
+            self.iterate_tenants().map::<Result<u32, _>, _>(count_rows).collect()
+        })?;
+        Ok(counts.get(partition.index as usize).copied().unwrap_or(0))
     }
 
     pub fn get_partition_count(&self) -> u32 {
@@ -264,7 +268,7 @@ impl Segment {
             }
             Ok(shards.into())
         };
-        self.row_shards.get_or_init(compute_shards).as_deref().map_err(Clone::clone)
+        Ok(load_once(&self.row_shards, compute_shards)?)
     }
 
     #[inline]
@@ -348,6 +352,22 @@ impl Partition {
     pub fn get_tenant_rows(&self) -> Range<u32> {
         self.first_row..self.first_row + self.row_count
     }
+}
+
+/// Returns the value of `cell`, which the first call computes. The error of a deferred read is not stored.
+fn load_once<T>(
+    cell: &OnceLock<Result<T, Corruption>>,
+    compute: impl FnOnce() -> Result<T, Corruption>,
+) -> Result<&T, Corruption> {
+    let result = match cell.get() {
+        Some(result) => result,
+        None if is_blocking_job() || !is_in_job() => cell.get_or_init(compute),
+        None => match compute() {
+            Err(error) if has_deferred_read() => return Err(error),
+            result => cell.get_or_init(|| result),
+        },
+    };
+    result.as_ref().map_err(Clone::clone)
 }
 
 #[inline]

@@ -129,15 +129,15 @@ impl Vocabulary {
 
     fn load_signatures(&self, chunk: u32) -> Result<&[TermSignature], Corruption> {
         let compute_signature = |term: &[u8]| TermSignature::new(&String::from_utf8_lossy(term));
-        let signatures = self.load_expansion_index()?.signature_chunks[chunk as usize].get_or_init(|| {
+        let signatures = super::load_once(&self.load_expansion_index()?.signature_chunks[chunk as usize], || {
             let terms = self.iterate_terms(chunk * TERMS_PER_CHUNK).take(TERMS_PER_CHUNK as usize);
             terms.map(|term| term.map(compute_signature)).collect()
         });
-        signatures.as_deref().map_err(Clone::clone)
+        Ok(signatures?)
     }
 
     fn load_expansion_index(&self) -> Result<&ExpansionIndex, Corruption> {
-        let index = self.expansion_index.get_or_init(|| {
+        let index = super::load_once(&self.expansion_index, || {
             let ordinals = 0..self.get_term_count() as u32;
             let read_head = |ordinal| self.read_term(ordinal).map(|term| compute_head(term.as_bytes(), 0));
             Ok(Box::new(ExpansionIndex {
@@ -145,7 +145,7 @@ impl Vocabulary {
                 signature_chunks: ordinals.step_by(TERMS_PER_CHUNK as usize).map(|_| OnceLock::new()).collect(),
             }))
         });
-        index.as_deref().map_err(Clone::clone)
+        Ok(index?)
     }
 
     #[inline]

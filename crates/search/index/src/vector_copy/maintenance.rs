@@ -113,6 +113,10 @@ impl VectorCopy {
     /// Returns the segments to copy, or `None` if `views` need no copy.
     fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
         let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
+        // In the cache, the same memory holds the codes of four times as many rows.
+        if segments.first()?.rows.vectors.avoids_byte_rows() {
+            return None;
+        }
         (segments.len() >= 2 && QuantizedCopy::estimate_row_bytes(views[0].space).is_some()).then_some(segments)
     }
 

@@ -56,11 +56,21 @@ pub(crate) fn count_low_slices(padded_dimensions: usize) -> usize {
     if padded_dimensions <= MAX_LOW_BIT_DIMENSIONS { padded_dimensions / SLICE_DIMENSIONS } else { 0 }
 }
 
-/// Returns whether a tenant of `row_count` rows that has lists also has codes. Where a search asks for a large part of
+/// Returns whether a tenant of `row_count` rows that has lists may be scanned by codes. Where a search asks for a large part of
 /// the rows, so many pass by their signs that a scan of all codes is faster.
 pub(crate) fn keeps_codes(padded_dimensions: usize, row_count: usize) -> bool {
     const MAX_ROWS_WITH_CODES: usize = 32_768;
     count_low_slices(padded_dimensions) > 0 && row_count <= MAX_ROWS_WITH_CODES
+}
+
+/// Returns whether a tenant that has lists also stores codes in format `version`. Lists without low bits need them for
+/// a search from the disk.
+pub(crate) fn stores_codes(version: u32, padded_dimensions: usize, row_count: usize) -> bool {
+    match version {
+        ..=1 => false,
+        4.. if padded_dimensions > MAX_LOW_BIT_DIMENSIONS => true,
+        _ => keeps_codes(padded_dimensions, row_count),
+    }
 }
 
 /// Returns the number of 32-bit words of one lane's record.

@@ -28,6 +28,13 @@ impl<'a> BlockRun<'a> {
         byte_stage.push_row(&self.source, (self.blocks.start * BLOCK_ROWS) as u32 + offset, norm, self.form_index)
     }
 
+    /// Like [`Self::push_row`], with the `upper_bound` of the row's 2-bit code in place of its byte row.
+    pub fn push_code_bound(&self, offset: u32, upper_bound: f32, byte_stage: &mut ByteStage<'a>) {
+        let norm = self.norms.map_or(1.0, |norms| norms.as_flattened()[offset as usize]);
+        let row = (self.blocks.start * BLOCK_ROWS) as u32 + offset;
+        byte_stage.push_code_bound(&self.source, row, norm, self.form_index, upper_bound);
+    }
+
     /// Returns whether the codes of `next` directly follow those of this run.
     #[inline(always)]
     pub fn is_continued_by(&self, next: &Self) -> bool {

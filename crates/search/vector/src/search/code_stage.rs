@@ -45,6 +45,8 @@ pub(super) struct CodeStage<'a> {
     pub block_masks: Vec<u16>,
     /// Whether the metric is cosine and no run has a center.
     has_unit_norms: bool,
+    /// Whether the source of any run avoids byte rows.
+    avoids_byte_rows: bool,
     /// Lower bounds of the k-th and the k/2-th best row.
     threshold: f32,
     half_threshold: f32,
@@ -62,6 +64,7 @@ impl<'a> CodeStage<'a> {
             runs: Vec::with_capacity(64),
             block_masks: Vec::with_capacity(512),
             has_unit_norms: space.metric == Metric::Cosine,
+            avoids_byte_rows: false,
             threshold: f32::NEG_INFINITY,
             half_threshold: f32::NEG_INFINITY,
             selected: Candidates::default(),
@@ -73,6 +76,7 @@ impl<'a> CodeStage<'a> {
     #[inline(always)]
     pub fn push_run(&mut self, run: BlockRun<'a>) {
         self.has_unit_norms &= run.form_index == 0;
+        self.avoids_byte_rows |= run.source.avoids_byte_rows;
         self.block_count += run.blocks.len();
         self.row_count += run.match_count;
         self.runs.push(run);
@@ -201,7 +205,7 @@ impl<'a> CodeStage<'a> {
         byte_stage: &ByteStage<'a>,
     ) -> Result<bool, SourceCorruption> {
         let saved_block_bytes = CodeWidth::OneBit.get_block_lines(self.space.padded_dimensions) * LINE_BYTES;
-        if (self.block_count - scanned_blocks) * saved_block_bytes < MIN_SAVED_BYTES {
+        if self.avoids_byte_rows || (self.block_count - scanned_blocks) * saved_block_bytes < MIN_SAVED_BYTES {
             return Ok(false);
         }
         let mut sample = Pass { width: CodeWidth::OneBit, candidates: Candidates::default() };
@@ -268,6 +272,17 @@ impl<'a> CodeStage<'a> {
     ) -> Result<(), SourceCorruption> {
         self.selected.clear();
         self.space.instruction_set.select_candidates(&pass.candidates, minimum, f32::INFINITY, &mut self.selected);
+        if self.avoids_byte_rows {
+            let candidates = self.selected.get_positions().iter().zip(self.selected.get_scores());
+            for (&position, &upper_bound) in candidates.take_while(|_| !should_stop(10)) {
+                let (run, offset) = (&self.runs[position as usize / GROUP_ROWS], position % GROUP_ROWS as u32);
+                match run.source.avoids_byte_rows {
+                    true => run.push_code_bound(offset, upper_bound, byte_stage),
+                    false => run.push_row(offset, byte_stage)?,
+                }
+            }
+            return Ok(());
+        }
         for positions in self.selected.get_positions().chunks(GROUP_ROWS).take_while(|_| !should_stop(0)) {
             for &position in positions {
                 self.runs[position as usize / GROUP_ROWS].push_row(position % GROUP_ROWS as u32, byte_stage)?;

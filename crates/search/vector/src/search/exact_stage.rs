@@ -1,6 +1,7 @@
 //! The last stage: exact scores of vectors.
 
-use raftsearch_blockfile::ReadScope;
+use raftsearch_blockfile::{ReadScope, load_in_batches};
+use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
@@ -8,6 +9,9 @@ use super::{BATCH_BYTES, RowFilter, VectorHit, VectorReader, prefetch_slice};
 use crate::space::{VectorSpace, compute_score, compute_squared_norm};
 
 const MAX_BATCH_LENGTH: usize = 64;
+
+/// The vectors that are read from the disk at once take about this much, in whole blocks.
+const DISK_BATCH_BYTES: usize = 768 << 10;
 
 /// Scores vectors in prefetched batches and keeps the best.
 pub(super) struct ExactStage<'a> {
@@ -62,6 +66,46 @@ impl<'a> ExactStage<'a> {
         Ok(())
     }
 
+    /// Scores the row of each of `candidates`, and reads those that are not in memory together.
+    pub fn score_rows<T>(
+        &mut self,
+        candidates: &[T],
+        locate_row: impl Fn(&T) -> (Source<'a>, u32),
+    ) -> Result<(), SourceCorruption> {
+        let chunk_length = DISK_BATCH_BYTES / (self.space.get_stored_bytes() + raftsearch_blockfile::BLOCK_BYTES);
+        for chunk in candidates.chunks(chunk_length).take_while(|_| !should_stop(0)) {
+            let iterate_rows = || chunk.iter().map(&locate_row);
+            ReadScope::run_step(|| {
+                load_in_batches(|| iterate_rows().for_each(|(source, row)| _ = self.read_vector(&source, row)));
+                iterate_rows().try_for_each(|(source, row)| self.push_row(&source, row))?;
+                self.score_batch()
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns what `count` scored rows reach, in the unit of the bounds of [`super::query`], or negative infinity.
+    pub fn find_bound(&mut self, count: usize) -> f32 {
+        if self.hits.len() < count {
+            return f32::NEG_INFINITY;
+        }
+        let score = self.hits.select_nth_unstable_by_key(count - 1, get_rank_key).1.score;
+        let bound = match self.space.metric {
+            Metric::Cosine => score - 1.0,
+            Metric::Dot => score,
+            Metric::L2 => score / 2.0,
+        };
+        (bound as f32).next_down()
+    }
+
+    #[inline(always)]
+    fn read_vector(&self, source: &Source<'a>, row: u32) -> Result<&'a [u8], SourceCorruption> {
+        match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
+            Some((_, read_vector)) => source.tag_error(read_vector(row)),
+            None => source.read_stored_vector(row),
+        }
+    }
+
     /// Returns the best `limit` hits and all that tie with the last of them.
     pub fn take_hits(&mut self) -> Result<Vec<VectorHit>, SourceCorruption> {
         self.score_batch()?;
@@ -88,10 +132,7 @@ impl<'a> ExactStage<'a> {
     fn read_and_score_batch(&mut self) -> Result<(), SourceCorruption> {
         let mut stored_vectors: [&[u8]; MAX_BATCH_LENGTH] = [&[]; _];
         for ((source, row), stored_vector) in self.batch.iter().zip(&mut stored_vectors) {
-            *stored_vector = match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
-                Some((_, read_vector)) => source.tag_error(read_vector(*row))?,
-                None => source.read_stored_vector(*row)?,
-            };
+            *stored_vector = self.read_vector(source, *row)?;
             prefetch_slice(stored_vector);
         }
         self.row_count += self.batch.len();

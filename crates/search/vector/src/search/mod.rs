@@ -11,6 +11,7 @@ mod list_stage;
 mod listed_range;
 mod margins;
 mod query;
+mod reranking;
 mod row_mask;
 mod scanned_blocks;
 mod selection;
@@ -20,7 +21,7 @@ mod unscanned_sample;
 use std::ops::Range;
 
 use block_run::BlockRun;
-use byte_stage::{ByteStage, RowReference};
+use byte_stage::ByteStage;
 use code_stage::CodeStage;
 use exact_stage::ExactStage;
 use list_stage::ListStage;
@@ -90,6 +91,7 @@ pub struct SearchCounters {
 pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
+    precise_count: usize,
     sources: Vec<Source<'a>>,
     list_stage: ListStage<'a>,
     code_stage: CodeStage<'a>,
@@ -114,6 +116,7 @@ impl<'a> VectorSearch<'a> {
                 Self {
                     space,
                     limit,
+                    precise_count: limit,
                     sources: Vec::with_capacity(64),
                     list_stage: ListStage::new(space, limit),
                     code_stage: CodeStage::new(space, limit),
@@ -130,6 +133,12 @@ impl<'a> VectorSearch<'a> {
     pub fn set_window(&mut self, window: usize, share: f32) {
         self.list_stage.window = window.clamp(self.limit, u32::MAX as usize);
         self.list_stage.window_share = if share > 0.0 { share.min(1.0) } else { 1.0 };
+    }
+
+    /// Declares that mainly the best `count` hits matter, and at least 10. Where the segments exceed the memory, the
+    /// search then reads fewer vectors, and misses more of the other hits.
+    pub fn set_precise_count(&mut self, count: usize) {
+        self.precise_count = count.max(margins::PROMISED_RANKS).min(self.limit);
     }
 
     /// Makes the search use all lists, even where a scan of codes would be faster. It serves tests and measurements.
@@ -283,9 +292,13 @@ impl<'a> VectorSearch<'a> {
         if let Some(byte_stage) = &mut self.byte_stage {
             self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
-            for RowReference { source_index, row, .. } in byte_stage.finish().take_while(|_| !should_stop(0)) {
-                self.exact_stage.push_row(&self.sources[source_index as usize], row)?;
-            }
+            reranking::rerank_survivors(
+                byte_stage,
+                &mut self.exact_stage,
+                &self.sources,
+                self.limit,
+                self.precise_count,
+            )?;
         }
         let hits = self.exact_stage.take_hits()?;
         let counters = SearchCounters {
@@ -300,7 +313,8 @@ impl<'a> VectorSearch<'a> {
 
     #[inline(always)]
     fn push_source(&mut self, tag: u32, storage: Storage<'a>) -> Source<'a> {
-        let source = Source { storage, tag, index: self.sources.len() as u32 };
+        let avoids_byte_rows = matches!(storage, Storage::Segment(segment) if segment.avoids_byte_rows());
+        let source = Source { storage, tag, index: self.sources.len() as u32, avoids_byte_rows };
         self.sources.push(source);
         source
     }

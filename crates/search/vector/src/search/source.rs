@@ -40,6 +40,8 @@ pub(super) struct Source<'a> {
     pub tag: u32,
     /// Its index among the sources of the search.
     pub index: u32,
+    /// See [`SegmentVectors::avoids_byte_rows`].
+    pub avoids_byte_rows: bool,
 }
 
 impl<'a> Source<'a> {

@@ -7,7 +7,7 @@ use raftsearch_model::{FormatVersion, Metric};
 
 use super::version_1;
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::lists::{ListCounts, keeps_codes};
+use crate::lists::{ListCounts, stores_codes};
 use crate::space::VectorSpace;
 
 /// The number of rows in each group except the last.
@@ -153,7 +153,7 @@ impl Layout {
             if PartitionKind::decode(kind_tag) == PartitionKind::Lists {
                 let record = records[list_locations.len()];
                 let rows = start_row as usize..end_row as usize;
-                if is_version_1 || !keeps_codes(space.padded_dimensions, rows.len()) {
+                if !stores_codes(footer.version, space.padded_dimensions, rows.len()) {
                     omitted_block_count += get_inner_blocks(&rows).len();
                 }
                 list_locations.push(ListLocation { rows: start_row..end_row, offset, record, omitted_block_count });

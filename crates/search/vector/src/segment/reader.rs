@@ -7,7 +7,7 @@ use raftsearch_model::{FormatVersion, VectorSlice};
 
 use super::format::{Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
-use crate::lists::Lists;
+use crate::lists::{Lists, count_low_slices, stores_codes};
 use crate::space::VectorSpace;
 
 /// The vectors of a segment, read from its section on demand.
@@ -74,6 +74,9 @@ impl SegmentVectors {
         let layout = Layout::new(&space, &footer, &partitions, records);
         check_field("footer offset", footer_offset, layout.footer)?;
         section.slice(0, footer.row_count as usize * get_row_bytes(&space))?.set_priority(Priority::Medium);
+        if count_low_slices(space.padded_dimensions) == 0 {
+            section.slice(layout.one_bit_codes, layout.norms - layout.one_bit_codes)?.set_priority(Priority::Medium);
+        }
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
         Ok(Self { section, space, layout, row_count: footer.row_count, version, only_kind, partitions })
     }
@@ -93,6 +96,51 @@ impl SegmentVectors {
         }
         self.section.prefetch_verification(self.get_byte_row_offset(rows.start));
         self.section.prefetch_verification(self.layout.two_bit_codes);
+    }
+
+    /// Reads what a search of `rows` scans, and returns whether every read succeeded. It is for
+    /// [`raftsearch_blockfile::load_in_batches`].
+    pub fn read_scanned_parts(&self, mut rows: Range<u32>) -> bool {
+        let mut is_loaded = true;
+        while !rows.is_empty() && rows.end <= self.row_count {
+            let (mut kind, partition_end) = self.find_partition(rows.start);
+            let end = rows.end.min(partition_end);
+            let blocks = rows.start as usize / BLOCK_ROWS..(end as usize).div_ceil(BLOCK_ROWS);
+            match kind {
+                PartitionKind::Lists => is_loaded &= self.read_lists(rows.start).map(|lists| kind = lists.1).is_ok(),
+                PartitionKind::BytesOnly => {
+                    (rows.start..end).for_each(|row| is_loaded &= self.read_byte_row(row).is_ok())
+                }
+                _ => {}
+            }
+            if self.has_codes(rows.start) {
+                is_loaded &= self.read_codes(CodeWidth::TwoBits, &blocks).is_ok();
+            }
+            if kind.has_norms() {
+                is_loaded &= self.read_norms(&blocks).is_ok();
+            }
+            if let PartitionKind::Centered(index) = kind {
+                is_loaded &= self.read_center(index).is_ok();
+            }
+            rows.start = end;
+        }
+        is_loaded
+    }
+
+    /// Returns whether a search bounds rows by their 2-bit codes, because each byte row would be a read of the disk.
+    #[inline(always)]
+    pub fn avoids_byte_rows(&self) -> bool {
+        self.space.is_quantized()
+            && count_low_slices(self.space.padded_dimensions) == 0
+            && self.section.exceeds_memory()
+    }
+
+    /// Returns whether the existing `row` has a code that tells it from the other rows.
+    pub(crate) fn has_codes(&self, row: u32) -> bool {
+        match self.find_partition(row).0 {
+            PartitionKind::Lists => stores_codes(self.version as u32, self.space.padded_dimensions, usize::MAX),
+            kind => kind.has_scannable_codes(),
+        }
     }
 
     /// Returns the number of rows, with or without a vector.

@@ -11,7 +11,7 @@ use super::format::{
 };
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
-use crate::lists::{ByteRows, MIN_LISTED_VECTORS, build_lists, keeps_codes};
+use crate::lists::{ByteRows, MIN_LISTED_VECTORS, build_lists, stores_codes};
 use crate::rotation::rotate_vector;
 use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_squared_norm};
 
@@ -131,7 +131,7 @@ impl SegmentVectorsWriter {
                 .filter(|&kind| moments.vector_count >= MIN_LISTED_VECTORS && kind != PartitionKind::Exact)
                 .map(|kind| (kind, ByteRows::new(space.padded_dimensions, moments.vector_count)));
         }
-        let has_codes = listed.is_none() || keeps_codes(space.padded_dimensions, row_count);
+        let has_codes = listed.is_none() || stores_codes(self.version as u32, space.padded_dimensions, row_count);
         visit_groups(space, first_row, row_count, &read_vector, |vectors| {
             let (kind, listed_rows) = match &mut listed {
                 Some((kind, rows)) => (*kind, Some((rows, first_row))),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::Section;
+use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Section};
 use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{
     MemtableVectors, RowFilter, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch,
@@ -54,8 +54,24 @@ pub struct Request<'a> {
 
 impl Fixture {
     pub fn new(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
+        Self::create(space, rows, tenant_size, Section::from_bytes)
+    }
+
+    /// Returns a fixture whose segment is a file that exceeds the memory.
+    pub fn create_on_disk(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
+        Self::create(space, rows, tenant_size, |bytes| {
+            let (host, cache) = (raftsearch_simulation::Simulation::new(0).add_host("host"), BlockCache::default());
+            let mut writer = BlockFileWriter::new(host.start().disk.create_file("/file".as_ref()).unwrap());
+            writer.write_section("vectors", &bytes).unwrap();
+            cache.set_memory_bytes(0);
+            let file = BlockFile::new(BlockReader::open("file", writer.finish().unwrap().0).unwrap(), &cache);
+            file.get_section("vectors").unwrap()
+        })
+    }
+
+    fn create(space: VectorSpace, rows: Vec<Row>, tenant_size: usize, store: fn(Vec<u8>) -> Section) -> Self {
         let (segment_rows, memtable_rows) = rows.split_at(rows.len() * 3 / 4);
-        let section = Section::from_bytes(write_section(space, segment_rows, tenant_size));
+        let section = store(write_section(space, segment_rows, tenant_size));
         let memtable = MemtableVectors::new(space);
         for (index, row) in memtable_rows.iter().enumerate() {
             assert_eq!(memtable.push_row(row.as_deref().map(Into::into)) as usize, index);
