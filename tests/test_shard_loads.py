@@ -25,13 +25,12 @@ def test_shards_report_sizes_and_loads_except_to_restricted_keys():
         others = [shard for shard in list_shards() if shard["shard"] != busy["shard"]]
         assert all(shard["documents"] == 0 and shard["load"] < 0.001 for shard in others), others
 
-        for grant, expected in [
-            ({}, FIELDS),
-            ({"filter": {"k": 1}}, set()),
-            ({"hidden_fields": ["metadata.k"]}, set()),
-        ]:
-            key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search", "monitor"], **grant})
-            assert all(FIELDS & set(shard) == expected for shard in list_shards(api_key=key["secret"]))
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["monitor"]})
+        assert all(set(shard) >= FIELDS for shard in list_shards(api_key=key["secret"]))
+        for grant in ({"filter": {"k": 1}}, {"hidden_fields": ["metadata.k"]}):
+            assert cluster.send(1, "POST", "/v1/keys", {"actions": ["search", "monitor"], **grant}).status == 400
+            key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], **grant})
+            assert cluster.send(1, "GET", f"{collection}/shards", api_key=key["secret"]).status == 403
 
 
 def test_shards_have_no_loads_at_cluster_version_3():
