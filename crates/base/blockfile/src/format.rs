@@ -65,5 +65,6 @@ pub(crate) fn compute_content_hash(checksums: &[u64], sections: &[SectionEntry])
 
 /// Returns the checksum of `block`. It depends on `block_index`, so that a misplaced block is detected.
 pub(crate) fn compute_block_checksum(block_index: usize, block: &[u8]) -> u64 {
-    xxh3_64(block).wrapping_add(block_index as u64)
+    // It equals `xxh3_64`, but selects wider instructions at run time.
+    twox_hash::XxHash3_64::oneshot(block).wrapping_add(block_index as u64)
 }

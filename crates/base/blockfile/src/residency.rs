@@ -28,6 +28,9 @@ const MAX_READ_AHEAD_BLOCKS: usize = 128;
 /// This many misses take as long as one read of their whole extent, which then follows if the cache has spare capacity.
 const MAX_EXTENT_MISSES: u8 = 12;
 
+/// Transferring and verifying this many blocks costs as much as one more read.
+const BLOCKS_PER_READ_COST: usize = 4;
+
 /// How much a block is worth keeping in memory. Blocks are preloaded in descending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -129,7 +132,7 @@ impl Residency {
     pub fn pin_blocks(&self, first_slot: ExtentIndex, blocks: &Range<usize>) {
         let mut extents = blocks.start / EXTENT_BLOCKS..blocks.end.div_ceil(EXTENT_BLOCKS);
         if self.cache.is_oversubscribed.load(Relaxed) {
-            self.record_reads(first_slot, extents.clone());
+            self.record_reads(first_slot, extents.clone(), blocks.len());
         }
         if !extents.all(|extent| try_pin_slot(first_slot.wrapping_add(extent as ExtentIndex)))
             && !self.is_pinned.load(SeqCst)
@@ -139,13 +142,14 @@ impl Residency {
     }
 
     /// Counts a read of each of `extents` that the thread's search has not pinned yet.
-    fn record_reads(&self, first_slot: ExtentIndex, extents: Range<usize>) {
+    fn record_reads(&self, first_slot: ExtentIndex, extents: Range<usize>, block_count: usize) {
         activate_bypass();
+        let weight = 1 + (block_count / extents.len() / BLOCKS_PER_READ_COST) as u32;
         for extent in
             extents.filter(|&extent| !is_pinned_by_this_thread(first_slot.wrapping_add(extent as ExtentIndex)))
         {
             if raftsearch_runtime::is_in_job() {
-                self.extents[extent].read_count.fetch_add(1, Relaxed);
+                self.extents[extent].read_count.fetch_add(weight, Relaxed);
             }
         }
     }

@@ -96,13 +96,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// A lack of memory shrinks the cache no further than to this, or to a sixteenth of a smaller limit.
+const MIN_CACHE_BYTES: u64 = 64 << 20;
+
 /// Keeps `cache` within `max_mib`, and shrinks it when the machine's memory or the process's `limit_bytes` is nearly used.
 async fn limit_block_cache(cache: BlockCache, max_mib: Option<u32>, limit_bytes: u64) {
     let max_bytes = max_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
     loop {
         let statistics = cache.get_statistics();
         let used_bytes = statistics.used_bytes + statistics.spare_bytes;
-        cache.set_max_capacity(raftsearch_runtime::system::read_spare_memory(used_bytes, limit_bytes).min(max_bytes));
+        let spare_bytes = raftsearch_runtime::system::read_spare_memory(used_bytes, limit_bytes);
+        // Without any cache, a merge would evict what it has read ahead, and read each block many times.
+        cache.set_max_capacity(spare_bytes.max((limit_bytes / 16).min(MIN_CACHE_BYTES)).min(max_bytes));
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
 }

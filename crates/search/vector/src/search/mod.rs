@@ -194,7 +194,8 @@ impl<'a> VectorSearch<'a> {
             || {
                 let mut start = rows.start;
                 while start < rows.end {
-                    let (kind, partition_end) = segment.find_partition(start);
+                    let (kind, partition_end) = segment
+                        .find_scanned_partition(start, source.avoids_byte_rows && !self.list_stage.prefers_lists);
                     let range = start..rows.end.min(partition_end);
                     start = range.end;
                     if kind == PartitionKind::Lists {

@@ -5,10 +5,16 @@ use std::ops::Range;
 use raftsearch_blockfile::{Corruption, Priority, Section, prefetch, prefetch_lines};
 use raftsearch_model::{FormatVersion, VectorSlice};
 
-use super::format::{Footer, GROUP_ROWS, Layout, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes};
+use super::format::{
+    Footer, GROUP_ROWS, Layout, ListLocation, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes,
+};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
 use crate::lists::{Lists, count_low_slices, stores_codes};
 use crate::space::VectorSpace;
+
+/// Without byte rows, each candidate of lists costs the scan of a whole block of codes. Up to this many rows, all codes
+/// are scanned instead, which needs no lists in memory.
+const MAX_ROWS_WITHOUT_LISTS: usize = 16_384;
 
 /// The vectors of a segment, read from its section on demand.
 // The fields that every search reads come first, to share two cache lines.
@@ -103,7 +109,7 @@ impl SegmentVectors {
     pub fn read_scanned_parts(&self, mut rows: Range<u32>) -> bool {
         let mut is_loaded = true;
         while !rows.is_empty() && rows.end <= self.row_count {
-            let (mut kind, partition_end) = self.find_partition(rows.start);
+            let (mut kind, partition_end) = self.find_scanned_partition(rows.start, self.avoids_byte_rows());
             let end = rows.end.min(partition_end);
             let blocks = rows.start as usize / BLOCK_ROWS..(end as usize).div_ceil(BLOCK_ROWS);
             match kind {
@@ -228,12 +234,29 @@ impl SegmentVectors {
     /// Returns the first row, the kind of the byte rows and the lists of the partition of `row`, which has lists.
     /// Those of version 1 are not returned.
     pub(crate) fn read_lists(&self, row: u32) -> Result<(u32, PartitionKind, Option<Lists<'_>>), Corruption> {
-        let locations = &self.layout.list_locations;
-        let location = &locations[locations.partition_point(|location| location.rows.end <= row)];
+        let location = self.locate_lists(row);
         let kind = PartitionKind::decode(location.record.kind_tag);
         let (length, has_biases) = (self.space.padded_dimensions, kind.has_biases(self.space.metric));
         let read_lists = || Lists::read(&self.section, location.offset, location.record.counts, length, has_biases);
         Ok((location.rows.start, kind, (self.version > FormatVersion::V1).then(read_lists).transpose()?))
+    }
+
+    /// Like [`Self::find_partition`], but with `prefers_codes`, returns the kind of the codes in place of short lists.
+    #[inline(always)]
+    pub(crate) fn find_scanned_partition(&self, row: u32, prefers_codes: bool) -> (PartitionKind, u32) {
+        let (kind, end_row) = self.find_partition(row);
+        if prefers_codes && kind == PartitionKind::Lists && self.has_codes(row) {
+            let location = self.locate_lists(row);
+            if location.rows.len() <= MAX_ROWS_WITHOUT_LISTS {
+                return (PartitionKind::decode(location.record.kind_tag), end_row);
+            }
+        }
+        (kind, end_row)
+    }
+
+    fn locate_lists(&self, row: u32) -> &ListLocation {
+        let locations = &self.layout.list_locations;
+        &locations[locations.partition_point(|location| location.rows.end <= row)]
     }
 
     /// Returns the rotated center with `index`.
