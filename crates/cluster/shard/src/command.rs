@@ -30,6 +30,7 @@ const SET_FENCE_KIND: u8 = 33;
 const RAISE_VERSIONS_KIND: u8 = 34;
 const ERASE_KEYS_KIND: u8 = 6;
 const TRIM_DELETIONS_KIND: u8 = 7;
+const SEAL_KIND: u8 = 8;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +112,8 @@ pub enum Command {
     DropDocuments,
     /// Seals the memtable and merges segments. It changes no document.
     Compact,
+    /// A [`Command::Compact`] that merges as lazily as a full memtable would during bulk writes. It needs version 4.
+    Seal,
     /// Rewrites every file that holds a deleted or superseded document. It changes no document.
     Purge,
     /// Switches the shard to a version above 1, as any entry of that version does.
@@ -142,6 +145,7 @@ impl Command {
             }
             Self::Drop => encode_header(FormatVersion::V1, DROP_KIND, &[], 0).into(),
             Self::DropDocuments => encode_header(FormatVersion::V4, DROP_KIND, &[], 0).into(),
+            Self::Seal => encode_header(FormatVersion::V4, SEAL_KIND, &[], 0).into(),
             Self::Compact => encode_header(FormatVersion::V1, COMPACT_KIND, &[], 0).into(),
             Self::Purge => encode_header(FormatVersion::V1, PURGE_KIND, &[], 0).into(),
             Self::SwitchFormat(version) => encode_header(*version, SWITCH_FORMAT_KIND, &[], 0).into(),
@@ -293,6 +297,7 @@ pub fn list_written_keys(entry: &[u8]) -> Option<&[[u8; 8]]> {
         Some(Entry::Write(write) | Entry::Import(write)) => Some(write.key_hashes),
         Some(
             Entry::Compact
+            | Entry::Seal
             | Entry::Purge
             | Entry::SwitchFormat
             | Entry::RewriteSegment
@@ -310,6 +315,7 @@ pub(crate) enum Entry<'a> {
     Write(EncodedWrite<'a>),
     Drop,
     Compact,
+    Seal,
     Purge,
     SwitchFormat,
     RewriteSegment,
@@ -360,6 +366,7 @@ impl<'a> Entry<'a> {
             REWRITE_SEGMENT_KIND => Self::RewriteSegment,
             IMPORT_KIND => Self::Import(parse_write()?),
             RAISE_VERSIONS_KIND if version >= FormatVersion::V3 => Self::RaiseVersions(parse_write()?),
+            SEAL_KIND if version >= FormatVersion::V4 => Self::Seal,
             SET_FENCE_KIND => Self::SetFence(postcard::from_bytes(rest).ok()?),
             TRIM_DELETIONS_KIND => Self::TrimDeletions,
             ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),

@@ -660,7 +660,7 @@ impl StateMachine for ShardStateMachine {
                 Output::Done.encode()
             }
             // The drop ends only once the other shards are open, and they may be waiting for this memory.
-            Entry::Compact if self.is_dropped && self.format_version >= FormatVersion::V3 => {
+            Entry::Compact | Entry::Seal if self.is_dropped && self.format_version >= FormatVersion::V3 => {
                 self.index.compact();
                 Output::Dropped.encode()
             }
@@ -677,6 +677,10 @@ impl StateMachine for ShardStateMachine {
             }
             Entry::RewriteSegment => {
                 self.index.rewrite_outdated_segment();
+                Output::Done.encode()
+            }
+            Entry::Seal => {
+                self.index.seal();
                 Output::Done.encode()
             }
             Entry::Compact => {

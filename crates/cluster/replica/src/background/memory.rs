@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::MemoryUse;
 use raftsearch_shard::{Command, MIN_RECLAIMED_BYTES};
 
@@ -24,12 +25,14 @@ pub(super) async fn reclaim_memtables(member: &MemberContext) -> Infallible {
         if used_bytes <= share_bytes / 4 * 3 {
             continue;
         }
+        let seal_command =
+            if member.catalog.get_cluster_version() >= FormatVersion::V4 { Command::Seal } else { Command::Compact };
         let mut candidates = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {
             for replica in entry.replicas.load().by_shard.iter().flatten() {
                 let view = replica.reader.get_view();
                 let (memtable_bytes, patch_bytes) = (view.count_memtable_bytes(), view.count_patch_bytes());
-                let command = if patch_bytes > memtable_bytes { Command::Purge } else { Command::Compact };
+                let command = if patch_bytes > memtable_bytes { Command::Purge } else { seal_command.clone() };
                 // A further entry would restart the build that is about to free the memory.
                 if view.has_pending_builds() {
                     used_bytes = used_bytes.saturating_sub(memtable_bytes + patch_bytes);

@@ -214,6 +214,12 @@ impl Index {
         self.state.lock().compact();
     }
 
+    /// Like [`Self::compact`], but a memtable of bulk writes is merged as if it were full. A node with little memory
+    /// frees its memtables often, and would otherwise rewrite the newer segments each time.
+    pub fn seal(&mut self) {
+        self.state.lock().seal();
+    }
+
     /// Rewrites every memtable and segment that holds a deleted or superseded document or superseded metadata.
     pub fn purge(&mut self) {
         self.state.lock().purge();

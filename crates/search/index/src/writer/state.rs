@@ -241,6 +241,14 @@ impl State {
         self.layout.previous_memtable = None;
     }
 
+    pub fn seal(&mut self) {
+        if !self.layout.memtable.is_some_and(|usage| usage.is_bulk()) {
+            return self.compact();
+        }
+        self.has_unpublished_changes = true;
+        self.seal_memtable(None);
+    }
+
     pub fn purge(&mut self) {
         self.has_unpublished_changes = true;
         if self.layout.memtable.is_some_and(|usage| usage.size.garbage > 0) {

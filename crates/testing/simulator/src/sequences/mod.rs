@@ -79,7 +79,10 @@ impl Workload<'_> {
             FaultSequence::LostMetadataReply if node_count >= 3 => cluster.check_lost_metadata_reply().await?,
             FaultSequence::LostReindexTarget if node_count >= 3 => cluster.check_lost_reindex_target().await?,
             FaultSequence::StalledLeader if node_count >= 3 => cluster.check_stalled_leader(injector).await?,
-            FaultSequence::OldExternalVersions => cluster.check_old_external_versions(replica_count).await?,
+            FaultSequence::OldExternalVersions => {
+                cluster.check_old_external_versions(replica_count).await?;
+                cluster.check_reclaimed_memtables(replica_count).await?;
+            }
             _ => return Ok(()),
         }
         metrics::counter!("simulator_fault_sequences_total", "sequence" => format!("{sequence:?}")).increment(1);

@@ -163,6 +163,31 @@ impl Cluster {
         self.drop_single_shard().await
     }
 
+    /// Writes bulks while the nodes seal their memtables for lack of memory, and are killed. No document may be lost.
+    pub(super) async fn check_reclaimed_memtables(&self, replica_count: u32) -> Result<(), String> {
+        self.create_single_shard(replica_count).await?;
+        let create_put = |external_version, text: String| Change::Versioned {
+            external_version,
+            content: Some(Box::new(Content { text: Some(Text::Plain(text)), ..Content::default() })),
+        };
+        let fill_share = |node: Node| {
+            let memory = &node.get_runtime().memory;
+            memory.charge(MemoryUse::Memtables, memory.get_share_bytes(MemoryUse::Memtables) / 8 * 7)
+        };
+        for start in (0..12).step_by(4) {
+            self.write_range(start..start + 4, create_put(2, "refund ".repeat(7000))).await?;
+            let _reservations =
+                Vec::from_iter(self.list_members().iter().filter_map(|member| member.get_node()).map(fill_share));
+            let duration = Duration::from_millis(self.get_generator().random_range(100..400));
+            self.simulation.sleep(duration).await;
+            self.list_hosts().iter().filter(|_| self.sample_event(0.4)).for_each(|host| host.kill());
+        }
+        for result in self.write_range(0..12, create_put(1, String::new())).await?.iter().flatten() {
+            self.report_violation("external version", format!("a put after a seal gave {result:?}"));
+        }
+        self.drop_single_shard().await
+    }
+
     fn choose_matching_member(&self, predicate: impl Fn(&SimulatedNode) -> bool) -> Rc<SimulatedNode> {
         let members = self.list_members().into_iter().filter(|member| predicate(member));
         members.choose(&mut *self.get_generator()).expect("one of at least three members matches")
