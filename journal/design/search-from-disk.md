@@ -40,6 +40,18 @@ In memory, the first row's build served 6,717 searches/s at 0.53 ms, against 0.2
 
 Vector recall@10 was 1.000 in every run. The changes within a row were not measured alone. The target of 1.5 ms is missed.
 
+On 61,308 MiniLM vectors with 1,000 held-out queries, on a node with 349 MiB of segments and a limit of 256 MiB, vector recall@10 was 1.000,
+also with a filter of 10% (`benchmarks/vector_types.py recall`).
+
+| Load of 300,000 documents, until settled or for at most 60 s more in the second row | Documents/s | CPU s | MiB written | Segments |
+|---|---|---|---|---|
+| In memory | 7,984 | 53 | 6,851 | 12 |
+| 304 MiB | 611 | 398 | 17,290 | 52 |
+| 304 MiB, with `Seal` and a minimal cache | 2,107 | 153 | 10,432 | 86 |
+
+The machine was far busier for the second row, so its CPU time is the better comparison. The target of half the rate in memory is missed.
+The searches above ran on data that was loaded in memory. A load under the limit leaves more segments, and each adds reads to a search.
+
 ## Wrong guesses
 
 - The cache was expected to hold all codes. The rest of the process leaves it under 100 MB of the 310 MiB.
