@@ -169,16 +169,12 @@ def test_deletions_agree_with_the_model(cluster, generator):
         return cluster.send(1, "POST", f"{collection}/delete_by_query", request)
 
     accepted = []
-    for expression in (generate_expression(generator, 2) for _ in range(40)):
+    for expression in (generate_expression(generator, 2) for _ in range(80)):
         expected = sorted(document["id"] for document in documents if expression.matches(document))
-        for selection in list_selections(expression):
-            response = delete_documents(selection, dry_run=True)
-            if re.search("on `(subject|body|note)`.* spares nothing", response.error.get("message", "")):
-                continue
-            result = response.require_success()
-            assert (result["matched"], result["sample_ids"]) == (len(expected), expected[:10]), selection
-            accepted.append((selection, expected))
-    assert len(accepted) > 70
+        selection = {"filter": expression.filter}
+        result = delete_documents(selection, dry_run=True).require_success()
+        assert (result["matched"], result["sample_ids"]) == (len(expected), expected[:10]), selection
+        accepted.append((selection, expected))
     remaining_ids = {document["id"] for document in documents}
     for selection, expected in [case for case in accepted if 0 < len(case[1]) < 60][::3]:
         delete_documents(selection).require_success()
@@ -257,7 +253,7 @@ def test_malformed_query_names_the_position(cluster, tickets):
         ("NOT " * 33 + "card", 129),
         ("x OR " * 1024 + "x", 5121),
     ]:
-        for route in ("search", "delete_by_query"):
+        for route in ("search", "count"):
             request = {"text": text, "syntax": "query", "timeout_ms": 20_000}
             response = cluster.send(1, "POST", f"{tickets}/{route}", request)
             assert response.status == 400
@@ -273,8 +269,6 @@ def test_deletion_follows_the_rule_of_its_text(cluster, tickets):
             ({"filter": {"$or": [{"$text": "no-reply"}, {"vip": True}]}}, 1, ["d"]),
             ({"filter": {"$not": {"$text": "refunds"}}}, 2, []),
             ({"filter": {"$not": {"$text": "mill"}}}, 3, ["b"]),
-            ({"text": "status:open", "syntax": "query"}, 1, []),
-            ({"text": "john NOT text:card", "syntax": "query"}, 1, []),
         ]:
             result = client.open_collection("tickets").delete_by_query(**selection, dry_run=True)
             assert (result, result.undecided_ids) == (matched_count, undecided_ids), selection
@@ -293,8 +287,8 @@ def test_refusals(cluster, tickets):
         (f"{tickets}/count", {"filter": {"$or": many_terms}}, "term count"),
         (f"{tickets}/count", {"text": "x y", "syntax": "query", "operator": "or"}, "write OR"),
         (f"{tickets}/delete_by_query", {"filter": {"$not": {"$text": ""}}}, "no searchable word"),
-        (f"{tickets}/delete_by_query", {"text": "card OR NOT john", "syntax": "query"}, "add the `filter` {}"),
-        (f"{tickets}/delete_by_query", {"text": "john NOT stauts:open", "syntax": "query"}, "spares nothing"),
+        (f"{tickets}/delete_by_query", {"text": "(202)555-0143", "syntax": "query"}, "with `$text`"),
+        (f"{tickets}/delete_by_query", {"text": "john NOT 2fa:true", "syntax": "query"}, "with `$text`"),
     ]:
         assert message in cluster.send(1, "POST", path, request).error["message"]
 

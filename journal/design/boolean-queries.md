@@ -37,3 +37,16 @@ in the first run, and of 5 in the others. Both builds gave the same totals.
 
 **What remains.** The last query reads about 330,000 records to learn where `subject` ends. A column of field boundaries in the segment would remove that,
 for the `simple` syntax and hidden fields too. Not measured: a release build, OpenSearch, and the cost of the main job.
+
+## Deletions no longer take the `query` syntax
+
+A model that wrote none of the code found three kinds of wrong deletion within ten minutes, all in this syntax:
+
+| Text | What it deleted |
+|---|---|
+| `(202)555-0143` | `room 202, call 555-0143`, because the parentheses became a group |
+| `spam NOT PROJ-12` | `spam PROJ-123`, which `NOT (PROJ-12)` left undecided |
+| `spam NOT 2fa:true`, `NOT email:*@example.com` | The documents that it should spare, because the clause became a word or a literal value |
+
+Each could get its own case in the parser, but a syntax for a search box has to guess, and a deletion must not. So a deletion now refuses it, and names `filter` with `$text`, where the structure is JSON.
+That removed the probes for negated field clauses too. A misspelled field in a negated `$text` still spares nothing, as a misspelled word does.

@@ -78,8 +78,8 @@ pub struct NegationProbe {
     pub error: Error,
 }
 
-/// For each key and type name, the conditions that together match every value of the type.
-type NegatedTypes<'a> = BTreeMap<(&'a str, Vec<&'static str>), Vec<Filter>>;
+/// For each key and type name, the predicates that together match every value of the type.
+type NegatedTypes<'a> = BTreeMap<(&'a str, Vec<&'static str>), Vec<Predicate>>;
 
 impl Filter {
     /// Checks the unresolved filter of a deletion, and returns the probes of its negated conditions. It fails for one that
@@ -89,14 +89,15 @@ impl Filter {
         if *self != Self::And(Vec::new()) {
             self.collect_negated_types(false, &mut negated_types)?;
         }
-        let probes = negated_types.into_iter().map(|((key, type_names), conditions)| {
+        let probes = negated_types.into_iter().map(|((key, type_names), predicates)| {
             let hint = if matches!(key, "id" | "_id") { "; `$id` filters by id" } else { "" };
             let message = format!(
                 "`filter` negates a condition on `{key:.64}`, but no document has {} under that metadata key, so the \
                  condition spares nothing; correct or remove it{hint}",
                 type_names.join(" or ")
             );
-            NegationProbe { filter: Self::Or(conditions), error: Error::invalid_request(message) }
+            let conditions = predicates.into_iter().map(|predicate| Self::Condition { key: key.into(), predicate });
+            NegationProbe { filter: Self::Or(conditions.collect()), error: Error::invalid_request(message) }
         });
         Ok(probes.collect())
     }
@@ -105,15 +106,6 @@ impl Filter {
         let (key, predicate) = match self {
             Self::And(filters) if filters.is_empty() && !is_negated => return Err(refuse_empty("an empty object")),
             Self::Text(_) => return Ok(()),
-            // A negated `name:value` of the `query` syntax also spares the documents that match in a text field.
-            Self::Or(filters) if is_field_clause(filters) => {
-                let mut key_types = NegatedTypes::new();
-                filters[0].collect_negated_types(is_negated, &mut key_types)?;
-                for (key, conditions) in key_types {
-                    types.entry(key).or_insert(conditions).push(filters[1].clone());
-                }
-                return Ok(());
-            }
             Self::And(filters) | Self::Or(filters) => {
                 return filters.iter().try_for_each(|filter| filter.collect_negated_types(is_negated, types));
             }
@@ -146,18 +138,11 @@ impl Filter {
             let operands = predicate.get_operands();
             let operands = if matches_missing_key || operands.is_empty() { &[Scalar::Null] } else { operands };
             let descriptions = operands.iter().map(|operand| describe_type(predicate, operand));
-            let (names, predicates): (_, Vec<_>) = BTreeMap::from_iter(descriptions).into_iter().unzip();
-            let conditions = predicates.into_iter().map(|predicate| Self::Condition { key: key.into(), predicate });
-            types.entry((key, names)).or_insert_with(|| conditions.collect());
+            let (names, predicates) = BTreeMap::from_iter(descriptions).into_iter().unzip();
+            types.insert((key, names), predicates);
         }
         Ok(())
     }
-}
-
-/// Returns whether `alternatives` test a metadata key and the text field of the same name.
-fn is_field_clause(alternatives: &[Filter]) -> bool {
-    let [Filter::Condition { key, .. }, Filter::Text(condition)] = alternatives else { return false };
-    condition.text.split_once(':').is_some_and(|(name, _)| name == key)
 }
 
 /// Returns the name of the type that `predicate` compares `operand` with, and a predicate that all values of the type satisfy.

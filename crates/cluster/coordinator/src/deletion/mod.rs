@@ -9,7 +9,8 @@ mod scan;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use raftsearch_model::{
-    Change, Deletion, DeletionPreview, DeletionRequest, Document, Error, ErrorCode, Operation, Result, WriteEffect,
+    Change, Deletion, DeletionPreview, DeletionRequest, Document, Error, ErrorCode, Operation, Result, Syntax,
+    WriteEffect,
 };
 use raftsearch_runtime::Instant;
 
@@ -68,10 +69,14 @@ impl Coordinator {
         records: &impl DeletionRecords,
         deadline: Instant,
     ) -> Result<Deletion> {
+        if request.text_options.syntax == Syntax::Query {
+            return Err(Error::invalid_request(
+                "`syntax` is \"query\", in which parentheses and colons of a text are ambiguous, so a deletion does not \
+                 accept it; combine the conditions in `filter`, with `$text`",
+            ));
+        }
         let resolver = TimeResolver::new(self);
         let selection = Selection { coordinator: self, routes, request, resolver, deadline };
-        let request = &selection.expand_boolean_text().await?;
-        let selection = Selection { request, ..selection };
         let mut scan = selection.scan_matches().await?;
         selection.check_year_bounds().await?;
         selection.check_wide_integers().await?;

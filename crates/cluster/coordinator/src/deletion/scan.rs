@@ -14,7 +14,7 @@ use raftsearch_model::{
     Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
-use raftsearch_textquery::{TextSelection, Verdict, parse_boolean_query};
+use raftsearch_textquery::{TextSelection, Verdict};
 
 use crate::protocol::{Request, Response, TextScanCall};
 use crate::search::{SearchResources, TimeResolver};
@@ -108,30 +108,6 @@ impl<'a> Selection<'a> {
         let analyzer = routes.analyzer;
         scan.verifier = Arc::new(move |document| query.selector.classify_document(analyzer, document));
         Ok(scan)
-    }
-
-    /// Returns the request, with a text in the `query` syntax moved into the filter.
-    pub async fn expand_boolean_text(self) -> Result<SearchRequest> {
-        let analyzer = self.routes.analyzer;
-        let parse = move |(): &mut (), request: &SearchRequest| {
-            request
-                .get_boolean_text()
-                .map(|text| parse_boolean_query(analyzer, text, &request.text_options))
-                .transpose()
-        };
-        let mut request = self.request.clone();
-        let Some(clauses) = self.create_resources().run_step(&mut (), parse).await? else { return Ok(request) };
-        let text = request.text.take().unwrap_or_default();
-        let empty_document = Document { key: DocumentKey::new("", ""), version: 0, content: Content::default() };
-        let selector = self.compile_filter(self.resolver.resolve_filter(&clauses)?).await?;
-        if request.filter.is_none() && selector.classify_document(analyzer, &empty_document) == Verdict::Selected {
-            return Err(Error::invalid_request(format!(
-                "`text` is \"{text:.64}\", which selects a document only for what it lacks; to delete all such \
-                 documents, add the `filter` {{}}"
-            )));
-        }
-        request.filter = Some(Filter::conjoin(request.filter, clauses));
-        Ok(request)
     }
 
     /// Compiles the resolved `filter` by the rules of a deletion's text.

@@ -123,8 +123,7 @@ impl TextSelection {
         usage: Usage,
     ) -> Result<Self> {
         let (has_filter, is_negated) = (usage != Usage::Text { has_filter: false }, usage == Usage::NegatedCondition);
-        let name =
-            if matches!(usage, Usage::Text { .. }) || options.syntax == Syntax::Query { "text" } else { "$text" };
+        let name = if matches!(usage, Usage::Text { .. }) { "text" } else { "$text" };
         let refuse = |reason| Err(Error::invalid_request(format!("`{name}` is \"{text:.64}\", which {reason}")));
         let (analyzer, no_weights) = (analyzer.to_current_version(), FieldWeights::new());
         let weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
