@@ -260,6 +260,12 @@ def test_malformed_query_names_the_position(cluster, tickets):
             assert f"at position {position}:" in response.error["message"], text[:50]
 
 
+def test_long_query_without_spaces_is_parsed_within_its_timeout(cluster, tickets):
+    text = ("a:(" * 31 + "b" + ")" * 31) * 1000 + "x" * 900_000
+    request = {"text": text, "syntax": "query", "timeout_ms": 20_000}
+    assert cluster.send_checked(1, "POST", f"{tickets}/count", request)["count"] == 0
+
+
 def test_deletion_follows_the_rule_of_its_text(cluster, tickets):
     with Client(cluster.get_url(), api_key=cluster.admin_key, ca_file=cluster.credentials / "ca.pem") as client:
         for selection, matched_count, undecided_ids in [

@@ -302,7 +302,10 @@ fn ends_conjunction(input: &str) -> bool {
 /// Returns the name of a field and the input from its value on, unlike for `Re: refund`, `http://` and `std::vec`.
 fn split_field(input: &str) -> Option<(&str, &str)> {
     let starts_value = |first: char| !first.is_whitespace() && !":)".contains(first);
-    split_field_name(input).filter(|(_, rest)| rest.starts_with(starts_value) && !rest.starts_with("//"))
+    // A parenthesis ends the word too. Looking past it would take time quadratic in the length of the text.
+    let (name, _) = split_field_name(input.split(ends_word).next()?)?;
+    let rest = &input[name.len() + 1..];
+    (rest.starts_with(starts_value) && !rest.starts_with("//")).then_some((name, rest))
 }
 
 fn combine_filters(filters: Vec<Filter>, combine: fn(Vec<Filter>) -> Filter) -> Filter {

@@ -375,6 +375,14 @@ impl<'a> Evaluation<'a> {
     /// Checks that a hybrid page omits no document that belongs on it, and starts no earlier than `offset`.
     fn check_omissions(&self) -> Result<(), Mismatch> {
         let (Some(first), Some(last)) = (self.case.hits.first(), self.case.hits.last()) else { return Ok(()) };
+        let request = self.case.request;
+        let last_in_window = self
+            .case
+            .hits
+            .iter()
+            .take(request.rank_window.saturating_sub(request.offset))
+            .next_back()
+            .filter(|_| request.search_after.is_none());
         let (mut certainly_above_last, mut possibly_above_first) = (Vec::new(), 0);
         // Rounding may move a document into a window, so those just past the windows count too.
         let ids: BTreeSet<_> = self
@@ -396,9 +404,8 @@ impl<'a> Evaluation<'a> {
             lowest += bounds[0].0 + bounds[1].0;
             highest += bounds[0].1 + bounds[1].1;
             possibly_above_first += usize::from(highest >= first.score);
-            if self.must_precede_lower_scores(id)
-                && compare_ranked((lowest, id), (last.score, &last.document.key.id)).is_lt()
-            {
+            let boundary = if self.must_precede_lower_scores(id) { Some(last) } else { last_in_window };
+            if boundary.is_some_and(|hit| compare_ranked((lowest, id), (hit.score, &hit.document.key.id)).is_lt()) {
                 certainly_above_last.push(id);
             }
         }

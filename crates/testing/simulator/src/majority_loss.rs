@@ -111,7 +111,8 @@ impl Workload<'_> {
             let history = self.client.history.borrow();
             history.find_span(&request.tenant, history.reindexes.len()).expect("the last reindex has finished")
         };
-        let lost_shards = &Vec::from_iter(lost_shards.iter().copied().filter(|shard| span.contains(shard)));
+        let is_searched = |shard: &ShardId| self.client.get_settings().routing.is_hash() || span.contains(shard);
+        let lost_shards = &Vec::from_iter(lost_shards.iter().copied().filter(is_searched));
         let Some(result) = self.client.search(member, request).await else { return };
         let named_shards =
             result.as_ref().map_or_else(|error| &error.unreachable_shards, |page| &page.unreachable_shards);

@@ -39,7 +39,7 @@ pub async fn run_reindexes(recorder: &Recorder, routing: Routing, mut generator:
         let request = last_request.insert(ReindexRequest {
             shards: Some(shards),
             // Every type holds the small integers of the workload exactly.
-            vector_type: Some(VectorType::ALL[(settings.vector_type as usize + 1) % 3]),
+            vector_type: Some(VectorType::ALL[(settings.vector_type as usize + number % 2) % 3]),
             routing: (!routing.is_hash()).then(|| generator.choose(&[Routing::Hash, Routing::Tenant, Routing::Tenant])),
             analyzer: is_analyzer_new.then(|| settings.analyzer.clone()),
             max_documents_per_second: generator.choose(&[None, Some(500)]),
