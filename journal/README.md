@@ -15,6 +15,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Backup](design/backup.md)
 - [The benchmark driver](design/benchmark-driver.md)
 - [Reading segments through a verifying cache](design/block-cache.md)
+- [Boolean and field queries](design/boolean-queries.md)
 - [Boosts by recency and by filter](design/boosts.md)
 - [Range facets and date histograms](design/bucket-facets.md)
 - [Stalls and CPU time of a bulk load](design/bulk-load-stalls.md)
@@ -24,6 +25,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [One index over many small shards](design/combined-index.md)
 - [Congestion and floods](design/congestion.md)
 - [The console's stale state](design/console.md)
+- [The fixed cost of an asked node](design/cost-per-node.md)
 - [Deletions and patches beside immutable rows](design/deletions-and-patches.md)
 - [The disk budget](design/disk-budget.md)
 - [Empty, old and damaged disks](design/disk-identity.md)
@@ -47,13 +49,17 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [One scorer for all keyword searches](design/keyword-engine.md)
 - [Keyword search and planning: toward the roofline](design/keyword-search.md)
 - [A language per document](design/languages.md)
+- [Cheaper searches of large tenants](design/large-tenants.md)
+- [Links open on demand, and idle groups are dormant](design/links-on-demand.md)
 - [Sharing searches by the speed of the nodes](design/load-balancing.md)
+- [Lossy nodes and distant zones](design/lossy-nodes-and-distant-zones.md)
 - [Membership changes and forced recovery](design/membership.md)
 - [One memory budget per node](design/memory-budget.md)
 - [Metadata columns](design/metadata-columns.md)
 - [Moves under load](design/moves-under-load.md)
 - [What a search costs outside the index](design/node-search-path.md)
 - [Authentication between peers](design/peer-tls.md)
+- [Placement by load](design/placement-by-load.md)
 - [Placement](design/placement.md)
 - [The Raft library and its driver](design/raft-library.md)
 - [The read protocol](design/read-protocol.md)
@@ -62,12 +68,15 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [Deletions that destroy only what was meant](design/safe-deletions.md)
 - [Seals and merges](design/seals-and-merges.md)
+- [Search from disk: batches that bypass the cache, and re-ranking from 2-bit codes](design/search-from-disk.md)
 - [Stopping searches, and releasing their views](design/search-interruption.md)
 - [Phrases, prefixes, typing errors, weights, sorting and facets](design/search-options.md)
+- [Votes from a shared probe](design/shared-probe.md)
 - [One search of a tenant and a shared tenant](design/shared-tenant.md)
 - [The simulator](design/simulator.md)
 - [Checkpoints and snapshots](design/snapshots.md)
 - [Synonyms](design/synonyms.md)
+- [Tenant ranges](design/tenant-ranges.md)
 - [Time slots](design/time-slots.md)
 - [Timestamps, null and wide integers](design/timestamps.md)
 - [The peer transport](design/transport.md)
@@ -77,6 +86,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Vector lists: IVF with a stopping rule and audits](design/vector-lists.md)
 - [Vector planes: reading only the bits that the query needs](design/vector-planes.md)
 - [Vector scan: layout, stages and tuning](design/vector-scan.md)
+- [Vector types and base64](design/vector-types.md)
 - [The shared write-ahead log](design/wal.md)
 - [Fan-out to 30 nodes](design/wide-fan-out.md)
 - [Write bursts](design/write-bursts.md)
@@ -209,6 +219,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A node with an emptied replica never became ready](bugs/emptied-replica-blocks-readiness.md)
 - [An empty text let a vector change without `if_version`](bugs/empty-text-bypasses-vector-rule.md)
 - [A replica refused entries and files until its purge's timeout](bugs/emptying-lasts-until-purge-timeout.md)
+- [Equal fingerprints made an intact backup unreadable](bugs/equal-backup-fingerprints.md)
 - [A bulk line that its shard had rejected was reported as `no_quorum`](bugs/evaluated-line-reported-as-refused.md)
 - [`--exclude-tenant` finished a wider restore, and `--keep` deleted the tenant's only backup](bugs/exclusion-finishes-wider-restore.md)
 - [An exclusion was inverted or ignored](bugs/exclusion-inverted-or-ignored.md)
@@ -348,6 +359,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A retry of some bulk lines applied twice](bugs/partial-bulk-retry-applies-twice.md)
 - [After a restore of one tenant, `--keep` deleted the other tenants' backups](bugs/partial-restore-replaces-full-backups.md)
 - [A session's partial search omitted its own write after its alias moved](bugs/partial-search-omits-session-write.md)
+- [A partial linearizable search used replaced synonyms](bugs/partial-search-uses-old-synonyms.md)
 - [A patch of one text field erased the others at version 1](bugs/patch-erases-fields-at-version-1.md)
 - [Patches copied memory that nothing counted](bugs/patches-copy-uncounted-memory.md)
 - [The phrase `"3月"` found `3个月`](bugs/phrase-skips-character.md)
@@ -508,7 +520,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A tenant deletion misreported its second step](bugs/tenant-deletion-misreports-synonyms.md)
 - [The clients cannot delete some tenants through nodes of earlier releases](bugs/tenant-deletion-needs-new-route.md)
 - [A few single writes kept a disk without headroom from counting as full](bugs/throttled-disk-never-counts-as-full.md)
-- [Ids order equal keyword scores past the window (open)](bugs/ties-past-the-window.md)
+- [Ids ordered equal scores past the window](bugs/ties-past-the-window.md)
 - [A time with the offset `-0030` did not equal itself during the upgrade](bugs/time-differs-from-itself-in-upgrade.md)
 - [A move turned repairable damage of an only replica into a stopped shard](bugs/transfer-bypasses-parity.md)
 - [A transient I/O error ended a node](bugs/transient-error-ends-node.md)
