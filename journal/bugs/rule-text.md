@@ -73,3 +73,5 @@ The exception dated from when a document that was not deleted was also not repor
 `undecided_ids`. An exclusion with 7 or more digits makes the documents with other groups of them undecided, so no request deletes more than before.
 
 The tests that expected another grouping to be deleted now require it to be listed, and the oracle of `tests/test_deletion_text.py` lost the same exception.
+
+Since a phone number selects only as written, `(202) 555-0143` leaves `Phone.(202) 555-0143` undecided, although it could be selected. Only a leading `+` is passed to the boundary rules.
