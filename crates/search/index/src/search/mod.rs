@@ -177,9 +177,9 @@ impl<'a> SearchPlan<'a> {
             neighbors = match &options {
                 Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
                     let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, space, &query, false)?)
+                    Ok(nearest::rank_documents(rows, space, &query)?)
                 })?,
-                None => nearest::rank_documents(rows, space, vector_query, query.keyword.is_some())?,
+                None => nearest::rank_documents(rows, space, vector_query)?,
             };
         }
         let mut all_scores = Vec::new();

@@ -13,18 +13,14 @@ use super::{Candidate, VectorQuery};
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
 const MIN_BATCH_HITS: usize = 1024;
-/// A fusion window is this many times its page by default. An error in its later ranks seldom changes the page.
-const FUSED_RANKS_PER_PRECISE_RANK: usize = 5;
 /// The tag of a vector copy. Every other source has the index of its scope.
 const COPY_TAG: u32 = u32::MAX;
 
-/// Returns the best `query.limit` documents by descending score and ascending id. `is_fused` tells whether the search
-/// also has a keyword ranking.
+/// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
     space: VectorSpace,
     query: &VectorQuery,
-    is_fused: bool,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
@@ -44,9 +40,6 @@ pub(super) fn rank_documents(
     let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
     search.set_window(query.window, query.estimate_share());
-    if is_fused {
-        search.set_precise_count(query.limit.div_ceil(FUSED_RANKS_PER_PRECISE_RANK));
-    }
     if scopes.has_filter() {
         search.set_row_filter(&matches_filter);
         search.set_batch_filter(&test_rows);

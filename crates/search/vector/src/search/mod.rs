@@ -91,7 +91,6 @@ pub struct SearchCounters {
 pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
-    precise_count: usize,
     sources: Vec<Source<'a>>,
     list_stage: ListStage<'a>,
     code_stage: CodeStage<'a>,
@@ -116,7 +115,6 @@ impl<'a> VectorSearch<'a> {
                 Self {
                     space,
                     limit,
-                    precise_count: limit,
                     sources: Vec::with_capacity(64),
                     list_stage: ListStage::new(space, limit),
                     code_stage: CodeStage::new(space, limit),
@@ -133,12 +131,6 @@ impl<'a> VectorSearch<'a> {
     pub fn set_window(&mut self, window: usize, share: f32) {
         self.list_stage.window = window.clamp(self.limit, u32::MAX as usize);
         self.list_stage.window_share = if share > 0.0 { share.min(1.0) } else { 1.0 };
-    }
-
-    /// Declares that mainly the best `count` hits matter, and at least 10. Where the segments exceed the memory, the
-    /// search then reads fewer vectors, and misses more of the other hits.
-    pub fn set_precise_count(&mut self, count: usize) {
-        self.precise_count = count.max(margins::PROMISED_RANKS).min(self.limit);
     }
 
     /// Makes the search use all lists, even where a scan of codes would be faster. It serves tests and measurements.
@@ -293,13 +285,7 @@ impl<'a> VectorSearch<'a> {
         if let Some(byte_stage) = &mut self.byte_stage {
             self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
-            reranking::rerank_survivors(
-                byte_stage,
-                &mut self.exact_stage,
-                &self.sources,
-                self.limit,
-                self.precise_count,
-            )?;
+            reranking::rerank_survivors(byte_stage, &mut self.exact_stage, &self.sources, self.limit)?;
         }
         let hits = self.exact_stage.take_hits()?;
         let counters = SearchCounters {

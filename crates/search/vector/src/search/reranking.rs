@@ -13,17 +13,16 @@ use super::source::{Source, SourceCorruption};
 
 /// A round waits for the disk, which costs as much as reading this many more vectors.
 const MIN_ROUND_ROWS: usize = 24;
-/// Where every hit matters, a row is read if this many more standard deviations let it reach the threshold. The error of
+/// A row is read if this many more standard deviations let it reach the threshold. The error of
 /// a code is the same for similar queries, so under dot, one unlucky row would be missing from all of their results.
 const EXTRA_MARGIN: f32 = 0.6;
 
-/// Scores the rows that may be among the best `precise_count`, and those that are likely among the best `limit`.
+/// Scores the rows that may be among the best `limit`.
 pub(super) fn rerank_survivors<'a>(
     byte_stage: &mut ByteStage<'a>,
     exact_stage: &mut ExactStage<'a>,
     sources: &[Source<'a>],
     limit: usize,
-    precise_count: usize,
 ) -> Result<(), SourceCorruption> {
     let locate_row = |row: &RowReference| (sources[row.source_index as usize], row.row);
     let has_code_bounds = byte_stage.has_code_bounds;
@@ -31,10 +30,9 @@ pub(super) fn rerank_survivors<'a>(
     if !has_code_bounds {
         return exact_stage.score_rows(survivors, |(_, row)| locate_row(row));
     }
-    let extra_margin = if precise_count == limit { EXTRA_MARGIN } else { 0.0 };
     let add_estimate = |(&(upper_bound, row), lower_bound): (&(f32, RowReference), &f32)| {
         let deviation = (upper_bound - lower_bound) / (CODE_MARGIN + CODE_LOWER_MARGIN);
-        (upper_bound - CODE_MARGIN * deviation, upper_bound + extra_margin * deviation, row)
+        (upper_bound - CODE_MARGIN * deviation, upper_bound + EXTRA_MARGIN * deviation, row)
     };
     let mut candidates: Vec<_> = survivors.iter().zip(lower_bounds).map(add_estimate).collect();
     candidates.sort_by(|left, right| right.0.total_cmp(&left.0));
@@ -44,7 +42,7 @@ pub(super) fn rerank_survivors<'a>(
         let cutoff = candidates[round_length.min(candidates.len()) - 1].0;
         let count = candidates.partition_point(|(estimate, ..)| estimate.total_cmp(&cutoff).is_ge());
         exact_stage.score_rows(&candidates[..count], |(.., row)| locate_row(row))?;
-        let threshold = exact_stage.find_bound(precise_count);
+        let threshold = exact_stage.find_bound(limit);
         candidates.drain(..count);
         candidates.retain(|&(_, upper_bound, _)| upper_bound >= threshold);
         round_length *= 3;
