@@ -67,6 +67,21 @@ Three nodes on 5 cores, 12 shards, 300,000 documents, 6,000 searches/s with writ
 That is 3 to 6% less CPU time. **The latencies say nothing about the target of 2.5 ms:** the machine had a load of 84 to 140 on 32 cores, the nodes got only half of their cores, and
 in the last two pairs both variants refused searches. Adding a worker after 1 ms instead of 4 gave 390, 406 and 411 µs, and medians of 15, 21 and 31 ms. It needs an idle machine, and is not in the product.
 
+### On a separate machine
+
+Release `2929111` and `716be40a` ran alternately: three nodes on 8 cores, 1M documents, 12,000 searches/s with writes, 10 s. The host was contended during the third pair.
+The commits differ by much more than the probe, so these figures do not show its gain alone.
+
+| | `2929111` | `716be40a` |
+|---|---|---|
+| CPU µs per search | 330, 334, 446 | 392, 378, 489 |
+| Search median, ms | 3.97, 3.95, 6.91 | 3.49, 3.46, 6.01 |
+| Search p99, ms | 12.5, 12.7, 25.2 | 9.7, 9.5, 17.8 |
+| Durable writes/s, thousands | 33.5, 32.4, 29.6 | 32.8, 31.6, 25.4 |
+| Loaded documents/s, thousands | 79, 121, 121 | 126, 123, 113 |
+
+I expected less CPU time, and measured **10 to 19% more**. The cause is not isolated. The probe's frames and the metering of CPU time per shard are the first candidates to profile.
+
 ## Read indexes and aliases
 
 A linearizable search sends one call to each node that probably leads some of its shards. The node leaves out a group that refuses or takes half of the call's time, and only those
