@@ -280,6 +280,42 @@ def test_deletion_follows_the_rule_of_its_text(cluster, tickets):
             assert (result, result.undecided_ids) == (matched_count, undecided_ids), selection
 
 
+def test_deletion_refuses_to_spare_by_a_field_that_no_document_has(cluster):
+    collection = cluster.create_collection(shards=2, multi_tenant=True)
+    texts = {"a": {"body": "spam", "note": "keep"}, "b": {"body": "spam", "title": "x"}, "c": "spam Error:timeout"}
+    documents = [{"tenant": "acme", "id": id, "text": text} for id, text in texts.items()]
+    cluster.write_bulk(collection, [*documents, {"tenant": "other", "id": "a", "text": {"ntoe": "keep"}}])
+
+    def delete_documents(**selection):
+        request = {"tenant": "acme", "syntax": "simple", **selection}
+        return cluster.send(1, "POST", f"{collection}/delete_by_query", request)
+
+    for selection in [
+        {"text": "spam -ntoe:keep"},
+        {"text": 'spam -note:other -ntoe:"keep"', "dry_run": True},
+        {"filter": {"$text": "spam -ntoe:kee*"}},
+        {"filter": {"$not": {"$text": "ntoe:keep"}}},
+        {"filter": {"$not": {"$or": [{"$text": "ham"}, {"$text": "spam ntoe:keep"}]}}},
+    ]:
+        response = delete_documents(**selection)
+        assert response.status == 400, selection
+        assert "`ntoe`, but no document has a text field" in response.error["message"]
+    assert set(cluster.scroll_documents(collection, tenant="acme")) == set(texts)
+
+    for selection, expected_ids in [
+        ({"text": "spam -Note:keep"}, ["b", "c"]),
+        ({"text": "spam -note:absent"}, ["a", "b", "c"]),
+        ({"text": "spam -Error:timeout"}, ["a", "b"]),
+        ({"text": "ham -ntoe:keep"}, []),
+        ({"filter": {"$or": [{"$text": "ntoe:keep"}, {"$text": "keep"}]}}, ["a"]),
+        ({"filter": {"$not": {"$text": "keep -ntoe:keep"}}}, ["b", "c"]),
+    ]:
+        assert delete_documents(**selection, dry_run=True).require_success()["sample_ids"] == expected_ids, selection
+    # The first deletion removes the only document with a title.
+    for deleted_count in (2, 0):
+        assert delete_documents(text="spam -note:keep -title:keep").require_success()["deleted"] == deleted_count
+
+
 def test_refusals(cluster, tickets):
     grant = {"actions": ["search"], "hidden_fields": ["metadata.customer"]}
     key = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]

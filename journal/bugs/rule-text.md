@@ -74,4 +74,19 @@ The exception dated from when a document that was not deleted was also not repor
 
 The tests that expected another grouping to be deleted now require it to be listed, and the oracle of `tests/test_deletion_text.py` lost the same exception.
 
-Since a phone number selects only as written, `(202) 555-0143` leaves `Phone.(202) 555-0143` undecided, although it could be selected. Only a leading `+` is passed to the boundary rules.
+Since a phone number selects only as written, `(202) 555-0143` left `Phone.(202) 555-0143` undecided: the boundary rules saw the parenthesis, and so no phone number.
+A word directly before `(` never continued a text. Now a period or hyphen between them does not either, unless the word has a digit, as the country code of `1-(202) 555-0143` has.
+
+## A misspelled field name spared nothing
+
+`spam -ntoe:keep` and `{"$not": {"$text": "ntoe:keep"}}` deleted the documents with `keep` in their field `note`. A negated metadata key already had a rule: some document of the tenant
+must have it, or a deletion that matches anything is refused. Text fields now follow it. The document that shows the name is deleted last, so an interrupted deletion can be repeated.
+
+| Option | Result |
+|---|---|
+| Require a document that the condition spares | Refuses the ordinary `-note:keep` whenever nothing is marked |
+| Require the field | Refuses `-Error:timeout` and `-状態:保留`, which match as text |
+| Require the field, or `name:` in a text | One `Note: …` in a body would hide that the field is `notes` |
+| Require the field, or all of `name:word` in a text | Chosen |
+
+The probe is a scan of stored text that ends at the first page with a match. A rare or misspelled name therefore costs up to one more scan of the tenant.

@@ -49,4 +49,4 @@ A model that wrote none of the code found three kinds of wrong deletion within t
 | `spam NOT 2fa:true`, `NOT email:*@example.com` | The documents that it should spare, because the clause became a word or a literal value |
 
 Each could get its own case in the parser, but a syntax for a search box has to guess, and a deletion must not. So a deletion now refuses it, and names `filter` with `$text`, where the structure is JSON.
-That removed the probes for negated field clauses too. A misspelled field in a negated `$text` still spares nothing, as a misspelled word does.
+That removed the probes for negated field clauses too. A misspelled field in a negated `$text` has [its own probe](../bugs/rule-text.md#a-misspelled-field-name-spared-nothing).

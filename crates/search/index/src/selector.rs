@@ -1,11 +1,12 @@
 //! Decides from a stored document whether the text and the filter of a deletion select it.
 
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{Document, Filter, FormatVersion, Result, TextCondition};
-use raftsearch_textquery::{TextSelection, Verdict};
+use raftsearch_textquery::{FieldProbe, TextSelection, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// A filter in the three-valued logic of [`Verdict`]. Its negations are in the leaves, because a text spares more
@@ -20,6 +21,8 @@ pub enum Selector {
     And(Vec<Selector>),
     /// The maximum of the verdicts.
     Or(Vec<Selector>),
+    /// The documents that show a field name to be in use.
+    Field(FieldProbe),
 }
 
 impl Selector {
@@ -41,6 +44,15 @@ impl Selector {
             _ if is_negated => Self::Filter(Filter::Not(Box::new(filter.clone())), OnceLock::new()),
             _ => Self::Filter(filter.clone(), OnceLock::new()),
         })
+    }
+
+    /// Adds the probes of all texts, as [`TextSelection::collect_field_probes`] does.
+    pub fn collect_field_probes(&self, probes: &mut BTreeMap<String, FieldProbe>) {
+        match self {
+            Self::Text(text) => text.collect_field_probes(probes),
+            Self::And(operands) | Self::Or(operands) => operands.iter().for_each(|it| it.collect_field_probes(probes)),
+            Self::Filter(..) | Self::Field(_) => {}
+        }
     }
 
     /// Returns the verdict on `document` in a collection with `analyzer`.
@@ -65,6 +77,8 @@ impl Selector {
                 }
             }
             Self::Text(text) => text.classify_document(analyzer, &document.content),
+            Self::Field(probe) if probe.matches_content(&document.content) => Verdict::Selected,
+            Self::Field(_) => Verdict::Spared,
             Self::And(operands) => combine_verdicts(operands, Verdict::Selected, Verdict::Spared),
             Self::Or(operands) => combine_verdicts(operands, Verdict::Spared, Verdict::Selected),
         }

@@ -28,7 +28,7 @@ pub use boolean::parse_boolean_query;
 pub use conditions::ConditionCompiler;
 pub use highlight::Highlighter;
 pub use pattern::{PrefixRange, TermMatcher, TermPattern, TermSignature};
-pub use selection::{TextSelection, Verdict};
+pub use selection::{FieldProbe, TextSelection, Verdict};
 pub use synonyms::{SynonymGroup, SynonymMap};
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.

@@ -1,17 +1,31 @@
-//! Finds the mistakes in a deletion's filter that only the stored documents reveal.
+//! Finds the mistakes in a deletion's filter and text that only the stored documents reveal.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use raftsearch_index::Selector;
 use raftsearch_model::{Document, Error, Filter, Metadata, Predicate, Result, Scalar};
-use raftsearch_textquery::Verdict;
+use raftsearch_textquery::{FieldProbe, Verdict};
 
 use super::scan::Selection;
 
 impl Selection<'_> {
+    /// Returns the ids of a few documents that must be deleted last for `field_probes` and the probes of the filter to
+    /// stay satisfied, or the refusal of a probe that no document satisfies.
+    pub async fn find_witnesses(self, field_probes: Vec<FieldProbe>) -> Result<Result<BTreeSet<String>>> {
+        let mut ids = BTreeSet::new();
+        for probe in field_probes {
+            let error = probe.create_error();
+            let mut page = self.scan_texts(None, Selector::Field(probe))?.read_page().await?;
+            let Some(document) = page.pop() else { return Ok(Err(error)) };
+            ids.insert(document.key.id);
+        }
+        Ok(self.find_filter_witnesses().await?.map(|filter_ids| &filter_ids | &ids))
+    }
+
     /// Returns the ids of a few documents that satisfy those probes of the filter which no spared document satisfies, or
     /// the refusal of a probe that no document satisfies.
-    pub async fn find_witnesses(self) -> Result<Result<BTreeSet<String>>> {
+    async fn find_filter_witnesses(self) -> Result<Result<BTreeSet<String>>> {
         let mut ids = BTreeSet::new();
         let Some(filter) = &self.request.filter else { return Ok(Ok(ids)) };
         let probes = filter.plan_negation_probes()?;

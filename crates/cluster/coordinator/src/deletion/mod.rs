@@ -77,10 +77,10 @@ impl Coordinator {
         }
         let resolver = TimeResolver::new(self);
         let selection = Selection { coordinator: self, routes, request, resolver, deadline };
-        let mut scan = selection.scan_matches().await?;
+        let (mut scan, field_probes) = selection.scan_matches().await?;
         selection.check_year_bounds().await?;
         selection.check_wide_integers().await?;
-        let witness_ids = selection.find_witnesses().await?;
+        let witness_ids = selection.find_witnesses(field_probes).await?;
         let mut page = scan.read_page().await?;
         // A deletion that finds nothing is not refused, so that repeating a finished one succeeds.
         let is_guarded = !page.is_empty() && progress.get_deleted_count().is_none();

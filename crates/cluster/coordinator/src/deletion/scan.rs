@@ -3,7 +3,7 @@
 //! A filter alone is a search in order of id. A text needs the stored text of every document, which the shards' nodes
 //! scan. Cluster version 3 lacks that request, so there the search returns the texts, and this node compares them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -14,7 +14,7 @@ use raftsearch_model::{
     Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
-use raftsearch_textquery::{TextSelection, Verdict};
+use raftsearch_textquery::{FieldProbe, TextSelection, Verdict};
 
 use crate::protocol::{Request, Response, TextScanCall};
 use crate::search::{SearchResources, TimeResolver};
@@ -83,21 +83,30 @@ impl<'a> Selection<'a> {
         }
     }
 
-    /// Returns a scan of the selected documents.
-    pub async fn scan_matches(self) -> Result<Scan<'a>> {
-        let Self { routes, request, resolver, .. } = self;
+    /// Returns a scan of the selected documents, and the probes of the field names by which its texts spare documents.
+    pub async fn scan_matches(self) -> Result<(Scan<'a>, Vec<FieldProbe>)> {
+        let Self { request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
         if !request.matches_text() {
-            return Ok(self.scan_filter(filter, &[]));
+            return Ok((self.scan_filter(filter, &[]), Vec::new()));
         }
         let mut selectors = Vec::new();
         if let Some(filter) = &filter {
             selectors.push(self.compile_filter(filter.clone()).await?);
         }
         selectors.extend(self.parse_text().await?.map(|text| Selector::Text(Box::new(text))));
+        let (selector, mut probes) = (Selector::And(selectors), BTreeMap::new());
+        selector.collect_field_probes(&mut probes);
         // The index lacks some undecided documents of a text condition.
-        let mut scan = self.scan_filter(filter.filter(|filter| !filter.has_text()), &["text", "metadata"]);
-        let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector: Selector::And(selectors) });
+        let scan = self.scan_texts(filter.filter(|filter| !filter.has_text()), selector)?;
+        Ok((scan, probes.into_values().collect()))
+    }
+
+    /// Returns a scan of the documents that `selector` selects. It must spare those that do not match `filter`.
+    pub fn scan_texts(self, filter: Option<Filter>, selector: Selector) -> Result<Scan<'a>> {
+        let Self { routes, request, .. } = self;
+        let mut scan = self.scan_filter(filter, &["text", "metadata"]);
+        let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector });
         if self.coordinator.get_cluster_version() >= FormatVersion::V4 {
             scan.request.filter = Some(Filter::Or(Vec::new()));
             scan.text_query = Some(query.clone());

@@ -182,6 +182,8 @@ impl FieldText {
             }
             // `order#48213` and `a<b`
             "" if "#<{(".contains(edge) => false,
+            // `Phone.(202) 555-0143`: punctuation joins no word to a parenthesis, but it may join a country code.
+            "." | "-" if edge == '(' && !side.word.contains(is_digit) => false,
             // `No.48213`, `sent.202-555-0143`, and `arrived.ORD-48213`
             "." if !side.word.contains(is_digit) && !identifier.contains(char::is_alphabetic) => {
                 let is_phone_number = identifier.contains(['-', ' '])

@@ -7,6 +7,7 @@
 //! applies to it.
 
 mod boundaries;
+mod field_probe;
 mod literal;
 mod numbers;
 
@@ -22,6 +23,7 @@ use raftsearch_model::{
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
+pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
 use crate::matcher::{FieldMatcher, list_fields};
