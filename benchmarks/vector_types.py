@@ -109,6 +109,8 @@ def main() -> None:
     """Run the measurement that the command line names."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", default="http://127.0.0.1:7701")
+    # At 768 dimensions, f16 saves 30% and int8 45% of the segment bytes. They are off because they lose precision.
+    # Turn one on to compare it with f32. See journal/design/vector-types.md.
     parser.add_argument("--vector-type", choices=["f32", "f16", "int8"], default="f32")
     parser.add_argument("--dimensions", type=int, default=768)
     commands = parser.add_subparsers(required=True)

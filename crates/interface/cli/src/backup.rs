@@ -82,6 +82,9 @@ pub struct RestoreArguments {
     #[arg(long, value_name = "COUNT")]
     shards: Option<u32>,
     /// `hash` or `tenant`. Tenant ranges are cut from the restored documents [default: that of the backup].
+    // `tenant` cut the CPU time of a search on 30 nodes from 6.4 to 3.7 ms. It is off because shards do not split as
+    // tenants grow, and a busy tenant loads few nodes. Turn it on for many small tenants on more nodes than replicas.
+    // See journal/design/tenant-ranges.md.
     #[arg(long)]
     routing: Option<raftsearch_model::Routing>,
     /// The replicas per shard [default: those of the backup, at most the node count].

@@ -49,6 +49,8 @@ pub struct Arguments {
     #[arg(long, value_name = "JSON")]
     filter: Option<String>,
     /// The form of the vectors in the file: array, or the smaller typed_base64.
+    // `typed_base64` takes 5.3 bytes for an `f32` component, about half of its decimal form. It is off because other
+    // programs expect arrays. Turn it on for a file that only `import` reads. See journal/design/vector-types.md.
     #[arg(long, value_name = "ENCODING", default_value = "array", value_parser = ["array", "typed_base64"])]
     vector_encoding: String,
     #[command(flatten)]

@@ -23,12 +23,18 @@ pub struct Arguments {
     #[arg(long, group = "change")]
     shards: Option<u32>,
     /// The new routing, `hash` or `tenant`. `tenant` also replaces ranges that no longer fit the tenants' sizes.
+    // `tenant` cut the CPU time of a search on 30 nodes from 6.4 to 3.7 ms. It is off because shards do not split as
+    // tenants grow, and a busy tenant loads few nodes. Turn it on for many small tenants on more nodes than replicas.
+    // See journal/design/tenant-ranges.md.
     #[arg(long, group = "change")]
     routing: Option<Routing>,
     /// The new analyzer.
     #[arg(long, group = "change")]
     analyzer: Option<String>,
     /// The new type of the vectors: f32, f16 or int8.
+    // At 768 dimensions, `f16` saves 30% and `int8` 45% of the segment bytes. They are off because `f16` rounds
+    // irreversibly and `int8` takes only integers. Turn one on if memory or disk space is the limit, and the embeddings
+    // fit the type. See journal/design/vector-types.md.
     #[arg(long, group = "change")]
     vector_type: Option<VectorType>,
     /// Limit the copy, which yields to searches in any case.

@@ -110,9 +110,15 @@ pub(crate) struct CorpusOptions {
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(1..=4096))]
     pub dimensions: u32,
     /// The type in which vectors are stored: f32, f16 or int8.
+    // At 768 dimensions, `f16` saves 30% and `int8` 45% of the segment bytes. They are off because `f16` rounds
+    // irreversibly and `int8` takes only integers. Turn one on if memory or disk space is the limit, and the embeddings
+    // fit the type. See journal/design/vector-types.md.
     #[arg(long, default_value = "f32")]
     pub vector_type: VectorType,
     /// The form in which vectors are sent: array, base64 or typed_base64.
+    // At 768 dimensions, base64 cut the CPU time of loading a document from 143 to 111 µs. It is off because it needs
+    // cluster version 4. Turn it on to measure what the clients send to such a cluster. See
+    // journal/design/vector-types.md.
     #[arg(long, default_value = "array")]
     pub vector_encoding: VectorEncoding,
     /// The seed of all documents, searches and writes.
@@ -144,6 +150,9 @@ pub(crate) struct CollectionOptions {
     #[arg(long, default_value_t = 12)]
     pub shards: u32,
     /// The routing of a new collection, `hash` or `tenant`. Tenant ranges are cut from the sizes of the corpus's tenants.
+    // `tenant` cut the CPU time of a search on 30 nodes from 6.4 to 3.7 ms. It is off because shards do not split as
+    // tenants grow, and a busy tenant loads few nodes. Turn it on for many small tenants on more nodes than replicas.
+    // See journal/design/tenant-ranges.md.
     #[arg(long, default_value_t)]
     pub routing: raftsearch_model::Routing,
     /// Load the documents in the order of their tenants, as a sorted file has them.

@@ -49,6 +49,8 @@ struct Arguments {
     #[arg(long)]
     reindex: bool,
     /// The collection's routing, `hash` or `tenant`. With `tenant`, --reindex converts between the two.
+    // `tenant` adds tenant ranges to the simulated code. It is off because `hash` is a collection's default. Turn it on
+    // after a change to routing or reindexing. See journal/design/tenant-ranges.md.
     #[arg(long, default_value_t)]
     routing: raftsearch_model::Routing,
     /// Prints the sums of the nodes' counters and of the injected faults.

@@ -36,12 +36,18 @@ const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(500);
 /// How long the switch waits for the target's builds, which never end during a bulk load.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// What the copiers of one node share.
+#[derive(Clone, Copy)]
+pub(super) struct CopyContext<'a> {
+    pub member: &'a MemberContext,
+    pub service: &'a Service,
+    pub reports: &'a Reports,
+    pub pages: &'a PageBudget,
+}
+
 /// The work of one leader on one shard.
 pub(super) struct Copier<'a> {
-    member: &'a MemberContext,
-    service: &'a Service,
-    reports: &'a Reports,
-    pages: &'a PageBudget,
+    context: CopyContext<'a>,
     replica: &'a LocalReplica,
     target: CollectionId,
     shard: ShardId,
@@ -87,34 +93,15 @@ fn convert_vectors(changes: &mut [DocumentChange], settings: &CollectionSettings
 }
 
 impl<'a> Copier<'a> {
-    pub fn new(
-        member: &'a MemberContext,
-        service: &'a Service,
-        reports: &'a Reports,
-        pages: &'a PageBudget,
-        replica: &'a LocalReplica,
-        target: CollectionId,
-    ) -> Self {
+    pub fn new(context: CopyContext<'a>, replica: &'a LocalReplica, target: CollectionId) -> Self {
         let shard = replica.reader.get_descriptor().shard;
-        let (import_indexes, last_page) = (BTreeMap::new(), (member.runtime.now(), 0));
-        Self {
-            member,
-            service,
-            reports,
-            pages,
-            replica,
-            target,
-            shard,
-            import_indexes,
-            last_page,
-            disk_full_start: None,
-            settling: None,
-        }
+        let (import_indexes, last_page) = (BTreeMap::new(), (context.member.runtime.now(), 0));
+        Self { context, replica, target, shard, import_indexes, last_page, disk_full_start: None, settling: None }
     }
 
     /// Returns once the reindex has ended or the replica no longer leads.
     pub async fn copy_shard(mut self) {
-        let (member, replica) = (self.member, self.replica);
+        let (member, replica) = (self.context.member, self.replica);
         let mut own_progress: Option<ShardProgress> = None;
         while replica.handle.is_leader() && !replica.handle.is_closed() {
             let snapshot = member.catalog.snapshot.load_full();
@@ -158,14 +145,14 @@ impl<'a> Copier<'a> {
         let (reader, mut history) = (&self.replica.reader, History::default());
         if let Some(ShardProgress { finished_phase: Some(Phase::Freezing { .. }), .. }) = progress {
             // The report would be encoded without the history.
-            if reader.get_view().get_format_version() > self.member.catalog.get_cluster_version() {
+            if reader.get_view().get_format_version() > self.context.member.catalog.get_cluster_version() {
                 return;
             }
             history = reader.copy_history(0);
             history.retain_last(History::MAX_INHERITED_LENGTH / reader.get_descriptor().settings.shards as usize);
         }
         let report = ProgressReport { target: self.target, shard: self.shard, progress, import_indexes, history };
-        self.reports.submit_report(report, is_urgent);
+        self.context.reports.submit_report(report, is_urgent);
     }
 
     /// Does one step of the work of the current phase. Returns the pause before the next.
@@ -175,7 +162,7 @@ impl<'a> Copier<'a> {
         target: &CollectionEntry,
         progress: &mut ShardProgress,
     ) -> Duration {
-        let (member, replica, phase) = (self.member, self.replica, reindex.phase);
+        let (member, replica, phase) = (self.context.member, self.replica, reindex.phase);
         let (stored, now) = (reindex.shards[self.shard as usize].as_ref(), member.runtime.now());
         let was_finished = progress.finished_phase == Some(phase);
         let (page_time, page_count) = self.last_page;
@@ -190,7 +177,7 @@ impl<'a> Copier<'a> {
             Phase::Freezing { attempt } => {
                 let fence = Fence::Frozen(attempt);
                 if replica.reader.get_fence() == fence
-                    || commit_command(member, self.service, replica, Command::SetFence(fence)).await
+                    || commit_command(member, self.context.service, replica, Command::SetFence(fence)).await
                 {
                     self.copy_page(reindex, target, progress).await
                 } else {
@@ -198,7 +185,7 @@ impl<'a> Copier<'a> {
                 }
             }
             Phase::Retiring => {
-                match commit_command(member, self.service, replica, Command::SetFence(Fence::Retired)).await {
+                match commit_command(member, self.context.service, replica, Command::SetFence(Fence::Retired)).await {
                     true => PageOutcome::Complete,
                     false => PageOutcome::Failed,
                 }
@@ -229,13 +216,13 @@ impl<'a> Copier<'a> {
         target: &CollectionEntry,
         progress: &mut ShardProgress,
     ) -> PageOutcome {
-        let MemberContext { runtime, config, .. } = self.member;
+        let MemberContext { runtime, config, .. } = self.context.member;
         // Later changes are copied as fast as they are made, or the copy would never end.
         let is_throttled = progress.copied_count < progress.total_count;
         let shard_rate = get_shard_rate(reindex).filter(|_| is_throttled);
         let page_size = config.tuning.reindex_batch_size * BATCHES_PER_PAGE;
         let limit = shard_rate.map_or(page_size, |rate| page_size.min(rate.ceil() as usize));
-        let mut permit = self.pages.acquire_permit().await;
+        let mut permit = self.context.pages.acquire_permit().await;
         let start_time = runtime.now();
         let ShardChanges { mut changes, next, is_complete } = match self.read_page(progress.cursor, limit).await {
             Ok(page) => page,
@@ -281,7 +268,7 @@ impl<'a> Copier<'a> {
 
     /// A copy that does not fit would never end, and would keep the disk full for all collections.
     async fn cancel_if_disk_is_full(&mut self, target: &CollectionEntry, error: &Error) {
-        let now = self.member.runtime.now();
+        let now = self.context.member.runtime.now();
         self.disk_full_start = (error.code == ErrorCode::DiskFull).then(|| self.disk_full_start.unwrap_or(now));
         if self.disk_full_start.is_some_and(|start| now - start >= DISK_FULL_TIMEOUT) {
             self.fail_reindex(target, "a disk has no space for the copy".into()).await;
@@ -292,7 +279,7 @@ impl<'a> Copier<'a> {
     async fn fail_reindex(&self, target: &CollectionEntry, cause: String) {
         tracing::error!("the reindex of collection \"{}\" is cancelled, because {cause}", target.routes.name);
         let command = raftsearch_metadata::Command::Reindex(ReindexCommand::Fail(self.target, cause));
-        self.member.propose_command(command, self.member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
+        self.context.member.propose_command(command, self.context.member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
     }
 
     /// Commits `page` in batches that are short enough not to delay the searches and writes of the target's nodes.
@@ -303,8 +290,9 @@ impl<'a> Copier<'a> {
         mut page: Import,
         is_throttled: bool,
     ) -> raftsearch_model::Result<()> {
-        let MemberContext { runtime, coordinator, config, .. } = self.member;
-        let source_map = self.member.catalog.get_state().find_generation(reindex.source).map(|it| it.shard_map.clone());
+        let MemberContext { runtime, coordinator, config, .. } = self.context.member;
+        let source_map =
+            self.context.member.catalog.get_state().find_generation(reindex.source).map(|it| it.shard_map.clone());
         let source_map = source_map.ok_or_else(|| StaleRoute::Fenced.into_error(&target.routes.name))?;
         while !page.changes.is_empty() || !page.deleted_versions.is_empty() {
             let count = page.changes.len().min(config.tuning.reindex_batch_size);
@@ -334,7 +322,7 @@ impl<'a> Copier<'a> {
             include_deletions: true,
         };
         let reader = Arc::clone(&self.replica.reader);
-        let result = self.member.runtime.run_blocking(Pool::Compute, move || reader.read_changes(&query)).await;
+        let result = self.context.member.runtime.run_blocking(Pool::Compute, move || reader.read_changes(&query)).await;
         match result.inspect_err(|error| self.replica.report_error(error)) {
             _ if self.replica.reader.is_dropped() || self.replica.reader.is_disputed() => Err(PageOutcome::Failed),
             Ok(Some(Ok(page))) => Ok(page),
@@ -350,9 +338,13 @@ impl<'a> Copier<'a> {
     /// epoch of their imports. An import may be minutes old, and a switch to a lost shard would lose its documents.
     async fn confirm_majorities(&self, reindex: &Reindex, target: &CollectionEntry) -> bool {
         let shards = target.routes.shard_map.iter_shards().skip(self.shard as usize).step_by(reindex.shards.len());
-        let deadline = self.member.runtime.now() + CONFIRMATION_TIMEOUT;
+        let deadline = self.context.member.runtime.now() + CONFIRMATION_TIMEOUT;
         let probe = |shard| {
-            self.member.coordinator.call_leader(target.routes.get_group(shard), create_document_probe(), deadline)
+            self.context.member.coordinator.call_leader(
+                target.routes.get_group(shard),
+                create_document_probe(),
+                deadline,
+            )
         };
         let replies = join_all(shards.map(probe)).await;
         let expected_epoch = get_epoch(reindex.import_indexes[0]);
@@ -361,7 +353,7 @@ impl<'a> Copier<'a> {
 
     /// Returns whether the local replicas of `target` would serve searches as fast as they will later.
     fn has_settled(&mut self, target: &CollectionEntry) -> bool {
-        let (now, replicas) = (self.member.runtime.now(), target.replicas.load());
+        let (now, replicas) = (self.context.member.runtime.now(), target.replicas.load());
         let list_shards = || (Vec::from_iter(target.routes.shard_map.iter_shards()), now + SETTLING_TIMEOUT);
         let (shards, deadline) = self.settling.get_or_insert_with(list_shards);
         if now >= *deadline {

@@ -24,7 +24,7 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_replica::Service;
 use raftsearch_shard::{Command, Fence};
 
-use self::copier::Copier;
+use self::copier::{Copier, CopyContext};
 use self::pages::PageBudget;
 use self::reports::Reports;
 
@@ -76,7 +76,7 @@ async fn wait_for_next_check(member: &MemberContext, state: Arc<ClusterState>) {
 /// Runs at most one copier and one cleanup at a time for each shard that this node leads. They are separate, so that a
 /// slow import does not keep a fence in place.
 async fn lead_shards(member: &MemberContext, service: &Service, reports: &Reports) -> Infallible {
-    let pages = &PageBudget::new(&member.runtime.memory);
+    let context = CopyContext { member, service, reports, pages: &PageBudget::new(&member.runtime.memory) };
     let (mut tasks, mut running_tasks) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
         let snapshot = member.catalog.snapshot.load_full();
@@ -91,9 +91,7 @@ async fn lead_shards(member: &MemberContext, service: &Service, reports: &Report
                     if running_tasks.insert(key) {
                         tasks.push(async move {
                             match task {
-                                ReindexTask::Copy(target) => {
-                                    Copier::new(member, service, reports, pages, &replica, target).copy_shard().await
-                                }
+                                ReindexTask::Copy(target) => Copier::new(context, &replica, target).copy_shard().await,
                                 ReindexTask::SetFence(fence) => {
                                     commit_command(member, service, &replica, Command::SetFence(fence)).await;
                                 }
