@@ -80,7 +80,27 @@ The commits differ by much more than the probe, so these figures do not show its
 | Durable writes/s, thousands | 33.5, 32.4, 29.6 | 32.8, 31.6, 25.4 |
 | Loaded documents/s, thousands | 79, 121, 121 | 126, 123, 113 |
 
-I expected less CPU time, and measured **10 to 19% more**. The cause is not isolated. The probe's frames and the metering of CPU time per shard are the first candidates to profile.
+I expected less CPU time, and measured **10 to 19% more**. The cause is not isolated.
+
+### Profile of the two suspects
+
+I suspected the probe's frames and the metering of CPU time per shard. `c6ab2d23` has both, and `f055addc` has neither. They ran alternately without LTO: three nodes on 8 cores,
+500,000 documents, 12,000 searches/s with writes, 6 s. The machine had a load of about 20 on 32 cores. The first pair ran under `perf record -F 999`, and the samples cover 4 s of it.
+
+| | `f055addc` | `c6ab2d23` |
+|---|---|---|
+| CPU µs per search | 509, 473, 440 | 449, 388, 482 |
+| All samples | 25,440 | 20,656 |
+| In the probe's own functions, without their callees | None | About 140 |
+| In the metering and the kernel's CPU clock | 0 | 36 |
+| On the peer I/O threads | 911 | 832 |
+| On background threads | 2,860 | 1,448 |
+
+**The regression did not reproduce**, but the runs vary by more than its size, so they do not exclude it. The suspects' own functions take under 1% of the samples, and peer I/O did not grow.
+The largest costs of `c6ab2d23` are the vector kernels (14%, builds included) and `memmove` (5%).
+
+Background threads took 7% and 11% of the samples, and their time counts as time per search. In that pair, the wait for background work ended at its timeout of 8 s.
+Unequal background work may therefore explain the earlier difference. That is untested: it needs the CPU time by thread of both LTO builds on an idle machine.
 
 ## Read indexes and aliases
 
