@@ -306,6 +306,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A delayed request of `reembed_documents` deleted a later document](bugs/late-copy-deletes-new-document.md)
 - [A delayed write of `reembed_documents` passed the fence of a new target](bugs/late-copy-passes-fence-of-new-target.md)
 - [A delayed write of `reembed_documents` restores a deleted document](bugs/late-copy-restores-deleted-document.md)
+- [Late finds in deletions and upgrades](bugs/late-finds-in-deletions-and-upgrades.md)
 - [After one slow upload, a later restore selected an old backup](bugs/late-restore-record-selects-old-backup.md)
 - [A leader that receives no large packets keeps its shard](bugs/leader-loses-large-proposals.md)
 - [A leader that could not commit or apply kept its role](bugs/leader-without-progress.md)
@@ -407,6 +408,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Re-embedding overwrote external versions, and kept old vectors](bugs/reembedding-overwrites-external-versions.md)
 - [A second `reembed_documents` without a cursor kept deleted documents](bugs/reembedding-without-cursor-keeps-deleted.md)
 - [A node that had missed the upgrade answered 400](bugs/refusal-by-outdated-version.md)
+- [A refusal for lack of space outlasted the snapshot](bugs/refusal-outlasts-snapshot.md)
 - [The retry of a refused deletion acted on its alias's old collection](bugs/refused-deletion-selects-collection.md)
 - [A write that a stalled shard refused ended as `outcome_unknown`](bugs/refused-write-ends-as-unknown.md)
 - [A reindex exceeded the memory limit](bugs/reindex-exceeds-memory.md)

@@ -80,7 +80,9 @@ impl Group {
             self.confirm_log_is_current(context);
             self.rollback_guard.record_complete_log(context.tick);
         }
-        let is_caught_up = is_current && self.space_refusal_tick.is_none();
+        // A snapshot may have covered the refused entries, so that no later append ends the refusal.
+        let is_caught_up =
+            is_current && self.space_refusal_tick.is_none_or(|tick| context.tick >= tick + context.quorum_ticks);
         if is_caught_up && self.handle.ready_index.load(Relaxed) == ABSENT && !self.is_removed() {
             self.set_ready_index(context, commit.index);
         }
