@@ -316,6 +316,41 @@ def test_deletion_refuses_to_spare_by_a_field_that_no_document_has(cluster):
         assert delete_documents(text="spam -note:keep -title:keep").require_success()["deleted"] == deleted_count
 
 
+def test_deletion_never_reads_a_condition_as_a_word_that_spares_nothing(cluster):
+    collection = cluster.create_collection(shards=2)
+    fields = {"body": "spam", "note": "keep", "2fa": "true", "$ref": "x", "ip": "2001:db8::1", "level": "-1"}
+    kept = {"id": "kept", "text": fields, "metadata": {"3ds": True, "status": "open"}}
+    texts = {"other": "spam", "log": "spam 4xx:retry env=prod 状態\uff1a保留"}
+    cluster.write_bulk(collection, [kept, *({"id": id, "text": text} for id, text in texts.items())])
+
+    def delete_all_but(condition, **options):
+        selections = [{"text": f"spam -{condition}", "syntax": "simple"}, {"filter": {"$not": {"$text": condition}}}]
+        return [cluster.send(1, "POST", f"{collection}/delete_by_query", it | options) for it in selections]
+
+    for condition, reason in [
+        ("note:*", "has `note:*`. That may be meant as a test for the presence of a field"),
+        ("note: keep", "has `note:`. That may be meant as the field name of the next word"),
+        ("3ds:true", "`3ds`, but no document has a text field"),
+        ("status=open", "`status`, but no document has a text field"),
+    ]:
+        for response in delete_all_but(condition):
+            assert response.status == 400, condition
+            assert reason in response.error["message"]
+    for conditions, expected_ids in [
+        (
+            ["2fa:true", "2FA:tr*", "$ref:x", "ip:2001:db8::1", "level:-1", "note\uff1akeep", "note=keep"],
+            ["log", "other"],
+        ),
+        (["4xx:retry", "env=prod", "状態\uff1a保留"], ["kept", "other"]),
+        (["2fa:false", "10:30", "https://example.com/?a=b", "std::vec", "C:\\tmp", "Fwd:"], ["kept", "log", "other"]),
+    ]:
+        for condition in conditions:
+            for response in delete_all_but(condition, dry_run=True):
+                assert response.require_success()["sample_ids"] == expected_ids, condition
+    assert [response.require_success()["deleted"] for response in delete_all_but("2fa:true")] == [2, 0]
+    assert set(cluster.scroll_documents(collection)) == {"kept"}
+
+
 def test_refusals(cluster, tickets):
     grant = {"actions": ["search"], "hidden_fields": ["metadata.customer"]}
     key = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]

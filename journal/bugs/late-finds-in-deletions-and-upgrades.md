@@ -1,11 +1,34 @@
 # Late finds in deletions and upgrades
 
-Both are open, and neither has an expected-failure test yet.
-
 ## Exclusions that look like field conditions
 
 A model tester found in dry runs that `spam -note:*` and `{"$not": {"$text": "note:*"}}` select documents that have a `note`.
 These and `-2fa:true` parse without a field (`textquery/src/syntax.rs`), so the probe of field names does not see them.
+
+**Cause.** A deletion used the parser of searches, which has no errors: whatever it does not recognize is a word. As a required word, a misread item narrows a deletion.
+As a negated word or an alternative, it widens it. Reading the parser with that in mind gave these siblings:
+
+| Text | What it deleted |
+|---|---|
+| `-2fa:true`, `-$ref:x`, `-level:-1`, `-ip:2001:db8::1`, `-note：keep`, `-note=keep` | The documents with that value in that field |
+| `-note:*`, `-note: keep`, `-priority:>3`, `-*@example.com`, `-keep,hold` | The documents that the exclusion describes |
+| `{"$not": {"$text": "keep OR hold"}}` | Every document that lacks one of the three words |
+| `spam NOT keep` | The documents with all three words |
+| `spam AND old`, `spam –keep` with `"operator": "or"` | Every document with `spam` |
+| `invoice customer:""`, as from an empty template variable | Every invoice |
+| `note:*` | The documents with `Note:` in any field |
+
+**Rule.** A deletion does not read an item as a word where another reading deletes less. If that reading is a word in a field, it applies both, and the probe
+of field names checks it (`Condition::infer_field`). Otherwise it is a 400 that names the item (`selection/ambiguity.rs`). Quoted text is never syntax.
+
+| Option | Result |
+|---|---|
+| Let the parser accept more field names | Changes released searches such as `10:30`, and covers only the first row |
+| Refuse every negated word with a colon | Refuses the ordinary `-10:30`, `-https://example.com` and `-状態：保留` |
+| Let `-note:*` spare the documents with the text field | It is a prefix in a `simple` search, and also a metadata key in the `query` syntax, so any choice is a guess |
+| Refuse `AND`, `OR` and `NOT` everywhere | Refuses `DO NOT REPLY` and `Portland OR` |
+
+A text that is all in capitals, such as `SPAM NOT KEEP`, still requires its three words. A misspelled word still spares nothing.
 
 ## A keyword score just after the version rise
 

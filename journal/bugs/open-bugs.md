@@ -30,4 +30,4 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Failed requests while shards with one replica move | Measured placement by load | It showed only on a machine with a load average of about 100 |
 | 507 for overwrites that fit | Changed the timing of metadata reads | `overwrites_that_fit_wait_for_a_follower_with_slow_builds` showed it at seed 3, only with a change that was not kept |
 
-The [late finds in deletions and upgrades](late-finds-in-deletions-and-upgrades.md) have no test yet.
+The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.

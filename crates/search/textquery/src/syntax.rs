@@ -93,8 +93,13 @@ pub(crate) fn split_field_name(input: &str) -> Option<(&str, &str)> {
     let is_name = name.starts_with(|first: char| first.is_alphabetic() || first == '_')
         && name.len() <= MAX_FIELD_NAME_BYTES
         && !continues_resource_name(rest)
-        && !(name.len() == 1 && rest.starts_with(['/', '\\']));
+        && !is_drive_path(name, rest);
     is_name.then_some((name, rest))
+}
+
+/// Returns whether `name:rest` is a path with a drive letter.
+pub(crate) fn is_drive_path(name: &str, rest: &str) -> bool {
+    name.len() == 1 && rest.starts_with(['/', '\\'])
 }
 
 pub(crate) fn ends_with_wildcard(text: &str) -> bool {

@@ -6,6 +6,7 @@
 //! Invariant: a document that has the letters and digits of the literals is selected or undecided, unless an exclusion
 //! applies to it.
 
+mod ambiguity;
 mod boundaries;
 mod field_probe;
 mod literal;
@@ -23,11 +24,12 @@ use raftsearch_model::{
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
+use self::ambiguity::find_ambiguity;
 pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
 use crate::matcher::{FieldMatcher, list_fields};
-use crate::syntax::{Item, iterate_items};
+use crate::syntax::{Item, is_drive_path, iterate_items};
 use crate::tokens::TokenList;
 use crate::{Role, TextQuery, is_same_field};
 
@@ -63,6 +65,23 @@ struct Condition {
 }
 
 impl Condition {
+    /// Makes a literal such as `2fa:true` or `note=keep`, in which a search sees no field name, match in that field too.
+    /// A time, a URL, a path and `std::vec` stay text.
+    fn infer_field(&mut self) {
+        let Some((name, value)) = self.literal.text.split_once([':', '=']) else { return };
+        let is_text = name.is_empty()
+            || value.trim_start_matches('=').is_empty()
+            || (name.ends_with(char::is_numeric) && value.starts_with(char::is_numeric))
+            || value.starts_with(':')
+            || value.starts_with("//")
+            || is_drive_path(name, value);
+        if !is_text {
+            let literal = Literal::new(value, self.literal.is_prefix);
+            self.field = Some(name.into());
+            self.literal_with_field = Some(std::mem::replace(&mut self.literal, literal));
+        }
+    }
+
     fn classify_field(&self, name: &str, text: &StoredField<'_>) -> Verdict {
         let is_in_field = self.field.as_ref().is_none_or(|field| is_same_field(field, name));
         let literals = is_in_field.then_some(&self.literal).into_iter().chain(&self.literal_with_field);
@@ -126,7 +145,7 @@ impl TextSelection {
     ) -> Result<Self> {
         let (has_filter, is_negated) = (usage != Usage::Text { has_filter: false }, usage == Usage::NegatedCondition);
         let name = if matches!(usage, Usage::Text { .. }) { "text" } else { "$text" };
-        let refuse = |reason| Err(Error::invalid_request(format!("`{name}` is \"{text:.64}\", which {reason}")));
+        let refuse = |reason: &str| Err(Error::invalid_request(format!("`{name}` is \"{text:.64}\", which {reason}")));
         let (analyzer, no_weights) = (analyzer.to_current_version(), FieldWeights::new());
         let weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
         let options = &TextOptions { field_weights: None, ..options.clone() };
@@ -141,9 +160,16 @@ impl TextSelection {
 
         let items = split_items(analyzer, text, options);
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
+        let joins_words = usage == Usage::Condition { joins_words: true };
+        if let Some(reason) = find_ambiguity(&items, options, is_negated, joins_words) {
+            return refuse(&reason);
+        }
         let (mut conditions, mut stop_words, mut scratch) = (BTreeSet::new(), Vec::new(), Scratch::default());
         for group in items.chunk_by(continues_number) {
-            let (item, condition) = (group[0], create_condition(group, options));
+            let (item, mut condition) = (group[0], create_condition(group, options));
+            if item.is_excluded != is_negated && !item.is_quoted && item.field.is_none() {
+                condition.infer_field();
+            }
             let tokens = TokenList::new(analyzer, item.text, &mut scratch).tokens;
             let is_searched = condition.literal.is_prefix || tokens.iter().any(|token| token.kind.is_searched());
             match condition.role {
@@ -169,7 +195,7 @@ impl TextSelection {
         let exclusions = TextQuery::from_items(analyzer, excluded_items, options, &no_weights)?;
         let is_word = |item: &Item<'_>| !item.is_quoted && !item.is_excluded && item.field.is_none();
         let runs = items.chunk_by(|earlier, later| is_word(earlier) && is_word(later) && !earlier.has_wildcard);
-        let runs = runs.filter(|run| run.len() > 1 && usage == Usage::Condition { joins_words: true });
+        let runs = runs.filter(|run| run.len() > 1 && joins_words);
         let pieces = runs.map(|run| create_condition(run, options)).collect();
         Ok(Self { conditions, pieces, exclusions, is_negated, weights, hidden_fields: hidden_fields.clone() })
     }
