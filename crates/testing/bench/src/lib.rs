@@ -31,7 +31,7 @@ mod write_log;
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use raftsearch_launcher::{ClusterConfig, LocalCluster, parse_cpu_list, raise_file_limit};
 
 pub use arguments::Arguments;
@@ -93,8 +93,7 @@ fn publish_report(report: &Report, json_path: Option<&Path>) -> Result<()> {
     // A closed output must hide neither the JSON report nor a failed check.
     let print_result = writeln!(std::io::stdout(), "{report}");
     if let Some(path) = json_path {
-        std::fs::write(path, serde_json::to_vec(report)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        report.write_file(path)?;
     }
     let failures = report.checks.list_failures();
     ensure!(failures.is_empty(), "checks failed: {}", failures.join(", "));

@@ -13,11 +13,12 @@ use crate::driver::Driver;
 use crate::event::Event;
 use crate::impairment::ImpairedCluster;
 use crate::recorder::{PhaseLength, PhasePlan, Recorder};
-use crate::report::{PhaseReport, Report, Setup};
+use crate::report::{Checks, PhaseReport, Report, Setup};
 use crate::scenario::Scenario;
 use crate::traffic::{RateSearch, Rates, UNRESOLVED_WRITE};
 
 const MAX_DEFAULT_THREADS: usize = 8;
+const INCOMPLETE_CHECK: &str = "incomplete_check";
 /// The part of `--samples` that a warm-up or a trial of `max-rate` takes.
 const TRIAL_SAMPLE_DIVISOR: u64 = 20;
 
@@ -41,11 +42,20 @@ pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedClust
     driver.options.phases.iter().try_for_each(|&phase| runner.run_phase(phase))?;
     driver.save_history(!driver.checks.lock().violations.contains_key(UNRESOLVED_WRITE))?;
 
-    if let Err(error) = driver.verify_run(&settings, first_version, thread_count) {
-        driver.report_violation("incomplete_check", format!("{error:#}"));
+    // The measurements survive an interruption of the checks, in a report that counts as failed.
+    let mut checks = Checks::default();
+    checks.violations.entry(INCOMPLETE_CHECK.to_owned()).or_default().add("the checks have not ended".to_owned());
+    let mut report = Report::new(Setup::new(&driver.options, &settings), runner.reports, runner.max_rate, checks);
+    if let Some(path) = &driver.options.json {
+        // Writing the final report shows the error, after the table has been printed.
+        let _ = report.write_file(path);
     }
-    let setup = Setup::new(&driver.options, &settings);
-    Ok(Report::new(setup, runner.reports, runner.max_rate, std::mem::take(&mut driver.checks.lock())))
+
+    if let Err(error) = driver.verify_run(&settings, first_version, thread_count) {
+        driver.report_violation(INCOMPLETE_CHECK, format!("{error:#}"));
+    }
+    report.checks = std::mem::take(&mut driver.checks.lock());
+    Ok(report)
 }
 
 /// Creates an empty collection to load, or makes sure that the existing one holds what the history says.

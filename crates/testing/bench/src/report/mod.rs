@@ -98,6 +98,10 @@ impl Report {
         Ok(report)
     }
 
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+
     fn read_file(path: &Path) -> Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(&std::fs::read(path)?)?;
         let version = &json["format_version"];

@@ -27,22 +27,24 @@ impl Driver {
             return Ok(());
         }
         let versions = [Handle::current().block_on(self.fetch_cluster_version()), first_version];
+        let stored_data_result = Handle::current().block_on(self.check_stored_data());
+        // Brute force comes last, because it takes minutes for a large tenant and does not need the cluster.
         eprintln!("Comparing {} searches with brute force", self.samples.lock().len());
-        rayon::ThreadPoolBuilder::new()
-            .num_threads(thread_count)
-            .build()?
-            .install(|| self.check_samples(settings, versions))?;
-        Handle::current().block_on(async {
-            eprintln!("Reading back the written documents");
-            self.read_back_documents().await?;
-            if share.index == 0 {
-                eprintln!("Comparing the replicas");
-                self.compare_digests().await?;
-            }
-            if share.count == 1 {
-                self.check_document_count().await?;
-            }
-            Ok(())
-        })
+        let thread_pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+        thread_pool.install(|| self.check_samples(settings, versions)).and(stored_data_result)
+    }
+
+    async fn check_stored_data(self: &Arc<Self>) -> Result<()> {
+        let share = self.options.traffic.share;
+        eprintln!("Reading back the written documents");
+        self.read_back_documents().await?;
+        if share.index == 0 {
+            eprintln!("Comparing the replicas");
+            self.compare_digests().await?;
+        }
+        if share.count == 1 {
+            self.check_document_count().await?;
+        }
+        Ok(())
     }
 }
