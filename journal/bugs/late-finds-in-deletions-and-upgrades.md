@@ -41,4 +41,22 @@ An exact, linearizable search for `w38 w21` with a filter scored its hit 0.93365
 | 47.388 | Node 3 is killed |
 | 47.439 to 47.830 | The search runs |
 
-Untested guess: the search took its statistics and its hits from different views of a shard, around a retry or the switch of the format.
+A second run reported two more, 0.44 s after the rise. This one is fixed.
+
+Wrong guesses: that the search took its statistics and its hits from different views of a shard, and that shards of both
+formats mixed their statistics. The histories show that all three searches went to node 2, which had just restarted and
+logged `the cluster is at version 3`. It had stored the entry that raises the version, but did not know that it was committed.
+So it ranked by the rules of version 3, which count documents without text in the statistics of BM25.
+
+The manual allowed that, and so did the simulator, which excused each search of such a node. `verify` did not.
+
+| Option | Result |
+|---|---|
+| Excuse those searches in `verify` too | Rejected. Two searches after a finished upgrade would score differently, and such a node would ignore data of version 4 |
+| Rank by version 4 once the disk is marked | Rejected. Another member can still be rolled back then, and could not decode the query |
+| A node whose disk version is above its catalog's asks the metadata group before each read | Chosen. Every disk is marked before the version rises, and a handshake marks an empty one. At the latest version it costs one comparison |
+
+The cost: a node that is cut off between the mark and the commit refuses `local` searches too. The simulator's excuse is
+removed. `a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version` is the test.
+
+Reading the code showed that a search also loaded the version twice, to parse and to rank. It now loads it once.

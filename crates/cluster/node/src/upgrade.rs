@@ -56,6 +56,12 @@ pub(crate) fn register_service(member: &Arc<Member>) {
 }
 
 impl Member {
+    /// Returns whether the cluster may have a later version than the catalog. Every disk is marked before the version rises.
+    pub fn may_have_missed_version(&self) -> bool {
+        let version = self.catalog.get_cluster_version();
+        version < FormatVersion::LATEST && version < self.multiraft.get_identity().get_disk_version()
+    }
+
     pub async fn get_upgrade_status(&self) -> UpgradeStatus {
         let cluster_version = self.catalog.get_cluster_version().into();
         let replies = self.call_members(UpgradeCall { disk_version: None }).await.into_iter();

@@ -212,18 +212,8 @@ impl<'a> Client<'a> {
     pub async fn search(&self, member: &SimulatedNode, request: SearchRequest) -> Option<Result<SearchResponse>> {
         let request = SearchRequest { include_positions: true, include_vector: true, ..request };
         let (timeout, sent) = (request.timeout, request.clone());
-        // A node scores by the earlier version until it learns of the raise, which a fault can delay.
-        let has_previous_version = member.get_node()?.get_cluster_version()
-            != Some(raftsearch_model::FormatVersion::LATEST)
-            && self.cluster.held_version.is_some();
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
-        let create_calls = |result| {
-            if has_previous_version {
-                let history = &mut *self.history.borrow_mut();
-                history.previous_version_searches.insert(history.events.len());
-            }
-            vec![Call::Search { request, result }]
-        };
+        let create_calls = |result| vec![Call::Search { request, result }];
         self.send(member, timeout, call, create_calls).await
     }
 

@@ -169,8 +169,8 @@ impl Coordinator {
         };
         let text = resources.run_step(&mut (), parse).await?;
         drop(resources);
-        let mut search =
-            self.begin_search(routes, request, QueryBuilder::new(self, routes, request, text, vector)?, deadline)?;
+        let queries = QueryBuilder::new(self, routes, request, text, vector, version)?;
+        let mut search = self.begin_search(routes, request, queries, deadline)?;
         search.batch = batch;
         let search_hash = hash_paged_search(routes, request);
         if let Some(hash) = search_hash.filter(|_| request.offset > 0) {
@@ -199,7 +199,7 @@ impl Coordinator {
             (routes.analyzer, routes.settings.field_weights.clone(), self.get_cluster_version());
         let parse = move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, None, request, version);
         let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
-        let queries = QueryBuilder::new(self, routes, request, text, None)?;
+        let queries = QueryBuilder::new(self, routes, request, text, None, version)?;
         self.begin_search(routes, request, queries, deadline)?.build_response().await
     }
 

@@ -111,15 +111,16 @@ pub(super) struct QueryBuilder {
 }
 
 impl QueryBuilder {
-    /// `vector` is that of `request`, or that of the document that it names in `similar_to`.
+    /// `vector` is that of `request`, or that of the document that it names in `similar_to`. `version` is the one
+    /// that parsed the text, since the cluster version can rise meanwhile.
     pub fn new(
         coordinator: &Coordinator,
         routes: &CollectionRoutes,
         request: &SearchRequest,
         ParsedText { text, terms, identifiers, filters }: ParsedText,
         vector: Option<Vec<f32>>,
+        version: FormatVersion,
     ) -> Result<Self> {
-        let version = coordinator.get_cluster_version();
         check_sort(request, version)?;
         let vector = vector.filter(|_| !is_ranking_disabled(request, request.fusion_weights.vector, version));
         let page_end = request.get_page_end();

@@ -18,7 +18,7 @@ mod searches;
 mod timeline;
 mod writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -48,8 +48,6 @@ pub struct History {
     /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
     /// A request that began earlier may get the response of the previous version.
     pub upgrade_end: Duration,
-    /// The indexes in `events` of searches whose node had not learned of the latest version. They may get that response too.
-    pub previous_version_searches: BTreeSet<usize>,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
 }
@@ -62,7 +60,6 @@ impl History {
             reindexes: Vec::new(),
             boundaries: BTreeMap::new(),
             upgrade_end: Duration::ZERO,
-            previous_version_searches: BTreeSet::new(),
             events: Vec::new(),
         }
     }

@@ -171,8 +171,7 @@ pub(super) fn check_answers(
         let settings = history.get_settings(search.positions.iter().flatten().next().copied().unwrap_or(0));
         let oracle = Oracle::new(settings).expect("the settings of a collection name a known analyzer");
         let mut ranking = check_ranking(&oracle, search, timelines, &mut explanations);
-        let may_use_previous_version = history.events[search.event].start < history.upgrade_end
-            || history.previous_version_searches.contains(&search.event);
+        let may_use_previous_version = history.events[search.event].start < history.upgrade_end;
         if !matches!(ranking, Ranking::Right) && may_use_previous_version {
             match check_ranking(
                 &oracle.with_version(raftsearch_model::FormatVersion::V3),

@@ -8,7 +8,7 @@ use raftsearch_model::{
 };
 use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_simulation::Simulation;
-use raftsearch_simulator::Cluster;
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::bulk::{COLLECTION, create_collection};
 use crate::harness::*;
@@ -21,6 +21,31 @@ fn create_held_cluster(simulation: Simulation) -> Cluster {
 
 fn run_held_scenario(scenario: impl AsyncFn(&Harness)) {
     run_scenario_on(0..2, create_held_cluster, (1, 3), scenario);
+}
+
+/// Raises the cluster version, and cuts the link from the metadata `leader` to `stale` before the entry can cross it.
+/// `stale` still reaches a shard that another node leads.
+async fn upgrade_without(harness: &Harness<'_>, leader: &SimulatedNode, stale: &SimulatedNode) {
+    let last_entry = get_metadata_replica(leader).get_last_term_and_index();
+    let cut_link = async {
+        while get_metadata_replica(leader).get_last_term_and_index() == last_entry {
+            harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+        }
+        let network = harness.cluster.simulation.get_network();
+        network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
+    };
+    let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
+    futures::join!(upgrade, cut_link).0.unwrap().unwrap();
+}
+
+/// Only version 3 counts a document without text in the statistics of BM25.
+async fn write_tickets_that_score_by_version(harness: &Harness<'_>, member: &SimulatedNode) {
+    let put_without_text = Operation {
+        change: Change::Put(Content { vector: Some(vec![1.0; 2].into()), ..Content::default() }),
+        ..create_delete(1)
+    };
+    harness.commit(member, [create_put(0, "open"), put_without_text]).await;
+    harness.converge().await;
 }
 
 #[test]
@@ -91,20 +116,10 @@ fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
                 node.write("main", Operation { if_version, ..create_delete(0) }, WriteOptions::default()).await
             };
             let token = harness.commit(&leader, [create_put(0, "open")]).await;
-            let network = harness.cluster.simulation.get_network();
-            let last_entry = get_metadata_replica(&leader).get_last_term_and_index();
-            let cut_link = async {
-                while get_metadata_replica(&leader).get_last_term_and_index() == last_entry {
-                    harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
-                }
-                // The node still reaches a shard that another node leads.
-                network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
-            };
-            let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
-            futures::join!(upgrade, cut_link).0.unwrap().unwrap();
+            upgrade_without(harness, &leader, &stale).await;
             let result = stale.call(TIMEOUT, |node| delete(node, Some(ExpectedVersion::Token(token)))).await;
             assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
-            network.heal();
+            harness.cluster.simulation.get_network().heal();
         });
     }
 }
@@ -117,23 +132,8 @@ fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
     };
     run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
         let [leader, entry, stale] = harness.list_metadata_roles();
-        // Only version 3 counts a document without text in the statistics of BM25.
-        let put_without_text = Operation {
-            change: Change::Put(Content { vector: Some(vec![1.0; 2].into()), ..Content::default() }),
-            ..create_delete(1)
-        };
-        harness.commit(&leader, [create_put(0, "open"), put_without_text]).await;
-        harness.converge().await;
-        let network = harness.cluster.simulation.get_network();
-        let last_entry = get_metadata_replica(&leader).get_last_term_and_index();
-        let cut_link = async {
-            while get_metadata_replica(&leader).get_last_term_and_index() == last_entry {
-                harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
-            }
-            network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
-        };
-        let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
-        futures::join!(upgrade, cut_link).0.unwrap().unwrap();
+        write_tickets_that_score_by_version(harness, &leader).await;
+        upgrade_without(harness, &leader, &stale).await;
         harness.sleep_millis(100).await;
         let mut scores = Vec::new();
         for _ in 0..30 {
@@ -143,6 +143,25 @@ fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
         let versions = [&entry, &stale].map(|member| member.get_node().unwrap().get_cluster_version().unwrap());
         assert_eq!(versions, [FormatVersion::V4, FormatVersion::V3]);
         assert!(scores.iter().all(|&score| score == scores[0]), "{scores:?}");
-        network.heal();
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
+    run_held_scenario(async |harness| {
+        let [leader, _, stale] = harness.list_metadata_roles();
+        write_tickets_that_score_by_version(harness, &leader).await;
+        let get_score = async |member| harness.find_hits(member, create_search(Consistency::Local)).await[0].score;
+        let previous_score = get_score(&stale).await;
+        upgrade_without(harness, &leader, &stale).await;
+        let search = |node: Node| async move { node.search("main", create_search(Consistency::Local)).await };
+        let error = stale.call(TIMEOUT, search).await.unwrap().unwrap_err();
+        assert_eq!(error.code, ErrorCode::NoQuorum);
+        assert!(error.message.contains("whether the cluster version has risen"), "{error:?}");
+        harness.cluster.simulation.get_network().heal();
+        let score = get_score(&stale).await;
+        assert_ne!(score, previous_score);
+        assert_eq!(score, get_score(&leader).await);
     });
 }
