@@ -15,7 +15,8 @@
 # it DELETES the node's data, starts it empty, and prints how long the cluster takes to be green again.
 #
 # Environment: RAFTSEARCH (the binary), HTTP_PORT (7701), PEER_PORT (7801), ZONE_COUNT (3), and AVOIDED_HOST, a host
-# that drivers send nothing to because it is going to be paused or cut off.
+# that drivers send nothing to because it is going to be paused or cut off. To rehearse on one machine, give each node
+# its own loopback address in HOSTS and as LISTEN_HOST (0.0.0.0).
 set -euo pipefail
 
 if (($# < 4)); then
@@ -26,6 +27,7 @@ role=$1 index=${2%/*} count=${2#*/} directory=$4
 IFS=, read -ra hosts <<<"$3"
 shift 4
 binary=${RAFTSEARCH:-raftsearch} http_port=${HTTP_PORT:-7701} peer_port=${PEER_PORT:-7801}
+listen_host=${LISTEN_HOST:-0.0.0.0}
 mkdir -p "$directory"
 
 run_node() {
@@ -36,8 +38,8 @@ run_node() {
     echo "$BASHPID" >"$directory.pid"
     local IFS=,
     exec "$binary" node --id $((index + 1)) --data-dir "$directory" --zone "zone-$((index % ${ZONE_COUNT:-3}))" \
-        --http-addr "0.0.0.0:$http_port" --peer-addr "0.0.0.0:$peer_port" --initial-cluster "${members[*]}" \
-        --insecure "$@"
+        --http-addr "$listen_host:$http_port" --peer-addr "$listen_host:$peer_port" \
+        --initial-cluster "${members[*]}" --insecure "$@"
 }
 
 # A driver uses its own part of the nodes and the next driver's, so it can fail over. All nodes get equal traffic if
@@ -71,7 +73,7 @@ start_node() {
 # The node itself is asked, so that the answer cannot come from before its start.
 wait_until_green() {
     local started_at=$EPOCHSECONDS
-    until curl -sf "localhost:$http_port/v1/cluster/health" | grep -q '"status":"green"'; do sleep 1; done
+    until curl -sf "${hosts[index]}:$http_port/v1/cluster/health" | grep -q '"status":"green"'; do sleep 1; done
     echo "$EPOCHSECONDS: green after $((EPOCHSECONDS - started_at)) s"
 }
 
