@@ -17,6 +17,10 @@ def count_documents(cluster, key, node=1):
     return cluster.send(node, "POST", "/v1/collections/tickets/count", {}, api_key=key["secret"])
 
 
+def list_statuses(cluster, keys, node):
+    return [cluster.send(node, "GET", "/v1/collections", api_key=key["secret"]).status for key in keys]
+
+
 def test_key_whose_revocation_a_recovery_lost_reads_nothing():
     with Cluster(use_tls=True) as cluster:
         cluster.write_bulk(cluster.create_collection(), [{"id": "1"}])
@@ -79,6 +83,77 @@ def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
         cluster.restart_node(1)
         cluster.wait_until_upgraded()
         check_keys()
+
+
+def test_revoked_key_is_refused_after_a_recovery_by_the_previous_release():
+    with Cluster(5, binary=get_release_binary(3), use_tls=True) as cluster:
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["monitor"]})
+        for node in (1, 2):
+            cluster.send_checked(node, "GET", "/v1/collections", api_key=key["secret"])
+            cluster.stop_node(node)
+        wait_until(lambda: cluster.send(3, "DELETE", f"/v1/keys/{key['id']}").status in (200, 404))
+        cluster.stop_all_nodes()
+        cluster.binaries[1] = BINARY
+        for node in (1, 2):
+            cluster.start_node(node)
+        request = {"lost_nodes": [3, 4, 5], "accept_data_loss": True}
+        wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
+        wait_until(lambda: cluster.send(1, "GET", "/v1/keys").status == 200)
+        assert cluster.send(1, "GET", "/v1/collections", api_key=key["secret"]).status in (401, 403)
+
+
+def test_first_upgraded_node_confirms_the_keys_of_an_earlier_recovery():
+    with Cluster(binary=get_release_binary(3), use_tls=True) as cluster:
+        revoked, valid = (create_key(cluster, actions=["admin"]) for _ in range(2))
+        cluster.stop_node(1, signal.SIGTERM)
+        wait_until(lambda: cluster.send(2, "DELETE", f"/v1/keys/{revoked['id']}").status in (200, 404))
+        for node in (2, 3):
+            cluster.stop_node(node)
+            cluster.erase_directory(node)
+        cluster.start_node(1)
+        request = {"lost_nodes": [2, 3], "accept_data_loss": True}
+        wait_until(lambda: cluster.send(1, "POST", "/v1/cluster/recovery", request).status == 200)
+        for node in (2, 3):
+            cluster.join_node(node)
+        cluster.wait_until_ready()
+        created = create_key(cluster, actions=["monitor"])
+        for node in (1, 2, 3):
+            cluster.binaries[node] = BINARY
+            cluster.restart_node(node)
+            cluster.wait_until_ready()
+            if node == 1:
+                assert list_statuses(cluster, [valid], 1) == [403]
+                for key in cluster.send_checked(1, "GET", "/v1/keys")["keys"]:
+                    if "unconfirmed" in key and key["id"] != revoked["id"]:
+                        cluster.send_checked(1, "POST", f"/v1/keys/{key['id']}/confirm")
+            assert [list_statuses(cluster, [valid, created], other) for other in (1, 2, 3)] == [[200, 200]] * 3
+            assert list_statuses(cluster, [revoked], node) == [403]
+        cluster.wait_until_upgraded()
+        assert [list_statuses(cluster, [revoked, valid, created], node) for node in (1, 2, 3)] == [[403, 200, 200]] * 3
+
+
+def test_key_created_through_the_previous_release_after_a_recovery_works():
+    with Cluster(binary=get_release_binary(3), use_tls=True) as cluster:
+        earlier = create_key(cluster, actions=["monitor"])
+        cluster.stop_all_nodes()
+        cluster.binaries[1] = BINARY
+        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "3"}
+        cluster.start_node(1)
+        cluster.force_recovery(1, [2, 3])
+        for node in (2, 3):
+            cluster.erase_directory(node)
+            cluster.join_node(node)
+        cluster.wait_until_ready()
+        created = cluster.send_checked(2, "POST", "/v1/keys", {"actions": ["monitor"]})
+        assert list_statuses(cluster, [earlier, created], 1) == [403, 200]
+        cluster.environments[1] = {}
+        for node in (1, 2, 3):
+            cluster.binaries[node] = BINARY
+            cluster.restart_node(node)
+            cluster.wait_until_ready()
+            assert list_statuses(cluster, [earlier, created], node) == [403, 200]
+        cluster.wait_until_upgraded()
+        assert [list_statuses(cluster, [earlier, created], node) for node in (1, 2, 3)] == [[403, 200]] * 3
 
 
 @pytest.mark.parametrize("releases", [(1, 2), (1, 2, 3), (1, 3), (2,)], ids=str)

@@ -7,6 +7,8 @@
 //! The two majorities must share a node that remembers the revocation. So a node votes only once it has been up to date
 //! since its start, and a revocation needs half of every list of members that may still be in use.
 
+mod markers;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,6 +25,8 @@ use raftsearch_protocol::services::REVOCATION_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
 use serde::{Deserialize, Serialize};
+
+pub use markers::{maintain_markers, store_missing_markers};
 
 const LEASE: Duration = Duration::from_secs(5);
 /// What a revocation adds to [`LEASE`] for clocks that run at different rates.

@@ -29,7 +29,7 @@ impl ClusterState {
         // The kept metadata may have missed the raise to version 4, which its recovery repeats before it finishes.
         let proven_epoch = match self.version >= FormatVersion::V4 {
             true => epochs.get(id).copied().unwrap_or(0),
-            false => self.get_marked_epoch(id),
+            false => self.get_marked_epoch(id).max(self.observed_key_epochs.0.get(id).copied().unwrap_or(0)),
         };
         let is_recovered = proven_epoch < get_epoch(self.index);
         let ambiguity = ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter);
@@ -88,7 +88,7 @@ impl ClusterState {
                 confirmations.ambiguous_ids.insert(id.clone());
             }
         }
-        self.key_confirmations = Arc::new(confirmations);
+        (self.key_confirmations, self.observed_key_epochs) = (Arc::new(confirmations), Default::default());
         Arc::make_mut(&mut self.api_keys).retain(|id, _| !is_key_marker(id));
         Arc::make_mut(&mut self.earlier_key_versions).retain(|id, _| !is_key_marker(id));
     }

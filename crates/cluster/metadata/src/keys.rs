@@ -23,6 +23,7 @@ impl ClusterState {
         let id = key.id.clone();
         Arc::make_mut(&mut self.api_keys).insert(id.clone(), Arc::new(key));
         self.confirm_key(&id, index);
+        self.observe_key_creation(id, index);
         Ok(Outcome::Done)
     }
 
@@ -31,6 +32,7 @@ impl ClusterState {
             Arc::make_mut(&mut self.grant_extensions).remove(id);
             Arc::make_mut(&mut self.earlier_key_versions).remove(id);
             self.remove_key_confirmation(id);
+            Arc::make_mut(&mut self.observed_key_epochs.0).remove(id);
             self.last_revocation_index = index;
         }
     }

@@ -192,6 +192,9 @@ pub struct ClusterState {
     pub earlier_key_versions: Arc<BTreeMap<String, FormatVersion>>,
     /// Which API keys have a proven grant.
     pub key_confirmations: Arc<crate::key_confirmation::KeyConfirmations>,
+    /// The creations of keys without a marker that this process has applied below version 4.
+    #[serde(skip)]
+    pub observed_key_epochs: crate::key_markers::ObservedKeyEpochs,
     /// The earlier lists of members by which a majority that has missed their change may still renew its key leases.
     pub earlier_member_lists: Vec<Vec<NodeId>>,
     /// The entries of [`ClusterState::removed_nodes`] that a later removal of the same node has replaced.

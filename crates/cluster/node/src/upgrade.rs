@@ -88,6 +88,7 @@ impl Member {
             return Ok(());
         }
         check_members(None).await?;
+        raftsearch_auth::store_missing_markers(self, deadline).await?;
         let prepared_nodes = check_members(Some(version)).await?;
         match self.propose_command(Command::RaiseVersion { version, prepared_nodes }, deadline).await? {
             Outcome::Done => Ok(()),

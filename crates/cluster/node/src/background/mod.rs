@@ -23,6 +23,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             raftsearch_forced_recovery::follow_epochs(&member.recovery),
             raftsearch_auth::keep_key_lease(&member.key_lease),
             raftsearch_auth::clear_member_lists(&member.key_lease),
+            raftsearch_auth::maintain_markers(member),
             async {
                 readiness::wait_until_rejoined(member).await;
                 is_ready.store(true, Ordering::Relaxed);
