@@ -70,3 +70,4 @@ The searches above ran on data that was loaded in memory. A load under the limit
 A hybrid search at first read vectors only until the best fifth of its window was certain. A model that wrote none of the code measured documents with 12 similar vectors each:
 recall was 0.90 to 0.94 for 10 hybrid hits, 0.85 for 50, and 0.50 for 50 if the text matched nothing. Vector searches, which had no such shortcut, stayed at 1.00.
 The shortcut is removed. The reads, CPU times and rates above were measured with it, so they are too favorable.
+`a_hybrid_search_has_the_whole_vector_ranking_of_a_vector_search` fails with the shortcut.
