@@ -2,6 +2,7 @@
 
 use raftsearch_multiraft::Tuning;
 use raftsearch_runtime::Pool;
+use raftsearch_simulation::LinkConditions;
 
 use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 use crate::list_machine::{DELETION_PREFIX, DROP_COMMAND};
@@ -125,6 +126,33 @@ fn a_follower_without_space_for_its_next_entry_reports_a_full_disk() {
         cluster.get_host(3).get_disk().set_capacity(1 << 30);
         cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
     });
+}
+
+#[test]
+fn a_follower_becomes_ready_after_it_refuses_an_append_that_a_snapshot_has_overtaken() {
+    let (max_reorder_delay, mut refusal_count) = (milliseconds(30_000), 0);
+    // The delay of the append is random, and must outlast the snapshot.
+    for seed in 1..=4 {
+        run_cluster(seed, 3, Tuning::create_for_small_logs(), async |cluster| {
+            cluster.create_group(GROUP, &[1, 2, 3], 1);
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+            let conditions = LinkConditions { reorder_probability: 1.0, max_reorder_delay, ..Default::default() };
+            cluster.simulation.get_network().set_link_conditions(cluster.get_host(1), cluster.get_host(3), conditions);
+            // The leader discards an entry of this size from its log, and a full follower refuses it.
+            let index = cluster.write_through(&[1], GROUP, 2 << 20).await;
+            cluster.sleep(2000).await;
+            cluster.heal();
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+
+            let (follower, disk) = (cluster.get_replica(3, GROUP), cluster.get_host(3).get_disk());
+            disk.set_available_bytes(Some(0));
+            refusal_count += u32::from(cluster.simulation.wait_until(max_reorder_delay, || !follower.is_ready()).await);
+            disk.set_available_bytes(None);
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+            assert_eq!(follower.get_commit_index(), index, "a later append has ended the refusal");
+        });
+    }
+    assert!(refusal_count > 0, "no append arrived after the snapshot");
 }
 
 #[test]
