@@ -264,8 +264,6 @@ def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade():
                 cluster.send_checked(node, "POST", f"{path}/resolve_tokens", {"tokens": session.tokens})
         assert len(session.tokens) > 2
         assert session.count() == 12
-        # Only the response to a search shows which tokens it has checked.
-        assert len(session.search(filter={}, limit=20).hits) == 12
         assert len(session.tokens) == 2
 
 

@@ -229,7 +229,7 @@ export class Collection {
       }
       const request = this.#createRequest("POST", route, body.timeout_ms ?? defaultTimeoutMs, body);
       const response = await (isMutation ? this.#transport.sendMutation<T>(request) : this.#readDocuments<T>(request));
-      if (route === "search") {
+      if (route === "search" || route === "count") {
         this.#session?.removeSupersededTokens(sessionTokens, (response as SearchResponse).unchecked_shards ?? []);
       }
       return response;

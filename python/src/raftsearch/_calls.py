@@ -587,7 +587,7 @@ class CollectionCalls:
                     raise (resolution_error if resolution_error.is_transient else error) from None
                 self._session.replace_tokens(tokens, resolved)
             else:
-                if self._session and route == "search":
+                if self._session and route in ("search", "count"):
                     self._session.remove_superseded_tokens(tokens, response.get("unchecked_shards", ()))
                 return response
             # A token that the session has gained meanwhile is of a concurrent write, and may be unresolved.

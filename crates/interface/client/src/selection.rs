@@ -11,7 +11,7 @@ use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
     ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, ExportedVersion, MAX_IMPORTED_VERSIONS,
-    SearchRequest, SynonymPage, SynonymSet, TenantSynonyms, VersionExportRequest, VersionImport, VersionPage,
+    SearchRequest, ShardId, SynonymPage, SynonymSet, TenantSynonyms, VersionExportRequest, VersionImport, VersionPage,
 };
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -45,15 +45,19 @@ impl Collection {
     /// Counts the documents of `selection`. It needs every shard even with `allow_partial`, since a count cannot name one.
     pub async fn count(&self, mut selection: SearchRequest) -> Result<u64> {
         selection.allow_partial = false;
-        let decode_count = |body: &[u8]| Ok(json::decode::<CountJson>(body)?.count);
-        self.post_selection("count", selection, DEFAULT_SCAN_TIMEOUT, &[], decode_count).await
+        let decode_count = |body: &[u8]| json::decode::<CountJson>(body);
+        let response = self.post_selection("count", selection, DEFAULT_SCAN_TIMEOUT, &[], decode_count, |response| {
+            Some(&response.unchecked_shards)
+        });
+        Ok(response.await?.count)
     }
 
     /// Returns up to `limit` documents of `selection` after `cursor`, with their vectors if it has `include_vector`.
     pub async fn scroll(&self, selection: SearchRequest, limit: usize, cursor: Option<&str>) -> Result<ScrollPage> {
         let selection = SearchRequest { vector_encoding: self.get_vector_encoding(), ..selection };
         let fields = [("limit", limit.into()), ("search_after", cursor.into())];
-        let page = self.post_selection("scroll", selection, DEFAULT_SCAN_TIMEOUT, &fields, json::decode_scroll_page);
+        let page =
+            self.post_selection("scroll", selection, DEFAULT_SCAN_TIMEOUT, &fields, json::decode_scroll_page, |_| None);
         page.await.map(|(documents, cursor)| ScrollPage { documents, cursor })
     }
 
@@ -70,15 +74,22 @@ impl Collection {
     pub async fn preview_deletion(&self, selection: SearchRequest) -> Result<DeletionPreview> {
         let decode_preview = |body: &[u8]| Ok(json::decode_deletion(body)?.preview.unwrap_or_default());
         let fields = [("dry_run", true.into())];
-        self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &fields, decode_preview).await
+        self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &fields, decode_preview, |_| None)
+            .await
     }
 
     /// Deletes the documents of `selection` that have its text in one piece, or with `Operator::And` or
     /// another `Syntax`, each of its words. [`Deletion::undecided`] lists those that may have it in another form.
     /// After a retry, the count is that of the last attempt.
     pub async fn delete_by_query(&self, selection: SearchRequest) -> Result<Deletion> {
-        let deletion =
-            self.post_selection("delete_by_query", selection, DEFAULT_DELETION_TIMEOUT, &[], json::decode_deletion);
+        let deletion = self.post_selection(
+            "delete_by_query",
+            selection,
+            DEFAULT_DELETION_TIMEOUT,
+            &[],
+            json::decode_deletion,
+            |_| None,
+        );
         deletion.await.inspect(|deletion| self.add_tokens(deletion.tokens.iter().copied()))
     }
 
@@ -159,6 +170,7 @@ impl Collection {
         default_timeout: Duration,
         fields: &[(&str, Value)],
         decode_body: DecodeBody<T>,
+        get_unchecked_shards: fn(&T) -> Option<&[ShardId]>,
     ) -> Result<T> {
         let is_mutation = route == "delete_by_query" && fields.iter().all(|(name, _)| *name != "dry_run");
         let timeout = selection.timeout.max(default_timeout);
@@ -183,7 +195,7 @@ impl Collection {
                 self.send_request(request, is_mutation, decode_body).await
             }
         };
-        self.send_with_tokens(selection, send, |_| None).await
+        self.send_with_tokens(selection, send, get_unchecked_shards).await
     }
 
     async fn call<T>(

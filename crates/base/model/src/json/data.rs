@@ -77,12 +77,15 @@ pub struct CountJson {
     pub total_shards: u32,
     /// The shards that the count does not cover. It is empty unless the request has `allow_partial`.
     pub unreachable_shards: Vec<u32>,
+    /// The shards whose `tokens` the count has not checked, as in a search. It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchecked_shards: Vec<u32>,
 }
 
 impl From<SearchResponse> for CountJson {
     fn from(response: SearchResponse) -> Self {
-        let SearchResponse { total_hits, total_shards, unreachable_shards, .. } = response;
-        Self { count: total_hits.unwrap_or_default(), total_shards, unreachable_shards }
+        let SearchResponse { total_hits, total_shards, unreachable_shards, unchecked_shards, .. } = response;
+        Self { count: total_hits.unwrap_or_default(), total_shards, unreachable_shards, unchecked_shards }
     }
 }
 
