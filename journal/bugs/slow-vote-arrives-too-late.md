@@ -22,6 +22,7 @@ A second attempt gave every save a thread of its own. With 30 nodes on four core
 So it showed no gain, and was not kept.
 
 **Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/known_issues/test_slow_voter.py`, which usually passes.
+It passed 21 of 21 runs with up to nine nodes on three cores, and is the usual `xpassed` of a test run. The bug remains: `flush_identity` still runs on the log's thread, so an append can wait behind a save.
 
 **Cost.** An ignored pre-vote is repeated after 40 ms or more.
 
