@@ -137,6 +137,9 @@ fn check_cases(syntaxes: &[Syntax], cases: &[(&str, &str, &str)]) {
 #[test]
 fn phone_numbers_codes_and_short_host_names_stay_whole() {
     let cases = [
+        ("11 98765-4321", "call 11 98765-4321", "call 21 98765-4321 on 11 May"),
+        ("98765 43210", "call 98765 43210", "43210 98765"),
+        ("8 (912) 345-67-89", "call 8 (912) 345-67-89", "8 calls from (912) 345-67-89"),
         ("11 98765-4321", "~call (11) 98765-4321", "call 21 98765-4321 on 11 May"),
         ("98765 43210", "~call 9876543210", "43210 98765"),
         ("8 (912) 345-67-89", "~call 89123456789", "8 calls from (912) 345-67-89"),
@@ -150,13 +153,16 @@ fn phone_numbers_codes_and_short_host_names_stay_whole() {
         ("hp.de", "see hp.de.", "impresora hp de la oficina"),
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
-    check_cases(&[Syntax::Simple], &[("020 7946 0958, Jo", "~Jo: 02079460958", "Jo: 020 7946 1111, PIN 0958")]);
+    for document in ["Jo: 020 7946 0958", "~Jo: 02079460958"] {
+        check_cases(&[Syntax::Simple], &[("020 7946 0958, Jo", document, "Jo: 020 7946 1111, PIN 0958")]);
+    }
 }
 
 #[test]
 fn a_phone_number_is_whole_beside_words_line_breaks_and_slashes_and_in_any_digits() {
     let cases = [
         ("Jo 98765 43210", "Jo 98765 43210", "Jo: order 98765 to OH 43210"),
+        ("٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠ ١٢٣ ٤٥٦٧", "call ٠٥٠ ١٢٣ ٤٥٦٧٨"),
         ("٠٥٠ ١٢٣ ٤٥٦٧", "~call ٠٥٠١٢٣٤٥٦٧", "call ٠٥٠١٢٣٤٥٦٧٨"),
         ("98765 43210", "call 98765\n43210", "<td>98765</td> <td>43210</td>"),
         ("555 0143", "call 555\n0143", "call (202) 555\n0143"),

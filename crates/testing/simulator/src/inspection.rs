@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use raftsearch_metadata::{ClusterState, MetadataReader};
-use raftsearch_model::{NodeId, Token};
+use raftsearch_model::{NodeId, ShardId, Token};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_shard::{Fence, ShardReader};
 
@@ -50,6 +50,22 @@ impl Cluster {
             }
         }
         newest_configurations
+    }
+
+    /// Returns the newest configuration of `shard` of the checked collection that one of `members` has.
+    pub(crate) fn find_shard_configuration(
+        &self,
+        members: &[Rc<SimulatedNode>],
+        shard: ShardId,
+    ) -> Option<Arc<Configuration>> {
+        let list_replicas = |group| members.iter().filter_map(move |member| self.find_replica(member.id, group));
+        let all_members = self.list_members();
+        let replicas = all_members.iter().filter_map(|member| self.find_replica(member.id, GroupId::METADATA));
+        let state = replicas.filter_map(read_state).max_by_key(|state| state.index)?;
+        let collection = state.collections.get(COLLECTION_NAME)?;
+        let (group, _) =
+            collection.iter_groups().find(|(it, _)| collection.shard_map.find_group_shard(it.0) == Some(shard))?;
+        list_replicas(group).map(|replica| replica.get_configuration()).max_by_key(|configuration| configuration.index)
     }
 
     /// Counts the pairs of voters that rightly wait for a forced recovery: one has lost its disk, and the other has

@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Consistency, ErrorCode, NodeId, SearchRequest, ShardId, ShardStatus};
+use raftsearch_model::{Change, Consistency, DocumentKey, ErrorCode, Operation, SearchRequest, ShardId, WriteOptions};
+use raftsearch_multiraft::{Configuration, GroupMember};
 use raftsearch_runtime::Pool;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -30,6 +31,11 @@ enum Outage {
     HungLog,
 }
 
+fn is_moving(configuration: &Configuration) -> bool {
+    let is_target = |voter: &GroupMember| configuration.target.voters.contains(&voter.node);
+    configuration.is_joint() || !configuration.voters.iter().all(is_target)
+}
+
 impl Workload<'_> {
     /// Disables a majority of one shard. Every other node must refuse writes to each shard without a majority, and name
     /// exactly those in a `linearizable` search.
@@ -39,29 +45,40 @@ impl Workload<'_> {
             return Ok(());
         }
         cluster.wait_until_healthy().await?;
-        // A moving shard also lists the replica that leaves, which may no longer vote.
-        let list_settled_shards = async || {
-            let result = client.get_shards(&cluster.choose_member()).await;
-            match result.iter().flatten().find(|status| status.replicas.len() > client.replica_count.get() as usize) {
-                Some(status) => Err(format!("{status:?} is moving")),
-                None => Ok(result),
-            }
+        let shards = client.get_shards(&cluster.choose_member()).await?;
+        self.check_outage(&Vec::from_iter(shards.iter().map(|status| status.shard)), injector).await
+    }
+
+    /// Disables a majority of the voters of a moving one of `shards`, or else of the first one.
+    async fn check_outage(&self, shards: &[ShardId], injector: &FaultInjector<'_>) -> Result<(), String> {
+        let cluster = self.client.cluster;
+        let list_configurations = |members: &[Rc<SimulatedNode>]| {
+            Vec::from_iter(shards.iter().map(|&shard| (shard, cluster.find_shard_configuration(members, shard))))
         };
-        let shards = cluster.wait_until(crate::convergence::PROGRESS_TIMEOUT, list_settled_shards).await??;
         let (outage, failed_nodes) = {
+            let configurations = list_configurations(&cluster.list_members());
+            let mut configurations = configurations.iter().filter_map(|(_, configuration)| configuration.as_deref());
+            let moving = configurations.clone().find(|configuration| is_moving(configuration));
+            metrics::counter!("simulator_majority_losses_during_moves_total").increment(moving.is_some().into());
+            let configuration = moving.or(configurations.next()).ok_or("no shard has a replica")?;
+            let mut voters = Vec::from_iter(configuration.voters.iter().map(|voter| voter.node));
+            voters.sort_unstable();
             let generator = &mut *cluster.get_generator();
-            let replicas = &shards[0].replicas;
-            let failed_replicas = replicas.choose_multiple(generator, replicas.len().div_ceil(2));
-            let failed_nodes: Vec<NodeId> = failed_replicas.map(|replica| replica.node).collect();
+            let failed_nodes = Vec::from_iter(voters.choose_multiple(generator, voters.len().div_ceil(2)).copied());
             (choose(generator, &[Outage::Kill, Outage::Pause, Outage::Isolation, Outage::HungLog]), failed_nodes)
         };
-        let lacks_majority = |status: &&ShardStatus| {
-            2 * status.replicas.iter().filter(|replica| failed_nodes.contains(&replica.node)).count()
-                >= status.replicas.len()
-        };
-        let lost_shards = Vec::from_iter(shards.iter().filter(lacks_majority).map(|status| status.shard));
         let (failed_members, other_members): (Vec<_>, Vec<_>) =
             cluster.list_members().into_iter().partition(|member| failed_nodes.contains(&member.id));
+        // The replicas that a moving shard lists are not its voters, and a step of its move may end during the outage.
+        let list_lost_shards = || {
+            let has_quorum =
+                |configuration: &Configuration| configuration.has_quorum(|it| !failed_nodes.contains(&it.node));
+            let configurations = list_configurations(&other_members).into_iter();
+            Vec::from_iter(
+                configurations.filter(|(_, it)| !it.as_deref().is_some_and(has_quorum)).map(|(shard, _)| shard),
+            )
+        };
+        let lost_shards = list_lost_shards();
         tracing::info!(?outage, ?failed_nodes, ?lost_shards, "shards lose their majority");
         for member in &failed_members {
             match outage {
@@ -78,8 +95,10 @@ impl Workload<'_> {
         };
         let check_member = async |member: &Rc<SimulatedNode>| {
             cluster.simulation.sleep(REFUSAL_DELAY).await;
-            let writes = join_all(lost_shards.iter().map(|&shard| self.check_refusal(member, shard, outage)));
-            futures::join!(writes, self.check_shard_list(member, &lost_shards, outage));
+            let current_shards = list_lost_shards();
+            let overdue_shards = lost_shards.iter().filter(|shard| current_shards.contains(shard));
+            let writes = join_all(overdue_shards.map(|&shard| self.check_refusal(member, shard, outage)));
+            futures::join!(writes, self.check_shard_list(member, &current_shards, outage));
         };
         futures::join!(
             join_all(failed_members.iter().map(end_outage)),
@@ -132,6 +151,14 @@ impl Workload<'_> {
         for member in &cluster.list_members() {
             if client.history.borrow().has_current_ranges() {
                 join_all((0..client.get_settings().shards).map(|shard| self.write_to_shard(member, shard))).await;
+            } else {
+                // Without the ranges, no key can be chosen by its shard. These cover the tenants of the clients.
+                join_all(self.keys.iter().map(|key| {
+                    let key = DocumentKey::new(key.tenant.as_str(), format!("final-{}", key.id));
+                    let operation = Operation { key, change: Change::Put(self.create_content()), if_version: None };
+                    client.write(member, operation, WriteOptions::default())
+                }))
+                .await;
             }
             join_all(self.keys.iter().map(|key| client.get_document(member, key.clone(), REQUEST_TIMEOUT))).await;
             let (consistency, tokens) = (Consistency::Linearizable, Vec::new());
@@ -189,6 +216,7 @@ mod tests {
     use raftsearch_simulation::Simulation;
 
     use super::*;
+    use crate::convergence::PROGRESS_TIMEOUT;
     use crate::{Client, Cluster, Scenario};
 
     /// Runs `steps` on three nodes that should be available, and returns the names of the failed checks.
@@ -215,6 +243,30 @@ mod tests {
             workload.check_shard_list(&member, &[0, 1, 2], Outage::Isolation).await;
         });
         assert_eq!(checks, ["refusal", "shard list"]);
+    }
+
+    #[test]
+    fn a_shard_that_loses_its_majority_during_a_move_refuses_writes_and_is_named() {
+        let has_learner: fn(&Configuration) -> bool = |it| is_moving(it) && !it.learners.is_empty();
+        for (seed, is_due) in (0..8).zip([has_learner, Configuration::is_joint].into_iter().cycle()) {
+            let cluster = Cluster::new(Simulation::new(seed), 4, 0, Tuning::create_for_simulation());
+            cluster.run(async {
+                let request = CollectionRequest { shards: Some(4), ..CollectionRequest::new(1) };
+                let client = Client::create_collection(&cluster, &request).await.unwrap();
+                client.wait_until_converged().await.unwrap();
+                cluster.wait_until_healthy().await.unwrap();
+                let scenario = Scenario::sample(&mut cluster.simulation.create_generator());
+                cluster.join_node();
+                let is_reached = || {
+                    let members = cluster.list_members();
+                    (0..4).filter_map(|shard| cluster.find_shard_configuration(&members, shard)).any(|it| is_due(&it))
+                };
+                assert!(cluster.simulation.wait_until(PROGRESS_TIMEOUT, is_reached).await, "seed {seed} has no move");
+                let injector = FaultInjector::new(&cluster, &scenario);
+                Workload::new(&client, &scenario).check_outage(&[0, 1, 2, 3], &injector).await.unwrap();
+            });
+            assert_eq!(cluster.list_violations(), [], "seed {seed}");
+        }
     }
 
     #[test]

@@ -19,6 +19,10 @@ const SHARD_COUNTS: [u32; 6] = [2, 3, 4, 6, 8, 16];
 /// The replaced shards stay for 15 minutes, so each reindex adds Raft groups.
 const MAX_REINDEX_COUNT: usize = 12;
 const REPEATED_WRITE_COUNT: usize = 40;
+/// A request that names tenant routing may cut the ranges again after its end, because tenants arrive. So it is repeated
+/// only while this `max_documents_per_second` keeps its reindex from ending.
+const HOLDING_RATE: Option<u32> = Some(1);
+const HOLDING_REQUEST_COUNT: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Runs one reindex after another, and cancels some of them on the way. Returns the last request.
@@ -51,21 +55,32 @@ pub async fn run_reindexes(recorder: &Recorder, routing: Routing, mut generator:
         }
         recorder.record_reindex(settings);
         let (mut will_cancel, mut response_count) = (generator.0.random_bool(0.3), 0);
-        let mut has_begun = false;
+        // The consecutive responses that have shown the reindex in progress, or the maximum after its switch.
+        let mut running_count = 0u32;
         while cluster.is_running() {
             let url = generator.choose(&cluster.list_urls());
             // An attempt is repeated under its key until one has a recorded result, so that none can undo a later reindex.
             let idempotency_key = Some(format!("reindex-{number}-{response_count}"));
-            // Repeating a request that names tenant routing after its end would cut the ranges again, because tenants arrive.
-            let poll = match has_begun && request.routing == Some(Routing::Tenant) {
-                true => Request::new(Method::GET, recorder.path.clone(), ""),
-                false => Request { idempotency_key, ..create_request(recorder, request) },
+            let may_cut_again = request.routing == Some(Routing::Tenant);
+            let poll = match running_count {
+                ..HOLDING_REQUEST_COUNT if may_cut_again => {
+                    let request = ReindexRequest { max_documents_per_second: HOLDING_RATE, ..request.clone() };
+                    Request { idempotency_key, ..create_request(recorder, &request) }
+                }
+                count if may_cut_again && count > HOLDING_REQUEST_COUNT => {
+                    Request::new(Method::GET, recorder.path.clone(), "")
+                }
+                _ => Request { idempotency_key, ..create_request(recorder, request) },
             };
             let reply = cluster.http.send(&url, &poll).await;
             response_count += u32::from(matches!(reply, Reply::Received { status: ..=409, .. }));
             let result = reply.decode(|body| json::decode::<CollectionJson>(body));
             if let Ok(Some(Ok(collection))) = &result {
-                has_begun = collection.reindex.is_some() || collection.settings == recorder.get_last_settings();
+                running_count = match collection.reindex {
+                    _ if collection.settings == recorder.get_last_settings() => u32::MAX,
+                    Some(_) => running_count.saturating_add(1),
+                    None => 0,
+                };
             }
             match result {
                 Ok(Some(Ok(collection)))
@@ -100,7 +115,8 @@ pub async fn finish_reindex(recorder: &Recorder, request: &ReindexRequest) -> Re
     let check = async || {
         let url = &cluster.list_urls()[0];
         let CollectionJson { reindex: mut status, settings, .. } = cluster.http.get(url, &recorder.path).await?;
-        if !may_cut_again || (status.is_none() && settings != recorder.get_last_settings()) {
+        let is_held = status.as_ref().is_some_and(|status| status.max_documents_per_second == HOLDING_RATE);
+        if !may_cut_again || is_held || (status.is_none() && settings != recorder.get_last_settings()) {
             status = cluster.http.call::<CollectionJson>(url, &request).await?.reindex;
         }
         ensure!(status.is_none(), "the reindex is at {status:?}");
