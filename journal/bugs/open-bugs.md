@@ -31,3 +31,10 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | 507 for overwrites that fit | Changed the timing of metadata reads | `overwrites_that_fit_wait_for_a_follower_with_slow_builds` showed it at seed 3, only with a change that was not kept |
 
 The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.
+
+## Attempts to reproduce
+
+- **Memory limit.** One node at 256 MiB peaked at 269 MiB with `--cores 2` and at 339 MiB with `--cores 8`, in one run each of a development build. About 50 MiB were mapped files.
+  So the excess grows with the threads. Immediate purging gave 333 MiB, and no huge pages 307 MiB.
+- **Moves with one replica.** Drains under load, with random pauses of up to 0.8 s, failed no request. With pauses of up to 1.3 s, searches timed out with and without moves.
+  In the simulator, a delay of 300 ms from the metadata leader to the entry node failed 63 searches in four seeds with moves. No run without moves was compared with that.

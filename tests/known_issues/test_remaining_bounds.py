@@ -2,6 +2,7 @@
 
 import random
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -47,3 +48,20 @@ def test_bulk_load_of_distinct_words_aborts_no_node_under_a_small_data_limit():
             lines = ({"id": id, "text": generator.randbytes(4000).hex(" ", 4)} for id in range(start, start + 400))
             cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=2000", encode_lines(lines))
         assert not poll_until(cluster.get_exit_codes, 20)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the memory of each thread is outside the budget")
+def test_bulk_loads_beside_searches_stay_within_a_small_memory_limit():
+    generator = random.Random(1)
+    texts = [generator.randbytes(200).hex(" ", 2) for _ in range(2000)]
+    with Cluster(1, arguments=("--cores", "16", "--memory-limit", "256MiB")) as cluster, ThreadPoolExecutor(4) as pool:
+        collection = cluster.create_collection(shards=4, dimensions=64)
+
+        def load_and_search(batch):
+            lines = ({"id": f"{batch}-{index}", "text": text, "vector": [1] * 64} for index, text in enumerate(texts))
+            cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=2000", encode_lines(lines))
+            cluster.send(1, "POST", f"{collection}/search", {"text": texts[0][:20], "vector": [1] * 64})
+
+        for first_batch in range(0, 80, 4):
+            list(pool.map(load_and_search, range(first_batch, first_batch + 4)))
+            assert cluster.read_memory_mib(1, "VmHWM") <= 256
