@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{LogIndex, MetadataEditor, Vector};
+use crate::{Chunk, LogIndex, MetadataEditor, Vector};
 
 /// The metadata key that names a document's language in a collection with the analyzer `multilingual`.
 pub const LANGUAGE_KEY: &str = "language";
@@ -118,6 +118,7 @@ impl Metadata {
 
 /// What a document holds besides its identity.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Content {
     /// The text, if any.
     pub text: Option<Text>,
@@ -126,13 +127,33 @@ pub struct Content {
     pub vector: Option<Vector>,
     /// The metadata.
     pub metadata: Metadata,
+    /// The chunks, with distinct ids. In a patch, those to add or replace.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub chunks: Vec<Chunk>,
 }
 
 impl Content {
-    /// Returns the size of the text, the vector and the metadata.
+    /// Returns the size of the text, the vector, the metadata and the chunks.
     pub fn get_byte_count(&self) -> usize {
         let vector_bytes = self.vector.as_ref().map_or(0, |vector| vector.as_bytes().len());
-        self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes + self.metadata.as_json().len()
+        let chunk_bytes: usize = self.chunks.iter().map(Chunk::get_byte_count).sum();
+        self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes + self.metadata.as_json().len() + chunk_bytes
+    }
+
+    /// Returns the size of the text and of the chunks' texts.
+    pub fn count_text_bytes(&self) -> usize {
+        let chunk_bytes: usize = self.chunks.iter().map(|chunk| chunk.get_text().len()).sum();
+        self.text.as_ref().map_or(0, Text::get_byte_count) + chunk_bytes
+    }
+
+    /// Iterates over the vector and the chunks' vectors.
+    pub fn iterate_vectors(&self) -> impl Iterator<Item = &Vector> {
+        self.vector.iter().chain(self.chunks.iter().flat_map(|chunk| &chunk.vector))
+    }
+
+    /// Like [`Self::iterate_vectors`], for changing them.
+    pub fn iterate_vectors_mut(&mut self) -> impl Iterator<Item = &mut Vector> {
+        self.vector.iter_mut().chain(self.chunks.iter_mut().flat_map(|chunk| &mut chunk.vector))
     }
 }
 
@@ -152,6 +173,11 @@ impl Document {
     pub fn estimate_byte_count(&self) -> usize {
         let fields = if let Some(Text::Fields(fields)) = &self.content.text { &fields[..] } else { &[] };
         let name_bytes = size_of_val(fields) + fields.iter().map(|(name, _)| name.len()).sum::<usize>();
-        size_of::<Self>() + self.key.tenant.len() + self.key.id.len() + name_bytes + self.content.get_byte_count()
+        size_of::<Self>()
+            + self.key.tenant.len()
+            + self.key.id.len()
+            + name_bytes
+            + size_of_val(&*self.content.chunks)
+            + self.content.get_byte_count()
     }
 }

@@ -9,6 +9,7 @@ use crate::{Content, Error, JsonObject, JsonTree, Metadata, Result, Scalar, Text
 
 /// A patch with the parts that need format version 2. Everything applies at one version, or nothing does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Edit {
     /// What a [`crate::Change::Patch`] would merge. With `removed_fields`, its text is [`Text::Fields`], possibly empty;
     /// a client may leave it out.
@@ -22,14 +23,25 @@ pub struct Edit {
     /// For each key, a list of values to remove from the stored list.
     pub removed_values: Metadata,
     /// Whether the vector is removed.
+    #[serde(skip)]
     pub removes_vector: bool,
+    /// The ids of the chunks to remove. They need format version 4.
+    #[serde(skip)]
+    pub removed_chunks: Vec<String>,
 }
 
+crate::serialize_with_extended_flag!(Edit, removes_vector, removed_chunks);
+
 impl Edit {
-    /// Returns whether the text or the vector changes.
+    /// Returns whether the text, the vector or a chunk changes.
     pub fn changes_row(&self) -> bool {
-        let Content { text, vector, .. } = &self.content;
-        text.is_some() || vector.is_some() || self.appended_text.is_some() || self.removes_vector
+        let Content { text, vector, chunks, .. } = &self.content;
+        text.is_some()
+            || vector.is_some()
+            || self.appended_text.is_some()
+            || self.removes_vector
+            || !chunks.is_empty()
+            || !self.removed_chunks.is_empty()
     }
 
     /// Returns the size of everything but `content` and `removed_fields`.
@@ -37,6 +49,7 @@ impl Edit {
         self.appended_text.as_ref().map_or(0, Text::get_byte_count)
             + self.added_values.as_json().len()
             + self.removed_values.as_json().len()
+            + self.removed_chunks.iter().map(String::len).sum::<usize>()
     }
 
     /// Checks the lists, and that no two parts contradict each other.

@@ -53,6 +53,7 @@ impl HiddenFields {
             Some(Text::Plain(_)) if is_hidden(PLAIN_TEXT_FIELD) => content.text = None,
             _ => {}
         }
+        content.chunks.retain(|chunk| !is_hidden(&chunk.field));
         if self.iterate_metadata_keys().next().is_some() {
             let mut object = content.metadata.to_tree();
             object.retain(|key, _| !self.hides_metadata_path(key));

@@ -14,10 +14,14 @@ pub const MAX_BULK_LINE_VALUES: usize = 750_000;
 pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The non-blank lines of a bulk request.
 pub const MAX_BULK_LINES: usize = 1_000_000;
-/// The size of a document's text, summed over its fields, and of a search's text.
+/// The size of a document's text, summed over its fields and chunks, and of a search's text.
 pub const MAX_TEXT_BYTES: usize = 4 << 20;
 /// The named fields of a document's text.
 pub const MAX_TEXT_FIELDS: usize = 64;
+/// The chunks of a document.
+pub const MAX_CHUNKS: usize = 1000;
+/// The size of a chunk's id.
+pub const MAX_CHUNK_ID_BYTES: usize = 256;
 /// The size of a text field's name.
 pub const MAX_FIELD_NAME_BYTES: usize = 256;
 /// The size of a document's metadata as JSON.

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Boost, Cursor, Document, Facet, FacetRequest, Filter, FusionWeights, HiddenFields, HighlightOptions, Highlights,
-    LogIndex, ShardId, SortField, TextOptions, Token, Vector, VectorEncoding,
+    IncludedChunks, LogIndex, ShardId, SortField, TextOptions, Token, Vector, VectorEncoding,
 };
 
 /// What a search guarantees beyond its tokens and a prefix of each shard's log.
@@ -67,6 +67,9 @@ pub struct SearchRequest {
     pub consistency: Consistency,
     /// Whether hits carry their vectors.
     pub include_vector: bool,
+    /// The chunks that hits carry. Only the receiving node knows it, and so coordinates a search that has any.
+    #[serde(skip)]
+    pub include_chunks: IncludedChunks,
     /// The JSON form of the vectors of the request and its response. Only the receiving node knows it.
     #[serde(skip)]
     pub vector_encoding: VectorEncoding,
@@ -123,6 +126,7 @@ impl Default for SearchRequest {
             allow_partial: false,
             consistency: Consistency::default(),
             include_vector: false,
+            include_chunks: IncludedChunks::None,
             vector_encoding: VectorEncoding::Array,
             include_positions: false,
             text_options: TextOptions::default(),
@@ -169,6 +173,11 @@ impl SearchRequest {
     /// Returns whether the search has `vector` or `similar_to`.
     pub fn has_vector_ranking(&self) -> bool {
         self.vector.is_some() || self.similar_to.is_some()
+    }
+
+    /// Returns whether each hit has its best chunks.
+    pub fn ranks_chunks(&self) -> bool {
+        matches!(self.include_chunks, IncludedChunks::Best(_))
     }
 
     /// Returns whether the hits are in a sort order: that of `sort`, or that of ids if the search has no ranking.

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use crate::chunk::check_chunks;
 use crate::limits::*;
 use crate::reindex::check_positive_counts;
 use crate::restore::{MAX_BACKUP_ID_BYTES, MAX_EXCLUSIONS};
@@ -111,6 +112,12 @@ impl CollectionSettings {
             edit.appended_text.as_ref().map_or(Ok(()), check_text)?;
             edit.check()?;
         }
+        if let Some(content) = operation.change.get_content().filter(|_| operation.change.has_chunks()) {
+            let parameter = if operation.change.is_patch() { "put_chunks" } else { "chunks" };
+            check_chunks(self, parameter, &content.chunks, operation.change.get_removed_chunks())?;
+            let quantity = format!("the byte length of `text` and the texts of `{parameter}`");
+            check_limit(quantity, content.count_text_bytes(), MAX_TEXT_BYTES)?;
+        }
         operation.change.get_content().map_or(Ok(()), |content| self.check_content(content))
     }
 
@@ -147,16 +154,18 @@ impl CollectionSettings {
         check_limit("the byte length of `metadata`", content.metadata.as_json().len(), MAX_METADATA_BYTES)
     }
 
-    /// Returns `operation` with its vector in the collection's type, as a log entry must have it.
+    /// Returns `operation` with its vectors in the collection's type, as a log entry must have it.
     pub fn convert_operation<'a>(&self, operation: &'a Operation) -> Result<Cow<'a, Operation>> {
-        let mut converted = Cow::Borrowed(operation);
-        if let Some(Content { vector: Some(vector), .. }) = operation.change.get_content()
-            && let Cow::Owned(vector) = vector.convert_type(self.vector_type)?
-            && let Some(content) = converted.to_mut().change.get_content_mut()
-        {
-            content.vector = Some(vector);
+        let has_type =
+            |vector: &Vector| !matches!(vector, Vector::Untyped(_)) && vector.as_slice().get_type() == self.vector_type;
+        if operation.change.get_content().is_none_or(|content| content.iterate_vectors().all(has_type)) {
+            return Ok(Cow::Borrowed(operation));
         }
-        Ok(converted)
+        let mut converted = operation.clone();
+        for vector in converted.change.get_content_mut().into_iter().flat_map(Content::iterate_vectors_mut) {
+            *vector = vector.convert_type(self.vector_type)?.into_owned();
+        }
+        Ok(Cow::Owned(converted))
     }
 
     /// Returns `request` with its vector as 32-bit floats, or `None` if that changes nothing. A query is never rounded to the collection's type.

@@ -39,6 +39,9 @@ pub(crate) fn check_search_options(request: &SearchRequest) -> Result<()> {
         facet.buckets.iter().try_for_each(crate::Buckets::check)?;
     }
     crate::check_boosts(&request.boosts)?;
+    if let crate::IncludedChunks::Best(count) = request.include_chunks {
+        check_limit("`include_chunks`", count, crate::limits::MAX_CHUNKS)?;
+    }
     let included_count = request.include_fields.as_ref().map_or(0, Vec::len);
     check_limit("the length of `include_fields`", included_count, MAX_INCLUDED_FIELDS)?;
     for path in request.include_fields.iter().flatten() {

@@ -15,7 +15,7 @@ pub const EXTERNAL_VERSION_KEY: &str = "_external_version";
 pub enum Change {
     /// Creates or replaces the whole document.
     Put(Content),
-    /// Merges the metadata's keys and the text's named fields, and replaces an unnamed text and the vector where they are
+    /// Merges the metadata's keys, the text's named fields and the chunks, and replaces an unnamed text and the vector where they are
     /// given. In an entry of format version 1, named fields replace the whole text.
     Patch(Content),
     /// Deletes the document.
@@ -100,6 +100,16 @@ impl Change {
                 return Err(Error::invalid_request(message));
             }
         })
+    }
+
+    /// Returns the ids of the chunks that a patch removes.
+    pub fn get_removed_chunks(&self) -> &[String] {
+        if let Self::Edit(edit) = self { &edit.removed_chunks } else { &[] }
+    }
+
+    /// Returns whether the change stores or removes a chunk, which needs format version 4.
+    pub fn has_chunks(&self) -> bool {
+        self.get_content().is_some_and(|content| !content.chunks.is_empty()) || !self.get_removed_chunks().is_empty()
     }
 
     /// Returns whether the result depends on the stored content.

@@ -11,6 +11,7 @@ fn create_content() -> Content {
         text: Some(Text::Fields(vec![("body".into(), "a \"b\"\n\u{1}é\\".into()), ("subject".into(), "返金".into())])),
         vector: Some(vec![0.1, -7.038531e-26, f32::MAX].into()),
         metadata: decode_metadata(r#"{ "z": [1, 2.5, null], "a": {"b": 18446744073709551615} }"#).unwrap(),
+        chunks: Vec::new(),
     }
 }
 
@@ -46,6 +47,7 @@ fn documents_round_trip() {
 fn searches_round_trip() {
     let request = SearchRequest {
         tenant: "acme".into(),
+        include_chunks: raftsearch_model::IncludedChunks::Best(3),
         text: Some("refund \"now\"".into()),
         vector: Some(vec![1.0, 0.25].into()),
         filter: Some(decode_filter(r#"{"a": 1, "$or": [{"b": {"$nin": ["x", null]}}, {"c": {"$lt": 2.5}}]}"#).unwrap()),

@@ -7,7 +7,9 @@ use std::pin::pin;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, Result, SearchRequest, SearchResponse};
+use raftsearch_model::{
+    Error, ErrorCode, FormatVersion, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse,
+};
 use raftsearch_runtime::{BoxFuture, Instant, WorkBudget};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
@@ -61,7 +63,9 @@ impl Coordinator {
         let now = self.runtime.now();
         routes.shares.expire_table(now);
         let is_cheap = request.get_page_end() <= MAX_PAGE_END && !request.exact && !request.has_aggregations();
-        let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always) && deadline - now >= MIN_REMAINING_TIME;
+        let is_suitable = (is_cheap || self.slots.mode == SlotMode::Always)
+            && deadline - now >= MIN_REMAINING_TIME
+            && request.include_chunks == IncludedChunks::None;
         let batch = match is_suitable.then(|| self.choose_owner(routes, request, now)).flatten() {
             None => None,
             Some((owner, slot)) if owner == self.node_id => Some(self.slots.schedule_search(slot, now)),

@@ -74,6 +74,9 @@ impl CollectionRoutes {
     /// Checks `operation` against the settings, and the token of its `if_version` as far as its shard cannot.
     pub fn check_operation(&self, operation: &Operation, cluster_version: FormatVersion) -> Result<()> {
         self.settings.check_operation(operation)?;
+        if operation.change.has_chunks() {
+            cluster_version.check_feature(FormatVersion::V4, "a write of chunks")?;
+        }
         let Some(ExpectedVersion::Token(token)) = &operation.if_version else { return Ok(()) };
         cluster_version.check_feature(FormatVersion::V4, "a token in `if_version`")?;
         self.get_translator().check_expected_version(token, &operation.key)

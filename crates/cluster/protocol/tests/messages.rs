@@ -94,7 +94,13 @@ fn create_requests() -> Vec<Request> {
             limit: 23,
             statistics: Some(create_statistics()),
         }),
-        vector: Some(VectorQuery { vector: vec![0.5, -1.25], limit: 24, window: 200, exact: true }),
+        vector: Some(VectorQuery {
+            vector: vec![0.5, -1.25],
+            limit: 24,
+            window: 200,
+            exact: true,
+            hidden_fields: Vec::new(),
+        }),
         filter: Some(create_filter()),
         extension: Some(Box::new(create_extension())),
     };
@@ -139,7 +145,12 @@ fn create_documents() -> [Document; 3] {
     let metadata = Metadata::from_stored_json(r#"{"status":"open"}"#.into());
     let fields = Text::Fields(vec![("body".into(), "paper jam".into()), ("title".into(), "Printer".into())]);
     let contents = [
-        Content { text: Some(Text::Plain("paper jam".into())), vector: Some(vec![0.25, -8.0].into()), metadata },
+        Content {
+            text: Some(Text::Plain("paper jam".into())),
+            vector: Some(vec![0.25, -8.0].into()),
+            metadata,
+            chunks: Vec::new(),
+        },
         Content { text: Some(fields), ..Content::default() },
         Content::default(),
     ];

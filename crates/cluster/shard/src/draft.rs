@@ -4,22 +4,26 @@ use std::collections::BTreeMap;
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_index::{Index, Result};
-use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
+use raftsearch_model::limits::{MAX_CHUNKS, MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
-    Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata, MetadataEditor,
-    Scalar, Text, Vector, WriteEffect, resolve_list_edits,
+    Chunk, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata,
+    MetadataEditor, Scalar, Text, Vector, WriteEffect, merge_chunks, resolve_list_edits,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::output::Outcome;
 
+/// The work of merging one stored chunk with a patch. It decides where an entry ends.
+const CHUNK_MERGE_BYTES: usize = 32;
+
 /// A stored document with the patches that it has received.
 pub(crate) struct Draft {
     metadata: MetadataEditor,
-    /// Whether `text` and `vector` are loaded. A patch of the metadata alone needs neither.
+    /// Whether `text`, `vector` and `chunks` are loaded. A patch of the metadata alone needs none of them.
     has_row: bool,
     text: Option<Text>,
     vector: Option<Vector>,
+    chunks: Vec<Chunk>,
     is_changed: bool,
     is_row_changed: bool,
     loaded_bytes: usize,
@@ -34,19 +38,21 @@ impl Draft {
             has_row: false,
             text: None,
             vector: None,
+            chunks: Vec::new(),
             is_changed: false,
             is_row_changed: false,
             loaded_bytes: metadata.as_json().len(),
         }))
     }
 
-    /// Loads the text and the vector, unless they are loaded.
+    /// Loads the text, the vector and the chunks, unless they are loaded.
     pub(crate) fn load_row(&mut self, index: &Index, key: &DocumentKey) -> Result<()> {
         if !self.has_row
             && let Some(document) = index.get_document(key)?
         {
             self.loaded_bytes += document.content.get_byte_count();
             (self.has_row, self.text, self.vector) = (true, document.content.text, document.content.vector);
+            self.chunks = document.content.chunks;
         }
         Ok(())
     }
@@ -59,7 +65,8 @@ impl Draft {
     /// Returns the size of the loaded parts.
     pub(crate) fn get_byte_count(&self) -> usize {
         let vector_bytes = self.vector.as_ref().map_or(0, |vector| vector.as_bytes().len());
-        self.metadata.get_byte_count() + self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes
+        let chunk_bytes: usize = self.chunks.iter().map(Chunk::get_byte_count).sum();
+        self.metadata.get_byte_count() + self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes + chunk_bytes
     }
 
     pub(crate) fn is_changed(&self) -> bool {
@@ -78,8 +85,15 @@ impl Draft {
         has_if_version: bool,
         entry_version: FormatVersion,
     ) -> Result<Outcome> {
-        let Edit { content: mut patch, removed_fields, appended_text, added_values, removed_values, removes_vector } =
-            edit;
+        let Edit {
+            content: mut patch,
+            removed_fields,
+            appended_text,
+            added_values,
+            removed_values,
+            removes_vector,
+            removed_chunks,
+        } = edit;
         let removed_fields = &removed_fields[..];
         let field_lengths = self.compute_field_lengths(&patch.text, &appended_text);
         let joined_bytes = match (&appended_text, &self.text) {
@@ -100,11 +114,25 @@ impl Draft {
             (Some(_), None) if self.vector.is_some() && !removes_vector => return Ok(Outcome::TextWithoutVector),
             (None, Some(_)) if !has_if_version => return Ok(Outcome::VectorWithoutVersion),
             (Some(Text::Fields(_)), _) if merges_fields => {
-                if let Some(refusal) = self.find_field_refusal(field_lengths, removed_fields) {
+                if let Some(refusal) = self.find_field_refusal(&field_lengths, removed_fields) {
                     return Ok(refusal);
                 }
             }
             _ => {}
+        }
+        if !self.chunks.is_empty() || !patch.chunks.is_empty() {
+            let own_text_bytes = match (&appended_text, &patch.text) {
+                (None, None) => self.text.as_ref().map_or(0, Text::get_byte_count),
+                (None, Some(Text::Plain(text))) => text.len(),
+                (Some(Text::Plain(_)), _) => joined_bytes,
+                _ => self.merge_field_lengths(&field_lengths, removed_fields).values().sum(),
+            };
+            self.loaded_bytes += self.chunks.len() * CHUNK_MERGE_BYTES;
+            let chunks = merge_chunks(&self.chunks, &patch.chunks, &removed_chunks);
+            let text_bytes = own_text_bytes + chunks.iter().map(|chunk| chunk.get_text().len()).sum::<usize>();
+            if chunks.len() > MAX_CHUNKS || text_bytes > MAX_TEXT_BYTES {
+                return Ok(Outcome::ChunksTooLarge { chunk_count: chunks.len(), text_bytes });
+            }
         }
         let mut metadata_patch = parse_metadata(&patch.metadata)?;
         if added_values != Metadata::default() || removed_values != Metadata::default() {
@@ -124,6 +152,11 @@ impl Draft {
         }
         if patch.text.is_some() || patch.vector.is_some() || removes_vector {
             (self.is_row_changed, self.vector) = (true, patch.vector);
+        }
+        if !patch.chunks.is_empty() || !removed_chunks.is_empty() {
+            let (previous_count, adds_chunks) = (self.chunks.len(), !patch.chunks.is_empty());
+            self.chunks = merge_chunks(std::mem::take(&mut self.chunks), patch.chunks, &removed_chunks);
+            self.is_row_changed |= adds_chunks || self.chunks.len() != previous_count;
         }
         self.text = match (self.text.take(), patch.text) {
             (Some(Text::Fields(old)), Some(Text::Fields(new))) if merges_fields => {
@@ -178,12 +211,21 @@ impl Draft {
         }
     }
 
-    fn find_field_refusal(&self, field_lengths: BTreeMap<&str, usize>, removed_fields: &[String]) -> Option<Outcome> {
+    /// Returns the length of each field after a patch that sets `field_lengths` and removes `removed_fields`.
+    fn merge_field_lengths<'a>(
+        &'a self,
+        field_lengths: &BTreeMap<&'a str, usize>,
+        removed_fields: &[String],
+    ) -> BTreeMap<&'a str, usize> {
+        let old_lengths = self.get_fields().iter().map(|(name, text)| (name.as_str(), text.len()));
+        merge_fields(old_lengths.chain(field_lengths.iter().map(|(&name, &length)| (name, length))), removed_fields)
+    }
+
+    fn find_field_refusal(&self, field_lengths: &BTreeMap<&str, usize>, removed_fields: &[String]) -> Option<Outcome> {
         if matches!(&self.text, Some(Text::Plain(text)) if !text.is_empty()) {
             return Some(Outcome::FieldsOfPlainText);
         }
-        let old_lengths = self.get_fields().iter().map(|(name, text)| (name.as_str(), text.len()));
-        let lengths = merge_fields(old_lengths.chain(field_lengths), removed_fields);
+        let lengths = self.merge_field_lengths(field_lengths, removed_fields);
         let (field_count, bytes) = (lengths.len(), lengths.values().sum());
         (field_count > MAX_TEXT_FIELDS || bytes > MAX_TEXT_BYTES)
             .then_some(Outcome::TextTooLarge { field_count, bytes })
@@ -207,8 +249,17 @@ impl Draft {
                     parts.fold(hash, |hash, part| xxh3_64_with_seed(part.as_bytes(), hash))
                 }
             };
+            for chunk in &self.chunks {
+                let vector = chunk.vector.as_ref().map_or(&[][..], Vector::as_bytes);
+                let parts = [chunk.id.as_bytes(), chunk.field.as_bytes(), chunk.get_text().as_bytes(), vector];
+                hash = parts.into_iter().fold(hash, |hash, part| xxh3_64_with_seed(part, hash));
+            }
             // The clone drops the spare capacity of appends, which a memtable would keep without counting it.
-            index.put(key, Content { text: self.text.clone(), vector: self.vector, metadata }, version)?;
+            index.put(
+                key,
+                Content { text: self.text.clone(), vector: self.vector, metadata, chunks: self.chunks },
+                version,
+            )?;
         } else {
             index.set_metadata(key, metadata, version)?;
         }

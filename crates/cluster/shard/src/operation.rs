@@ -33,7 +33,7 @@ pub fn count_work_bytes(operation: &Operation, dimensions: u32) -> usize {
     operation.change.get_content().map_or(0, |content| {
         let (writes_row, extension_bytes) = match &operation.change {
             Change::Edit(edit) => (edit.changes_row(), edit.count_extension_bytes()),
-            change => (content.text.is_some() || change.is_put(), 0),
+            change => (content.text.is_some() || change.is_put() || change.has_chunks(), 0),
         };
         let padding_bytes =
             if writes_row && content.vector.is_none() { dimensions as usize * size_of::<f32>() } else { 0 };

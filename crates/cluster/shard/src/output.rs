@@ -3,7 +3,7 @@
 //! Outputs are remembered for retries, so they hold codes, and the proposer turns those into messages.
 
 use bytes::Bytes;
-use raftsearch_model::limits::{MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
+use raftsearch_model::limits::{MAX_CHUNKS, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
     Change, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result, Token, WriteEffect, WriteResult,
 };
@@ -60,6 +60,7 @@ pub(crate) enum Outcome {
     CopyGenerationConflict { given: u64, stored: u64 },
     TokenConflict { actual: LogIndex },
     LostToken(Token),
+    ChunksTooLarge { chunk_count: usize, text_bytes: usize },
 }
 
 impl Output {
@@ -160,6 +161,13 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
             format!(
                 "`text` would have {field_count} fields and {bytes} bytes after the patch, but the limits are \
                  {MAX_TEXT_FIELDS} and {MAX_TEXT_BYTES}"
+            ),
+        ),
+        Outcome::ChunksTooLarge { chunk_count, text_bytes } => Error::new(
+            ErrorCode::TooLarge,
+            format!(
+                "the document would have {chunk_count} chunks and {text_bytes} bytes of text after the patch, but the \
+                 limits are {MAX_CHUNKS} and {MAX_TEXT_BYTES}"
             ),
         ),
         Outcome::MetadataTooLarge { bytes, limit } => Error::new(

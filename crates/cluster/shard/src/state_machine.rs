@@ -614,8 +614,7 @@ impl ShardStateMachine {
 }
 
 fn has_valid_vector(content: Option<&Content>, settings: &CollectionSettings) -> bool {
-    let vector = content.and_then(|content| content.vector.as_ref());
-    vector.map(|vector| vector.as_slice()).is_none_or(|vector| {
+    content.into_iter().flat_map(Content::iterate_vectors).map(|vector| vector.as_slice()).all(|vector| {
         vector.get_type() == settings.vector_type && vector.get_dimensions() == settings.dimensions as usize
     })
 }

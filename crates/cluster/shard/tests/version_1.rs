@@ -108,7 +108,7 @@ impl Replica {
 
 fn create_content(text: Option<Text>, vector: Option<f32>, metadata: &str) -> Content {
     let metadata = Metadata::from_stored_json(metadata.into());
-    Content { text, vector: vector.map(|value| vec![value, -0.5]).map(Into::into), metadata }
+    Content { text, vector: vector.map(|value| vec![value, -0.5]).map(Into::into), metadata, chunks: Vec::new() }
 }
 
 fn create_fields(fields: &[(&str, &str)]) -> Option<Text> {

@@ -23,7 +23,7 @@ pub(crate) fn get_fingerprint(document: &Document) -> Fingerprint {
 /// Returns a hash that depends on the values of the vector, but not on their type.
 pub(crate) fn compute_content_hash(document: &Document) -> u64 {
     let mut document = document.clone();
-    document.content.vector = document.content.vector.map(|vector| vector.to_f32().into_owned().into());
+    document.content.iterate_vectors_mut().for_each(|vector| *vector = vector.to_f32().into_owned().into());
     xxhash_rust::xxh3::xxh3_64(&json::encode_document_as(&document, VectorEncoding::Base64))
 }
 
@@ -47,14 +47,15 @@ impl EncodedObject {
 pub(crate) struct ChunkBuilder {
     lines: Vec<u8>,
     pub document_count: u64,
-    pub has_base64: bool,
+    pub needs_version_4: bool,
     /// The lowest and the highest tenant, once there is a document.
     pub tenants: Option<(String, String)>,
 }
 
 impl ChunkBuilder {
     pub fn push_document(&mut self, document: &Document, encoding: VectorEncoding) {
-        self.has_base64 |= encoding != VectorEncoding::Array && document.content.vector.is_some();
+        self.needs_version_4 |= encoding != VectorEncoding::Array && document.content.vector.is_some();
+        self.needs_version_4 |= !document.content.chunks.is_empty();
         self.lines.extend(json::encode_document_as(document, encoding));
         self.lines.push(b'\n');
         self.document_count += 1;

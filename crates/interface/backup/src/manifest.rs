@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 
 use crate::repository::compute_checksum;
 
-/// Version 3 has no base64 vectors, no tenant routing and no suffixes in the names of objects. It is written if it
+/// Version 3 has no base64 vectors, no documents with `chunks`, no tenant routing and no suffixes in the names of objects. It is written if it
 /// suffices, so that release 0.3.0 reads a backup of its cluster.
 /// Version 2 also has no versions of deleted documents, and version 1 also has no aliases and no synonyms.
 const FORMAT_VERSION: u32 = 4;
@@ -36,9 +36,9 @@ pub(crate) struct Chunk {
     pub document_count: u64,
     /// The lowest and the highest tenant, which earlier releases read.
     pub tenants: (String, String),
-    /// Whether a vector is stored as base64.
+    /// Whether a vector is stored as base64, or a document has the field `chunks`.
     #[serde(default)]
-    pub has_base64: bool,
+    pub needs_version_4: bool,
 }
 
 /// One shard at one log position.
@@ -138,7 +138,7 @@ impl Manifest {
         let backup = serde_json::value::to_raw_value(self)?;
         let checksum = compute_checksum(backup.get().as_bytes());
         let mut chunks = self.collections.values().flat_map(|backup| &backup.shards).flat_map(|shard| &shard.chunks);
-        let needs_version_4 = chunks.any(|chunk| chunk.has_base64)
+        let needs_version_4 = chunks.any(|chunk| chunk.needs_version_4)
             || self.iter_objects().any(|object| object.name.contains(SUFFIX_SEPARATOR))
             || self
                 .collections

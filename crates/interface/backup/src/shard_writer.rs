@@ -169,9 +169,9 @@ impl Writer<'_> {
     async fn write_chunks(&self, builders: Vec<ChunkBuilder>, chunks: &mut Vec<Chunk>) -> Result<()> {
         for mut builder in builders {
             let (Some(tenants), document_count) = (builder.tenants.take(), builder.document_count) else { continue };
-            let has_base64 = builder.has_base64;
+            let needs_version_4 = builder.needs_version_4;
             let object = self.write_object(run_blocking(move || builder.encode()).await?).await?;
-            chunks.push(Chunk { object, document_count, tenants, has_base64 });
+            chunks.push(Chunk { object, document_count, tenants, needs_version_4 });
         }
         Ok(())
     }

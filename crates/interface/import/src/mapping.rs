@@ -16,10 +16,11 @@ use super::object::{Json, Object, is_same_name, normalize_name, parse_array};
 use super::source::{MAX_ROW_BYTES, Row};
 
 const DEFAULT_TEXT_COLUMN: &str = "text";
+const CHUNKS_COLUMN: &str = "chunks";
 /// The keys under which help desks keep the text of a comment, in order of preference.
 const COMMENT_TEXT_KEYS: [&str; 7] = ["plain_body", "body_text", "body", "text", "content", "message", "comment"];
 /// The fields that only a patch has. In other rows, columns with these names are metadata.
-const PATCH_FIELDS: [&str; 4] = ["append", "add", "remove", "remove_vector"];
+const PATCH_FIELDS: [&str; 6] = ["append", "add", "remove", "remove_vector", "put_chunks", "remove_chunks"];
 /// Names of columns that probably identify their rows.
 static ID_COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let subjects = "ticket|issue|case|conversation|incident|request|article|document|doc|record";
@@ -214,6 +215,9 @@ impl Mapping {
         let column_count = columns.0.len();
         let text = self.remove_text(&mut columns, is_patch)?;
         let vector = columns.remove_value(self.get_vector_column())?;
+        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|&index| is_chunk_list(&columns.0[index].1)) {
+            other_fields.0.push((CHUNKS_COLUMN.to_owned(), columns.0.remove(index).1));
+        }
         let has_content_column =
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
         let object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
@@ -400,4 +404,9 @@ fn merge_metadata<'a>(
         entries.0.extend(object.0);
     }
     Ok(Some(ValueOrObject::Object(entries)))
+}
+
+/// Returns whether `value` is an array of objects. Any other value of the column `chunks`, such as a count, is metadata.
+fn is_chunk_list(value: &RawValue) -> bool {
+    parse_array(value).is_some_and(|elements| elements.iter().all(|element| element.get().starts_with('{')))
 }

@@ -80,6 +80,24 @@ pub(crate) fn iterate_word(mut word: u64) -> impl Iterator<Item = u32> {
     })
 }
 
+/// Sets the bits `range` of `words` to `value`.
+pub(crate) fn fill_bits(words: &mut [u64], mut range: std::ops::Range<u32>, value: bool) {
+    while !range.is_empty() {
+        let bit_count = (64 - range.start % 64).min(range.end - range.start);
+        let (word, bits) = (&mut words[range.start as usize / 64], u64::MAX >> (64 - bit_count) << (range.start % 64));
+        *word = if value { *word | bits } else { *word & !bits };
+        range.start += bit_count;
+    }
+}
+
+/// Returns the runs of set bits in each of `words`, in ascending order.
+pub(crate) fn iterate_runs(words: &[u64]) -> impl Iterator<Item = std::ops::Range<u32>> {
+    (0..).step_by(64).zip(words).flat_map(|(offset, &word)| {
+        let (first_bits, last_bits) = (iterate_word(word & !(word << 1)), iterate_word(word & !(word >> 1)));
+        first_bits.zip(last_bits).map(move |(first, last)| offset + first..offset + last + 1)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -11,6 +11,7 @@ const MAX_PAGE_ROWS: u32 = 1 << 15;
 const MAX_PAGE_BYTES: usize = 1 << 20;
 const JSON_BYTES_PER_DIMENSION: usize = 12;
 const JSON_BYTES_PER_DOCUMENT: usize = 100;
+const JSON_BYTES_PER_CHUNK: usize = 40;
 
 impl View {
     /// Returns the live documents from `start` on, in full if their version is above `since`, and the start of the next
@@ -43,16 +44,20 @@ impl View {
                 }
                 let document = snapshot.read_document(row, true)?;
                 let content = &document.content;
+                let component_count: usize =
+                    content.iterate_vectors().map(|vector| vector.as_slice().get_dimensions()).sum();
                 byte_count += JSON_BYTES_PER_DOCUMENT
                     + document.key.tenant.len()
                     + document.key.id.len()
                     + content.text.as_ref().map_or(0, count_name_bytes)
                     + content.metadata.as_json().len()
-                    + content.text.as_ref().map_or(0, |text| text.get_byte_count())
+                    + content.count_text_bytes()
                     + content
-                        .vector
-                        .as_ref()
-                        .map_or(0, |vector| vector.as_slice().get_dimensions() * JSON_BYTES_PER_DIMENSION);
+                        .chunks
+                        .iter()
+                        .map(|chunk| JSON_BYTES_PER_CHUNK + chunk.id.len() + chunk.field.len())
+                        .sum::<usize>()
+                    + component_count * JSON_BYTES_PER_DIMENSION;
                 documents.changed.push(document);
             }
         }

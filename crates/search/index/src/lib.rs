@@ -1,7 +1,7 @@
 //! One replica's documents and its keyword, vector and metadata indexes.
 //!
 //! An [`Index`] is a memtable and a few immutable segments. One row holds a document's text, metadata and
-//! vector. Deletions and metadata patches are logs beside the rows. The single writer publishes immutable [`View`]s,
+//! vector, and refers to the vectors of its chunks. Deletions and metadata patches are logs beside the rows. The single writer publishes immutable [`View`]s,
 //! and a [`SearchPlan`] searches any number of views under one threshold. A [`CombinedIndex`] makes that faster for many
 //! small shards.
 //!
@@ -20,6 +20,7 @@
 mod bitmap;
 mod build;
 mod changes;
+mod chunk_vectors;
 mod chunked_array;
 mod combined;
 mod digest;
@@ -51,6 +52,7 @@ pub use error::{IndexError, Result};
 pub use fetch::{HitLocation, prefetch_hits};
 pub use files::{STATE_SUFFIX, verify_file};
 pub use raftsearch_blockfile::BlockCache;
+pub use raftsearch_vector::VectorSpace;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
     RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,

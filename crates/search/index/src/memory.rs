@@ -65,7 +65,11 @@ impl Snapshot {
             }
             Source::Segment(segment) => segment.rows.read_record_range(row).ok()?.1,
         };
-        Some((row_bytes + self.get_patch(row).map_or(0, |patch| patch.metadata.as_json().len())) as u64)
+        let chunk_bytes = match self.get_chunk_vectors() {
+            Some(chunks) => chunks.find_slots(row..row + 1).ok()?.len() * chunks.get_space().get_stored_bytes(),
+            None => 0,
+        };
+        Some((row_bytes + chunk_bytes + self.get_patch(row).map_or(0, |patch| patch.metadata.as_json().len())) as u64)
     }
 }
 

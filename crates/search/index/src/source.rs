@@ -55,6 +55,8 @@ pub(crate) struct Counts {
 pub(crate) struct Snapshot {
     pub source: Source,
     pub counts: Counts,
+    /// At least the chunk vectors of the rows. A search of a source without any reads nothing else about them.
+    pub chunk_slot_count: u32,
 }
 
 /// The result of a key lookup in one snapshot.
@@ -80,13 +82,18 @@ pub(crate) struct StoredRow<'a> {
 impl Snapshot {
     pub fn from_memtable(memtable: Memtable) -> Self {
         let changes = Changes::new(memtable.get_table_rows(), 1);
-        Self { source: Source::Memtable(Shared::new(memtable, changes)), counts: Counts::default() }
+        Self {
+            source: Source::Memtable(Shared::new(memtable, changes)),
+            counts: Counts::default(),
+            chunk_slot_count: 0,
+        }
     }
 
     pub fn from_segment(segment: Segment) -> Self {
         let changes = Changes::new(segment.get_row_count(), segment.get_partition_count());
         let counts = Counts { rows: segment.get_row_count(), ..Counts::default() };
-        Self { source: Source::Segment(Shared::new(segment, changes)), counts }
+        let chunk_slot_count = segment.chunk_vectors.as_ref().map_or(0, |chunks| chunks.vectors.get_row_count());
+        Self { source: Source::Segment(Shared::new(segment, changes)), counts, chunk_slot_count }
     }
 
     pub fn get_charge(&self) -> &MemoryCharge {
@@ -348,11 +355,10 @@ impl Snapshot {
         let tenant = self.read_tenant(row)?;
         let stored = self.read_row(row)?;
         let vector = if include_vector { self.read_vector(row)? } else { None };
-        let content = Content {
-            text: stored.layout.join_text(stored.text.into_owned()),
-            vector: vector.map(Vector::from),
-            metadata: stored.metadata.into_owned(),
-        };
+        let chunk_vectors = if include_vector { self.read_chunk_vectors(row)? } else { Vec::new() };
+        let (text, chunks) = stored.layout.join_text(stored.text.into_owned(), chunk_vectors);
+        let content =
+            Content { text, chunks, vector: vector.map(Vector::from), metadata: stored.metadata.into_owned() };
         Ok(Document { key: DocumentKey::new(tenant, stored.id), version: stored.version, content })
     }
 
@@ -365,8 +371,11 @@ impl Snapshot {
         analyzer: Analyzer,
         buffers: &mut InsertBuffers,
     ) -> u32 {
+        let memtable = self.as_memtable().expect("only a memtable receives rows");
+        let length = memtable.insert_row(self.counts.rows, key, content, version, analyzer, buffers);
+        self.chunk_slot_count = memtable.count_chunk_slots();
         self.counts.rows += 1;
-        self.as_memtable().expect("only a memtable receives rows").insert_row(key, content, version, analyzer, buffers)
+        length
     }
 
     /// Deletes the live `row` through the writer's snapshot. Returns its length in tokens.

@@ -6,11 +6,11 @@ use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, VisibleText};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
+use raftsearch_model::{Chunk, Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
 use raftsearch_runtime::should_stop;
 use unicode_segmentation::UnicodeSegmentation;
 
-use crate::matcher::{FieldMatcher, list_fields};
+use crate::matcher::{FieldMatcher, iterate_chunk_texts, list_fields};
 use crate::{Role, TextQuery};
 
 /// A fragment cuts graphemes that are longer on average, because each match in one would otherwise scan all of its rest.
@@ -47,7 +47,7 @@ impl<'a> Highlighter<'a> {
     pub fn highlight_text(&mut self, text: &Text) -> Result<Highlights> {
         let mut highlights = Highlights::new();
         for (name, text) in list_fields(text) {
-            let fragments = self.highlight_field(name, text)?;
+            let fragments = self.highlight_field(name, text, self.options.max_fragments)?;
             if !fragments.is_empty() {
                 highlights.insert(name.to_owned(), fragments);
             }
@@ -55,7 +55,20 @@ impl<'a> Highlighter<'a> {
         Ok(highlights)
     }
 
-    fn highlight_field(&mut self, name: &str, text: &str) -> Result<Vec<String>> {
+    /// Adds the fragments of `chunks` to those of their fields in `highlights`, until a field has `max_fragments`.
+    pub fn highlight_chunks(&mut self, chunks: &[Chunk], highlights: &mut Highlights) -> Result<()> {
+        for (name, text) in iterate_chunk_texts(chunks).take_while(|_| !should_stop(200)) {
+            let remaining_count = self.options.max_fragments.saturating_sub(highlights.get(name).map_or(0, Vec::len));
+            let fragments =
+                if remaining_count > 0 { self.highlight_field(name, text, remaining_count)? } else { Vec::new() };
+            if !fragments.is_empty() {
+                highlights.entry(name.to_owned()).or_default().extend(fragments);
+            }
+        }
+        Ok(())
+    }
+
+    fn highlight_field(&mut self, name: &str, text: &str, max_fragments: usize) -> Result<Vec<String>> {
         let matches = self.matcher.match_field(name, text);
         let (mut ranges, mut clauses, mut merged_count) = (Vec::new(), Vec::new(), 0);
         for clause in self.query.iterate_all_clauses().filter(|clause| clause.role != Role::Excluded) {
@@ -79,7 +92,7 @@ impl<'a> Highlighter<'a> {
         clauses.sort_unstable();
         let fragments = create_fragments(text, &ranges, self.options.fragment_size);
         let clauses = clauses.into_iter().map(|(_, _, clause)| matches.find_ranges(clause).map(map_range));
-        let indexes = select_fragments(&fragments, clauses, self.options.max_fragments);
+        let indexes = select_fragments(&fragments, clauses, max_fragments);
         indexes.into_iter().map(|index| self.render_fragment(text, &fragments[index])).collect()
     }
 

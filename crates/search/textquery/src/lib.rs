@@ -8,6 +8,7 @@
 //! Invariant: every string parses, except in the `query` syntax. The crate knows nothing of indexes.
 
 mod boolean;
+mod chunk_scores;
 mod conditions;
 mod hangul;
 mod highlight;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, Scratch, Token, TokenKind};
-use raftsearch_model::{PLAIN_TEXT_FIELD, Text};
+use raftsearch_model::{Chunk, PLAIN_TEXT_FIELD, Text};
 use raftsearch_runtime::should_stop;
 
 use crate::{Clause, TermMatcher, TextQuery};
@@ -15,6 +15,11 @@ pub(crate) fn list_fields(text: &Text) -> Vec<(&str, &str)> {
         Text::Plain(text) => vec![(PLAIN_TEXT_FIELD, text)],
         Text::Fields(fields) => fields.iter().map(|(name, text)| (name.as_str(), text.as_str())).collect(),
     }
+}
+
+/// Returns the field and the text of each of `chunks` that has a text.
+pub(crate) fn iterate_chunk_texts(chunks: &[Chunk]) -> impl Iterator<Item = (&str, &str)> {
+    chunks.iter().filter_map(|chunk| Some((chunk.field.as_str(), chunk.text.as_deref()?)))
 }
 
 /// Matches one query against one field after another.

@@ -73,6 +73,11 @@ impl MemtableVectors {
         }
     }
 
+    /// Returns the argument of [`Self::new`].
+    pub fn get_space(&self) -> VectorSpace {
+        self.space
+    }
+
     /// Appends a row and returns its number, counted from 0. The components of `vector` must be finite.
     ///
     /// # Panics

@@ -82,6 +82,16 @@ impl VectorSpace {
         )
     }
 
+    /// Returns [`Self::compute_score`] of each of `vectors`, which may have any type.
+    pub fn compute_scores<'a>(
+        self,
+        query: &[f32],
+        vectors: impl IntoIterator<Item = VectorSlice<'a>>,
+    ) -> impl Iterator<Item = f64> {
+        let mut buffer = Vec::new();
+        vectors.into_iter().map(move |vector| self.compute_score(query, self.widen_vector(vector, &mut buffer)))
+    }
+
     pub(crate) fn is_quantized(&self) -> bool {
         self.padded_dimensions > 0
     }

@@ -23,6 +23,7 @@ fn create_content(number: usize) -> Content {
         text: Some(Text::Plain("refund ".repeat(number))),
         vector: Some(vec![1.0, number as f32].into()),
         metadata: Metadata::from_stored_json(format!(r#"{{"write":{number}}}"#)),
+        chunks: Vec::new(),
     }
 }
 

@@ -30,6 +30,7 @@ fn create_documents() -> Vec<Document> {
             text: text.map(|text| Text::Plain(text.to_owned())),
             vector: Some(vector.to_vec().into()),
             metadata: decode_metadata(metadata).unwrap(),
+            chunks: Vec::new(),
         },
     };
     vec![

@@ -139,7 +139,12 @@ impl<'a> Workload<'a> {
             _ => Some(Text::Plain(sample_text(generator, 6))),
         };
         let vector = generator.random_bool(0.9).then(|| sample_vector(generator, self.client.settings.dimensions));
-        Content { text, vector, metadata: Metadata::from_object(metadata.as_object().expect("it is an object")) }
+        Content {
+            text,
+            vector,
+            metadata: Metadata::from_object(metadata.as_object().expect("it is an object")),
+            chunks: Vec::new(),
+        }
     }
 
     fn create_operation(&self) -> Operation {

@@ -49,13 +49,13 @@ impl Generator {
         let vector = Some(self.sample_vector());
         match self.0.random_range(0..100) {
             0..18 => Change::Delete,
-            18..30 => Change::Patch(Content { text: None, vector: None, metadata }),
-            30..34 => Change::Patch(Content { text, vector, metadata }),
-            34..36 => Change::Patch(Content { text, vector: None, metadata }),
-            36..38 => Change::Patch(Content { text: None, vector, metadata }),
-            38..41 => Change::Put(Content { text: None, vector, metadata }),
-            41..45 => Change::Put(Content { text, vector: None, metadata }),
-            _ => Change::Put(Content { text, vector, metadata }),
+            18..30 => Change::Patch(Content { text: None, vector: None, metadata, chunks: Vec::new() }),
+            30..34 => Change::Patch(Content { text, vector, metadata, chunks: Vec::new() }),
+            34..36 => Change::Patch(Content { text, vector: None, metadata, chunks: Vec::new() }),
+            36..38 => Change::Patch(Content { text: None, vector, metadata, chunks: Vec::new() }),
+            38..41 => Change::Put(Content { text: None, vector, metadata, chunks: Vec::new() }),
+            41..45 => Change::Put(Content { text, vector: None, metadata, chunks: Vec::new() }),
+            _ => Change::Put(Content { text, vector, metadata, chunks: Vec::new() }),
         }
     }
 

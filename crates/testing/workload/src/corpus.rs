@@ -171,6 +171,7 @@ impl Corpus {
                 self.spec.vector_type,
             )),
             metadata: Metadata::from_stored_json(metadata),
+            chunks: Vec::new(),
         }
     }
 

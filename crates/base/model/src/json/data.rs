@@ -12,7 +12,9 @@ use super::parse::{decode, encode, parse_tenant, parse_timeout};
 use super::search::SearchRequestJson;
 use super::search_options::format_cursor;
 use crate::limits::{MAX_RESULT_WINDOW, check_limit};
-use crate::{Consistency, Document, DocumentKey, Error, Result, SearchRequest, SearchResponse, VectorEncoding};
+use crate::{
+    Consistency, Document, DocumentKey, Error, IncludedChunks, Result, SearchRequest, SearchResponse, VectorEncoding,
+};
 
 /// The default deadline of a request that reads many documents.
 pub const DEFAULT_SCAN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -60,7 +62,8 @@ pub fn decode_scroll_request(body: &[u8]) -> Result<SearchRequest> {
         "language",
         "synonyms",
     ];
-    let request = decode_selection(body, &other_fields, DEFAULT_SCROLL_LIMIT, DEFAULT_SCAN_TIMEOUT)?;
+    let mut request = decode_selection(body, &other_fields, DEFAULT_SCROLL_LIMIT, DEFAULT_SCAN_TIMEOUT)?;
+    request.include_chunks = IncludedChunks::All;
     if request.limit == 0 {
         return Err(Error::invalid_request("`limit` is 0, but a scroll needs at least 1"));
     }

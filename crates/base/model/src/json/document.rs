@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::JsonChunks;
+use super::document_chunk::{ChunkJson, format_chunks, parse_chunks};
 use super::parse::{decode, encode, format_tenant};
 use super::text::{TextJson, TextSchema};
 use super::value::decode_bounded_object;
@@ -15,7 +16,7 @@ use crate::json_tree::DuplicateKeys;
 use crate::limits::{MAX_METADATA_BYTES, check_limit};
 use crate::{Content, Document, DocumentKey, Metadata, Result, Token, VectorEncoding};
 
-/// The text, vector and metadata of a document. Each is optional.
+/// The text, vector, metadata and chunks of a document. Each is optional.
 #[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(as = Content)]
@@ -31,6 +32,9 @@ pub struct ContentJson<'a> {
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub(super) metadata: Option<&'a RawValue>,
+    /// Up to 1,000 further texts and vectors.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) chunks: Option<Vec<ChunkJson<'a>>>,
 }
 
 impl<'a> ContentJson<'a> {
@@ -39,6 +43,7 @@ impl<'a> ContentJson<'a> {
             text: content.text.as_ref().map(TextJson::new),
             vector: content.vector.as_ref().map(|vector| VectorJson(Cow::Borrowed(vector), encoding)),
             metadata: Some(borrow_metadata(&content.metadata)),
+            chunks: format_chunks(&content.chunks, encoding),
         }
     }
 
@@ -47,6 +52,7 @@ impl<'a> ContentJson<'a> {
             text: self.text.map(|text| text.text.into_owned()),
             vector: self.vector.map(|vector| vector.0.into_owned()),
             metadata: self.metadata.map(|json| decode_metadata(json.get())).transpose()?.unwrap_or_default(),
+            chunks: parse_chunks(self.chunks),
         })
     }
 }
@@ -72,18 +78,21 @@ pub struct DocumentJson<'a> {
     #[serde(borrow)]
     #[schema(value_type = Object)]
     metadata: Option<&'a RawValue>,
+    /// Omitted if the document has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    chunks: Option<Vec<ChunkJson<'a>>>,
 }
 
 impl<'a> DocumentJson<'a> {
     pub(super) fn new(document: &'a Document, encoding: VectorEncoding) -> Self {
-        let ContentJson { text, vector, metadata } = ContentJson::new(&document.content, encoding);
+        let ContentJson { text, vector, metadata, chunks } = ContentJson::new(&document.content, encoding);
         let (id, tenant) = (document.key.id.as_str().into(), format_tenant(&document.key.tenant));
-        Self { id, tenant, version: document.version, token: None, text, vector, metadata }
+        Self { id, tenant, version: document.version, token: None, text, vector, metadata, chunks }
     }
 
     pub(super) fn into_document(self) -> Result<Document> {
-        let Self { id, tenant, version, text, vector, metadata, .. } = self;
-        let content = ContentJson { text, vector, metadata }.into_content()?;
+        let Self { id, tenant, version, text, vector, metadata, chunks, .. } = self;
+        let content = ContentJson { text, vector, metadata, chunks }.into_content()?;
         Ok(Document { key: DocumentKey::new(tenant.unwrap_or_default(), id), version, content })
     }
 }

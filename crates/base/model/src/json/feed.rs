@@ -8,6 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::JsonChunks;
 use super::document::ContentJson;
+use super::document_chunk::ChunkJson;
 use super::parse::{decode, encode, format_tenant, parse_tenant, parse_timeout};
 use super::text::{TextJson, TextSchema};
 use super::vector::{VectorJson, VectorSchema};
@@ -112,25 +113,28 @@ struct DocumentChangeJson<'a> {
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     metadata: Option<&'a RawValue>,
+    /// All chunks. They have their vectors only with `include_vector`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    chunks: Option<Vec<ChunkJson<'a>>>,
 }
 
 impl<'a> DocumentChangeJson<'a> {
     fn new(change: &'a DocumentChange, encoding: VectorEncoding) -> Self {
-        let (op, ContentJson { text, vector, metadata }) = match change {
+        let (op, ContentJson { text, vector, metadata, chunks }) = match change {
             DocumentChange::Written(document) => (ChangeKind::Put, ContentJson::new(&document.content, encoding)),
             DocumentChange::Deleted { .. } => (ChangeKind::Delete, ContentJson::default()),
         };
         let (DocumentKey { tenant, id }, version) = (change.get_key(), change.get_version());
-        Self { op, id: id.into(), tenant: format_tenant(tenant), version, text, vector, metadata }
+        Self { op, id: id.into(), tenant: format_tenant(tenant), version, text, vector, metadata, chunks }
     }
 
     fn into_change(self) -> Result<DocumentChange> {
-        let Self { op, id, tenant, version, text, vector, metadata } = self;
+        let Self { op, id, tenant, version, text, vector, metadata, chunks } = self;
         let key = DocumentKey::new(tenant.unwrap_or_default(), id);
         if op == ChangeKind::Delete {
             return Ok(DocumentChange::Deleted { key, version });
         }
-        let content = ContentJson { text, vector, metadata }.into_content()?;
+        let content = ContentJson { text, vector, metadata, chunks }.into_content()?;
         Ok(DocumentChange::Written(Document { key, version, content }))
     }
 }

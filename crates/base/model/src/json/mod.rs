@@ -11,6 +11,7 @@ mod cluster;
 mod data;
 mod deletion;
 mod document;
+mod document_chunk;
 mod error;
 mod export;
 mod facet_request;

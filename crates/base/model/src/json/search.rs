@@ -19,7 +19,8 @@ use super::search_options::{
 use super::vector::{VectorJson, VectorSchema};
 use crate::limits::{MAX_TOKENS, check_limit};
 use crate::{
-    Consistency, FieldWeights, HighlightOptions, Operator, Result, SearchRequest, Syntax, TextOptions, VectorEncoding,
+    Consistency, FieldWeights, HighlightOptions, IncludedChunks, Operator, Result, SearchRequest, Syntax, TextOptions,
+    VectorEncoding,
 };
 
 /// A keyword, vector or hybrid search.
@@ -71,6 +72,9 @@ pub struct SearchRequestJson<'a> {
     /// Whether hits carry their vectors; by default false.
     #[serde(skip_serializing_if = "Option::is_none")]
     include_vector: Option<bool>,
+    /// How many of its best chunks each hit carries; by default 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    include_chunks: Option<usize>,
     /// The form of the returned vectors; by default `array`.
     #[serde(skip_serializing_if = "Option::is_none")]
     vector_encoding: Option<VectorEncoding>,
@@ -183,6 +187,7 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         consistency: omit_default(request.consistency, defaults.consistency),
         vector_encoding: request.vector_encoding.to_request_field().filter(|_| request.include_vector),
         include_vector: omit_default(request.include_vector, defaults.include_vector),
+        include_chunks: if let IncludedChunks::Best(count) = request.include_chunks { Some(count) } else { None },
         include_positions: omit_default(request.include_positions, defaults.include_positions),
         syntax: omit_default(request.text_options.syntax, Syntax::default()),
         operator: omit_default(request.text_options.operator, Operator::default()),
@@ -253,6 +258,10 @@ impl SearchRequestJson<'_> {
             consistency: defaults.consistency,
             vector_encoding: self.vector_encoding.unwrap_or_default(),
             include_vector: self.include_vector.unwrap_or(defaults.include_vector),
+            include_chunks: self
+                .include_chunks
+                .filter(|&count| count > 0)
+                .map_or(IncludedChunks::None, IncludedChunks::Best),
             include_positions: self.include_positions.unwrap_or(defaults.include_positions),
             text_options: TextOptions {
                 syntax: self.syntax.unwrap_or_default(),

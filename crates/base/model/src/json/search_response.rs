@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::JsonChunks;
 use super::document::ContentJson;
+use super::document_chunk::{ChunkJson, format_chunks};
 use super::parse::{append, decode};
 use super::search_options::{FacetCountJson, FacetsJson, format_cursor, format_facets, parse_cursor, parse_facets};
 use super::text::{TextJson, TextSchema, append_string, append_text, load_into_cache};
@@ -47,6 +48,8 @@ struct HitJson<'a> {
     #[serde(borrow)]
     #[schema(value_type = Object)]
     metadata: Option<&'a RawValue>,
+    /// If the search has `include_chunks`: the best chunks, best first. Omitted if there are none.
+    chunks: Option<Vec<ChunkJson<'a>>>,
     /// In a sorted search, the `search_after` of the hits that follow.
     cursor: Option<String>,
     /// If the search has `highlight`: HTML fragments of each text field with a match.
@@ -66,10 +69,11 @@ impl HitJson<'_> {
             text,
             vector,
             metadata,
+            chunks,
             cursor,
             highlights,
         } = self;
-        let content = ContentJson { text, vector, metadata }.into_content()?;
+        let content = ContentJson { text, vector, metadata, chunks }.into_content()?;
         let document = Document { key: DocumentKey::new(tenant.unwrap_or_default(), id), version, content };
         let cursor = cursor.as_deref().map(parse_cursor).transpose()?;
         Ok(Hit { document, score, keyword_score, vector_score, cursor, highlights: highlights.map(Cow::into_owned) })
@@ -151,7 +155,7 @@ fn encode_envelope(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
 
 fn append_hit(hit: Hit, encoding: VectorEncoding, output: &mut Vec<u8>) {
     let Hit { document, score, keyword_score, vector_score, cursor, highlights } = &hit;
-    let Document { key, version, content: Content { text, vector, metadata } } = document;
+    let Document { key, version, content: Content { text, vector, metadata, chunks } } = document;
     output.extend_from_slice(br#"{"id":"#);
     append_string(&key.id, output);
     if !key.tenant.is_empty() {
@@ -167,6 +171,7 @@ fn append_hit(hit: Hit, encoding: VectorEncoding, output: &mut Vec<u8>) {
     append_field(r#","vector":"#, vector.as_ref().map(|vector| EncodedVector(vector, encoding)), output);
     output.extend_from_slice(br#","metadata":"#);
     output.extend_from_slice(metadata.as_json().as_bytes());
+    append_field(r#","chunks":"#, format_chunks(chunks, encoding), output);
     append_field(r#","cursor":"#, cursor.as_ref().map(format_cursor), output);
     append_field(r#","highlights":"#, highlights.as_ref(), output);
     output.push(b'}');

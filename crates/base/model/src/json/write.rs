@@ -7,6 +7,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use super::JsonChunks;
+use super::document_chunk::{ChunkIdJson, ChunkJson};
 use super::error::ErrorResponseJson;
 use super::parse::{append, decode, format_tenant, parse_tenant, strip_byte_order_mark};
 use super::patch::PatchJson;
@@ -17,6 +18,9 @@ use crate::limits::{MAX_BULK_LINES, check_limit};
 use crate::{
     Change, DocumentKey, Error, ExpectedVersion, Operation, Result, TokenSet, VectorEncoding, WriteEffect, WriteResult,
 };
+
+/// A line with more vector components has them in base64, because arrays could exceed the limits of a request.
+const MAX_ARRAY_COMPONENTS: usize = 100_000;
 
 /// The kind of a bulk line.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -58,6 +62,9 @@ pub struct BulkLineJson<'a> {
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     metadata: Option<&'a RawValue>,
+    /// As in a single put.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    chunks: Option<Vec<ChunkJson<'a>>>,
     /// As in a single patch.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<TextSchema>)]
@@ -73,6 +80,13 @@ pub struct BulkLineJson<'a> {
     /// As in a single patch.
     #[serde(skip_serializing_if = "Option::is_none")]
     remove_vector: Option<bool>,
+    /// As in a single patch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    put_chunks: Option<Vec<ChunkJson<'a>>>,
+    /// As in a single patch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    remove_chunks: Option<Vec<ChunkIdJson<'a>>>,
 }
 
 /// A committed write.
@@ -136,7 +150,12 @@ pub fn encode_bulk_line_as(operation: &Operation, encoding: VectorEncoding, body
         _ if change.is_delete() => OperationKind::Delete,
         _ => OperationKind::Put,
     });
-    let PatchJson { text, vector, metadata, append, add, remove, remove_vector } = PatchJson::new(change, encoding);
+    let vectors = change.get_content().into_iter().flat_map(crate::Content::iterate_vectors);
+    let component_count: usize = vectors.map(|vector| vector.as_slice().get_dimensions()).sum();
+    let encoding = if component_count > MAX_ARRAY_COMPONENTS { VectorEncoding::TypedBase64 } else { encoding };
+    let PatchJson { text, vector, metadata, append, add, remove, remove_vector, mut put_chunks, remove_chunks } =
+        PatchJson::new(change, encoding);
+    let chunks = put_chunks.take_if(|_| change.is_put());
     let (id, tenant) = (key.id.as_str().into(), format_tenant(&key.tenant));
     let (if_version, external_version) = (*if_version, change.get_external_version());
     let line = BulkLineJson {
@@ -153,6 +172,9 @@ pub fn encode_bulk_line_as(operation: &Operation, encoding: VectorEncoding, body
         add,
         remove,
         remove_vector,
+        chunks,
+        put_chunks,
+        remove_chunks,
     };
     super::parse::append(&line, body);
     body.push(b'\n');
@@ -176,12 +198,23 @@ pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
         add,
         remove,
         remove_vector,
+        chunks,
+        put_chunks,
+        remove_chunks,
     } = decode(line)?;
-    let fields = PatchJson { text, vector, metadata, append, add, remove, remove_vector };
+    let fields = PatchJson { text, vector, metadata, append, add, remove, remove_vector, put_chunks, remove_chunks };
     let change = match op.unwrap_or_default() {
-        OperationKind::Put => Change::Put(fields.into_content_json()?.into_content()?),
+        OperationKind::Put => Change::Put(fields.into_content_json(chunks)?.into_content()?),
+        OperationKind::Patch if chunks.is_some() => {
+            return Err(Error::invalid_request("`op` is \"patch\", which takes `put_chunks` instead of `chunks`"));
+        }
         OperationKind::Patch => fields.into_change()?,
-        OperationKind::Delete if fields.into_content_json()?.into_content()? == Default::default() => Change::Delete,
+        OperationKind::Delete if chunks.as_ref().is_some_and(|chunks| !chunks.is_empty()) => {
+            return Err(Error::invalid_request("`op` is \"delete\", which takes no `chunks`"));
+        }
+        OperationKind::Delete if fields.into_content_json(chunks)?.into_content()? == Default::default() => {
+            Change::Delete
+        }
         OperationKind::Delete => {
             return Err(Error::invalid_request("`op` is \"delete\", which takes no `text`, `vector` or `metadata`"));
         }

@@ -79,10 +79,9 @@ fn get_shard_rate(reindex: &Reindex) -> Option<f64> {
 /// the metadata keeps it beyond a purge, and shows it to other tenants.
 fn convert_vectors(changes: &mut [DocumentChange], settings: &CollectionSettings) -> Result<(), String> {
     for change in changes {
-        if let DocumentChange::Written(document) = change
-            && let Some(vector) = &mut document.content.vector
-            && vector.as_slice().get_type() != settings.vector_type
-        {
+        let DocumentChange::Written(document) = change else { continue };
+        let vectors = document.content.iterate_vectors_mut();
+        for vector in vectors.filter(|vector| vector.as_slice().get_type() != settings.vector_type) {
             let converted = settings
                 .convert_vector(vector, settings.vector_type)
                 .map_err(|_| format!("a stored vector does not fit `vector_type` {}", settings.vector_type))?;

@@ -2,7 +2,7 @@
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{
-    Content, HighlightOptions, Hit, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result, SearchRequest, Text,
+    Content, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result, SearchRequest, Text,
 };
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
@@ -30,13 +30,20 @@ impl Search<'_> {
                 .run_step(&mut hits, move |hits, _| highlight_hits(analyzer, &query, &options, max_bytes, hits))
                 .await?;
         }
+        match self.request.include_chunks {
+            IncludedChunks::None => hits.iter_mut().for_each(|hit| hit.document.content.chunks = Vec::new()),
+            IncludedChunks::Best(count) => Box::pin(self.retain_best_chunks(&mut hits, count)).await?,
+            IncludedChunks::All => {}
+        }
         if let Some(paths) = self.request.include_fields.clone() {
-            let remove_fields = move |hits: &mut Vec<Hit>, _: &_| {
+            let remove_fields = move |hits: &mut Vec<Hit>, request: &SearchRequest| {
                 let contents = hits.iter_mut().map(|hit| &mut hit.document.content);
-                let cost_ns = |content: &Content| (content.metadata.as_json().len() + paths.len()) * 10;
+                let cost_ns = |content: &Content| {
+                    (content.metadata.as_json().len() + paths.len() * (1 + content.chunks.len())) * 10
+                };
                 contents
                     .take_while(|content| !should_stop(cost_ns(content)))
-                    .for_each(|content| retain_fields(content, &paths));
+                    .for_each(|content| retain_fields(content, &paths, request.include_chunks));
                 Ok(())
             };
             self.resources.run_step(&mut hits, remove_fields).await?;
@@ -57,16 +64,21 @@ fn highlight_hits(
         let language = analyzer.find_document_language(&hit.document.content.metadata);
         highlighter.set_analyzer(language.map_or(analyzer, |language| language.analyzer));
         let text = hit.document.content.text.as_ref();
-        hit.highlights = Some(text.map(|text| highlighter.highlight_text(text)).transpose()?.unwrap_or_default());
+        let mut highlights = text.map(|text| highlighter.highlight_text(text)).transpose()?.unwrap_or_default();
+        highlighter.highlight_chunks(&hit.document.content.chunks, &mut highlights)?;
+        hit.highlights = Some(highlights);
     }
     Ok(())
 }
 
 /// It may be repeated after an interruption.
-fn retain_fields(content: &mut Content, paths: &[String]) {
+fn retain_fields(content: &mut Content, paths: &[String], included_chunks: IncludedChunks) {
     let paths: Vec<&str> = paths.iter().map(String::as_str).collect();
     if !paths.contains(&"text") {
         let names = strip_component(&paths, "text");
+        if included_chunks == IncludedChunks::All {
+            content.chunks.retain(|chunk| names.contains(&chunk.field.as_str()));
+        }
         content.text = match content.text.take() {
             Some(Text::Fields(mut fields)) if !names.is_empty() => {
                 fields.retain(|(name, _)| names.contains(&name.as_str()));

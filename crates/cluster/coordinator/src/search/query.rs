@@ -67,6 +67,7 @@ pub(super) fn parse_text(
     let needs_parsing = has_no_matches
         || needs_summary(request)
         || request.highlight.is_some()
+        || request.ranks_chunks()
         || TextOptions { field_weights: None, ..request.text_options } != TextOptions::default()
         || !request.text_options.field_weights.as_ref().unwrap_or(default_weights).is_empty()
         || !request.hidden_fields.is_empty()
@@ -147,6 +148,7 @@ impl QueryBuilder {
                 tenants: None,
             });
         let language = request.language.as_deref().map(|tag| routes.analyzer.select_search_language(tag));
+        let hidden_fields = request.hidden_fields.iterate_text_fields().filter(|_| version >= FormatVersion::V4);
         let mut query = Query {
             tenant: request.tenant.clone(),
             keyword: terms.filter(|_| !is_sorted || request.sorts_by_score()).map(|terms| KeywordQuery {
@@ -154,7 +156,13 @@ impl QueryBuilder {
                 limit: window,
                 statistics: None,
             }),
-            vector: vector.map(|vector| VectorQuery { vector, limit: window, window, exact: request.exact }),
+            vector: vector.map(|vector| VectorQuery {
+                vector,
+                limit: window,
+                window,
+                exact: request.exact,
+                hidden_fields: hidden_fields.map(String::from).collect(),
+            }),
             filter: request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?,
             language_term: language.transpose()?.map(|language| language.term),
             extension: extension.map(Box::new),
@@ -186,6 +194,11 @@ impl QueryBuilder {
             }
         }
         is_changed
+    }
+
+    /// Returns the query of the vector ranking.
+    pub fn get_vector(&self) -> Option<&[f32]> {
+        self.full_query.vector.as_ref().map(|query| &query.vector[..])
     }
 
     /// Returns the version whose rules the search follows.

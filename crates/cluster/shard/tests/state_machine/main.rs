@@ -147,6 +147,7 @@ fn create_content(text: Option<&str>, vector: Option<f32>, metadata: &str) -> Co
         text: text.map(|text| Text::Plain(text.into())),
         vector: vector.map(|value| vec![value, 1.0]).map(Into::into),
         metadata: Metadata::from_stored_json(metadata.into()),
+        chunks: Vec::new(),
     }
 }
 

@@ -45,6 +45,7 @@ pub fn create_log(version: FormatVersion) -> Vec<(&'static str, Bytes)> {
         added_values: parse_lists(r#"{"l":[2]}"#),
         removed_values: parse_lists(r#"{"l":[1]}"#),
         removes_vector: true,
+        removed_chunks: Vec::new(),
     };
     let edits = [
         edit,

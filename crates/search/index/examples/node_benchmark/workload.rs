@@ -72,6 +72,7 @@ impl Workload {
                 limit,
                 window: request.rank_window,
                 exact: false,
+                hidden_fields: Vec::new(),
             }),
             filter: request.filter,
         }

@@ -78,7 +78,10 @@ impl Builder {
         };
         let row_bytes = ROW_BYTES + 2 * self.space.get_dimensions() as u64;
         Ok(MemoryEstimate {
-            total_bytes: BUFFER_BYTES + row_count * row_bytes + index_bytes + column_bytes,
+            total_bytes: BUFFER_BYTES
+                + (row_count + u64::from(input.chunk_slot_count)) * row_bytes
+                + index_bytes
+                + column_bytes,
             column_bytes,
             posting_bytes,
         })

@@ -3,6 +3,7 @@
 //! The output depends only on those rows and their order, never on the form in which an input holds them. Replicas
 //! therefore write the same bytes even if an earlier build has finished on only some of them.
 
+mod chunk_vectors;
 mod hash_sort;
 mod inversion;
 mod memory;
@@ -135,6 +136,9 @@ impl Builder {
             vectors.push_tenant_with(tenant.rows.len(), read_vector, &mut writer)?;
         }
         vectors.finish(&mut writer)?;
+        if self.write_chunk_vectors(&order, is_cancelled, &mut writer)?.is_break() {
+            return Ok(None);
+        }
 
         let inversion = Inversion::new(&order, self.analyzer);
         let mut terms = MergedTerms::new(&order, &inversion)?;

@@ -21,6 +21,7 @@ use raftsearch_vector::{MemtableVectors, VectorSpace};
 
 pub(crate) use postings::{PostingChains, get_posting_key};
 
+use crate::chunk_vectors::MemtableChunkVectors;
 use crate::chunked_array::ChunkedArray;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, hash_term, probe_slots, tagged_slot};
 use crate::posting::get_length_class;
@@ -44,6 +45,8 @@ pub(crate) struct MemtableRow {
     pub tenant: u32,
     /// The previous row with the same key.
     previous_row: Option<u32>,
+    /// The slots of the chunk vectors of this and all earlier rows.
+    pub chunk_slot_end: u32,
     pub version: LogIndex,
     pub layout: TextLayout,
     pub text: String,
@@ -88,6 +91,7 @@ pub(crate) struct Memtable {
     key_slots: Box<[AtomicU32]>,
     rows: ChunkedArray<OnceLock<MemtableRow>, 5>,
     pub vocabulary: LazyVocabulary,
+    pub chunk_vectors: OnceLock<Box<MemtableChunkVectors>>,
 }
 
 impl Memtable {
@@ -111,6 +115,7 @@ impl Memtable {
             key_slots: zeroed_slice_box(row_capacity * 2),
             rows: ChunkedArray::default(),
             vocabulary: LazyVocabulary::default(),
+            chunk_vectors: OnceLock::new(),
         }
     }
 
@@ -139,6 +144,7 @@ impl Memtable {
         let table_bytes = self.tenant_rows.get_heap_bytes()
             + self.postings.get_heap_bytes()
             + self.vectors.get_heap_size()
+            + self.chunk_vectors.get().map_or(0, |chunks| chunks.get_heap_bytes())
             + self.vocabulary.get_heap_bytes()
             + self.summaries.len() * TABLE_ROW_BYTES;
         table_bytes as u64 + self.row_bytes.load(Relaxed)
@@ -149,21 +155,22 @@ impl Memtable {
         self.byte_count.load(Relaxed)
     }
 
-    /// Appends a row to a memtable that is not full. Returns its length in tokens.
+    /// Appends `row`, which is the number of earlier rows, to a memtable that is not full. Returns its length in tokens.
     pub fn insert_row(
         &self,
+        row: u32,
         key: HashedKey<'_>,
         content: Content,
         version: LogIndex,
         analyzer: Analyzer,
         buffers: &mut InsertBuffers,
     ) -> u32 {
-        let (mut layout, text) = TextLayout::split_text(content.text);
-        let byte_count = key.tenant.name.len()
-            + key.id.len()
-            + text.len()
-            + content.vector.as_ref().map_or(0, |vector| vector.as_bytes().len())
-            + content.metadata.as_json().len();
+        let byte_count = key.tenant.name.len() + key.id.len() + content.get_byte_count();
+        for (chunk, vector) in content.chunks.iter().filter_map(|chunk| Some((chunk, chunk.vector.as_ref()?))) {
+            let create_vectors = || Box::new(MemtableChunkVectors::new(self.vectors.get_space()));
+            self.chunk_vectors.get_or_init(create_vectors).push_slot(row, &chunk.field, vector);
+        }
+        let (mut layout, text) = TextLayout::split_text(content.text, content.chunks);
         self.byte_count.store(self.get_byte_count() + byte_count as u64, Relaxed);
         buffers.keys.clear();
         let length = layout.analyze(analyzer, &text, &content.metadata, &mut buffers.analysis, |term, _| {
@@ -171,7 +178,7 @@ impl Memtable {
             self.postings.prefetch_head(posting_key);
             buffers.keys.push(posting_key);
         });
-        let row = self.vectors.push_row(content.vector.as_ref().map(|vector| vector.as_slice()));
+        self.vectors.push_row(content.vector.as_ref().map(|vector| vector.as_slice()));
         let parsed = ParsedRow::new(&content.metadata);
         let row_bytes = size_of::<MemtableRow>() * 3 / 2
             + key.id.len()
@@ -189,8 +196,11 @@ impl Memtable {
         let tenant = self.find_or_insert_tenant(key.tenant);
         let (key_slot, previous_row) = self.find_key_slot(key);
         let metadata = content.metadata;
-        let id = key.id.into();
-        self.rows.set_value(row, MemtableRow { id, tenant, previous_row, version, layout, text, metadata, parsed });
+        let (id, chunk_slot_end) = (key.id.into(), self.count_chunk_slots());
+        self.rows.set_value(
+            row,
+            MemtableRow { id, tenant, previous_row, chunk_slot_end, version, layout, text, metadata, parsed },
+        );
         key_slot.store(tagged_slot::encode(key.mix_hash(), row), Release);
         let word = &self.tenant_rows.get_words(tenant)[row as usize / 64];
         word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);
@@ -199,6 +209,11 @@ impl Memtable {
             *buffers = InsertBuffers::default();
         }
         length
+    }
+
+    /// Returns the number of chunk vectors, including unpublished ones.
+    pub fn count_chunk_slots(&self) -> u32 {
+        self.chunk_vectors.get().map_or(0, |chunks| chunks.get_slot_count())
     }
 
     /// Returns the latest row of `key` among the first `row_count`.
@@ -351,8 +366,8 @@ mod tests {
         let memtable = Memtable::new(1000, 1000, VectorSpace::new(1, Metric::Dot));
         let (analyzer, mut buffers) = (Analyzer::new("standard", 1).unwrap(), InsertBuffers::default());
         let keys = (0..).map(|id| DocumentKey::new("", id.to_string())).filter(|key| key.compute_hash() >> 60 == 0);
-        for key in keys.take(1000) {
-            memtable.insert_row((&key).into(), Content::default(), 1, analyzer, &mut buffers);
+        for (row, key) in (0..1000).zip(keys) {
+            memtable.insert_row(row, (&key).into(), Content::default(), 1, analyzer, &mut buffers);
         }
         let longest_cluster = memtable.key_slots.split(|slot| slot.load(Relaxed) == 0).map(<[_]>::len).max().unwrap();
         assert!(longest_cluster < 100, "{longest_cluster}");

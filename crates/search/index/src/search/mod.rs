@@ -12,6 +12,7 @@ mod language;
 mod lists;
 mod lookup;
 mod nearest;
+mod nearest_chunks;
 mod options;
 mod passes;
 mod prefetching;
@@ -174,12 +175,13 @@ impl<'a> SearchPlan<'a> {
         let mut neighbors = Ranking::new(Vec::new());
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
+            let version = query.version;
             neighbors = match &options {
                 Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
                     let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, space, &query)?)
+                    Ok(nearest::rank_documents(rows, space, &query, version)?)
                 })?,
-                None => nearest::rank_documents(rows, space, vector_query)?,
+                None => nearest::rank_documents(rows, space, vector_query, version)?,
             };
         }
         let mut all_scores = Vec::new();

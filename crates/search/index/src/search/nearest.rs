@@ -1,11 +1,13 @@
 //! The vector ranking: passes every scope to one vector search.
 
 use raftsearch_blockfile::{Corruption, load_in_batches};
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
-use raftsearch_vector::{SourceCorruption, VectorSearch, VectorSpace};
+use raftsearch_vector::{SourceCorruption, VectorHit, VectorSearch, VectorSpace};
 
 use super::candidate_rows::CandidateRows;
 use super::copied_rows::CopiedRows;
+use super::nearest_chunks::merge_chunk_hits;
 use super::scope::{Scope, TenantRows};
 use super::ties::Ranking;
 use super::{Candidate, VectorQuery};
@@ -21,6 +23,7 @@ pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
     space: VectorSpace,
     query: &VectorQuery,
+    version: FormatVersion,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
@@ -52,7 +55,15 @@ pub(super) fn rank_documents(
         add_scopes(&mut search, rows, |index| scopes.scopes.get(index))
     }
     .map_err(remove_tag)?;
-    let hits = search.finish().map_err(remove_tag)?;
+    let mut hits = search.finish().map_err(remove_tag)?;
+    // A query of an earlier version cannot name its hidden fields.
+    if version >= FormatVersion::V4 && scopes.scopes.iter().any(|scope| scope.snapshot.chunk_slot_count > 0) {
+        for hit in &mut hits {
+            let (scope, row) = find_origin(hit.source, hit.row);
+            *hit = VectorHit { source: scope.index, row, ..*hit };
+        }
+        hits = merge_chunk_hits(rows, space, query, hits)?;
+    }
 
     let prefetched_hits = hits.iter().take(query.limit).map(|hit| find_origin(hit.source, hit.row));
     load_in_batches(|| prefetched_hits.clone().for_each(|(scope, row)| _ = scope.snapshot.read_id_and_length(row)));

@@ -82,6 +82,7 @@ pub struct KeywordQuery {
 
 /// A request for the nearest neighbors of a vector.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct VectorQuery {
     /// The query vector.
     pub vector: Vec<f32>,
@@ -90,8 +91,14 @@ pub struct VectorQuery {
     /// The length of the cluster-wide ranking, of which `limit` may be one node's share.
     pub window: usize,
     /// Whether no neighbor may be missed.
+    #[serde(skip)]
     pub exact: bool,
+    /// The text fields whose chunks are not searched. They need format version 4.
+    #[serde(skip)]
+    pub hidden_fields: Vec<String>,
 }
+
+raftsearch_model::serialize_with_extended_flag!(VectorQuery, exact, hidden_fields);
 
 impl VectorQuery {
     /// Returns an upper bound of the share from which [`compute_node_limit`] has derived `limit`.

@@ -40,6 +40,14 @@ pub(crate) mod section {
     pub const COLUMNS: &str = "columns";
     /// The vectors and their codes.
     pub const VECTORS: &str = "vectors";
+    /// The vectors of chunks and their codes, by slot. It and the next three exist only if there is such a vector.
+    pub const CHUNK_VECTORS: &str = "chunk_vectors";
+    /// The first slot of each row, and the number of slots.
+    pub const CHUNK_STARTS: &str = "chunk_starts";
+    /// The row of each slot.
+    pub const CHUNK_ROWS: &str = "chunk_rows";
+    /// The hash of each slot's field.
+    pub const CHUNK_FIELDS: &str = "chunk_fields";
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]

@@ -26,6 +26,7 @@ use raftsearch_routing::ShardMap;
 use raftsearch_runtime::{has_deferred_read, is_blocking_job, is_in_job};
 use raftsearch_vector::{SegmentVectors, VectorSpace};
 
+use crate::chunk_vectors::SegmentChunkVectors;
 use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use crate::length_sum::LengthSum;
@@ -68,6 +69,7 @@ pub(crate) struct Segment {
     empty_row_counts: OnceLock<Result<Box<[u32]>, Corruption>>,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
     checksums: OnceLock<Result<ReplicaChecksum, Corruption>>,
+    pub chunk_vectors: Option<Box<SegmentChunkVectors>>,
     pub format_version: FormatVersion,
     pub blocks: BlockFile,
     /// It is dropped last, and then holds the only reference to the blocks.
@@ -119,6 +121,7 @@ impl Segment {
             empty_row_counts: OnceLock::new(),
             version_order: OnceLock::new(),
             checksums: OnceLock::new(),
+            chunk_vectors: SegmentChunkVectors::open(&blocks, space)?,
             format_version,
             blocks,
             file,

@@ -21,6 +21,7 @@ impl Segment {
         let compute_checksums = || {
             let mut names = [section::HEADER, section::SYMBOLS, section::RECORDS, section::ROWS].into_iter();
             let hash = names.try_fold(0, |hash, name| self.blocks.get_section(name)?.compute_hash(hash))?;
+            let hash = self.chunk_vectors.as_ref().map_or(Ok(hash), |chunks| chunks.vectors.hash_vectors(hash))?;
             Ok(ReplicaChecksum {
                 input_hash: self.vectors.hash_vectors(hash)?,
                 output_hash: self.blocks.get_content_hash() as u64,

@@ -210,8 +210,7 @@ impl BuildJob {
             let state = state.lock();
             let Some((index, build)) = state.find_build(&self) else { return };
             let snapshots = state.snapshots[state.get_snapshot_range(index..index + 1)].iter().zip(&build.input_counts);
-            let inputs: Vec<_> =
-                snapshots.map(|(snapshot, &counts)| Snapshot { source: snapshot.source.clone(), counts }).collect();
+            let inputs: Vec<_> = snapshots.map(|(snapshot, &counts)| Snapshot { counts, ..snapshot.clone() }).collect();
             let builder =
                 Builder { format_version: state.layout.segments[index].format_version, ..state.builder.clone() };
             (builder, state.options.clone(), inputs, build.compresses_text, build.is_bulk)

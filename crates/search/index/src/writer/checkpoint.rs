@@ -162,8 +162,7 @@ fn save_source<Documents>(
     let rows = match &snapshot.source {
         Source::Segment(segment) => SavedRows::Segment { file_name: segment.rows.file.get_name().to_owned() },
         Source::Memtable(memtable) => {
-            let unpatched =
-                Snapshot { source: snapshot.source.clone(), counts: Counts { patches: 0, ..snapshot.counts } };
+            let unpatched = Snapshot { counts: Counts { patches: 0, ..snapshot.counts }, ..snapshot.clone() };
             SavedRows::Memtable {
                 capacity: memtable.rows.get_capacity(),
                 documents: convert_documents(MemtableDocuments(unpatched)),

@@ -32,7 +32,6 @@ use crate::files::Directory;
 use crate::history::History;
 use crate::segment::Segment;
 use crate::source::{Snapshot, read_live_row};
-use crate::text::count_text_bytes;
 use crate::{IndexError, IndexReader, Result};
 use policy::Policy;
 use state::{LogicalSegment, State};
@@ -353,19 +352,18 @@ impl Drop for Index {
 }
 
 fn check_content(content: &Content, space: &VectorSpace) -> Result<()> {
-    let text_bytes = count_text_bytes(content.text.as_ref());
+    let text_bytes = content.count_text_bytes();
     if text_bytes > MAX_TEXT_BYTES {
         return Err(IndexError::InvalidArgument(format!("`text` has {text_bytes} bytes, more than {MAX_TEXT_BYTES}")));
     }
-    match content.vector.as_ref().map(|vector| vector.as_slice()) {
-        Some(vector) if !space.has_shape_of(vector) || !vector.is_finite() => {
-            Err(IndexError::InvalidArgument(format!(
-                "`vector` has {} components of {}, but needs {} finite ones of the collection's type",
-                vector.get_dimensions(),
-                vector.get_type(),
-                space.get_dimensions()
-            )))
-        }
+    let mut vectors = content.iterate_vectors().map(|vector| vector.as_slice());
+    match vectors.find(|&vector| !space.has_shape_of(vector) || !vector.is_finite()) {
+        Some(vector) => Err(IndexError::InvalidArgument(format!(
+            "`vector` has {} components of {}, but needs {} finite ones of the collection's type",
+            vector.get_dimensions(),
+            vector.get_type(),
+            space.get_dimensions()
+        ))),
         _ => Ok(()),
     }
 }

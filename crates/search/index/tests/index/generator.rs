@@ -57,6 +57,7 @@ impl Generator {
             text,
             vector: self.random.random_bool(0.9).then(|| self.draw_vector()).map(Into::into),
             metadata: self.draw_metadata(),
+            chunks: Vec::new(),
         }
     }
 
@@ -86,7 +87,13 @@ impl Generator {
             extension: None,
             tenant: self.draw_tenant().into(),
             keyword: Some(KeywordQuery { terms, limit, statistics }),
-            vector: Some(VectorQuery { vector: self.draw_vector(), limit, window: limit, exact: true }),
+            vector: Some(VectorQuery {
+                vector: self.draw_vector(),
+                limit,
+                window: limit,
+                exact: true,
+                hidden_fields: Vec::new(),
+            }),
             filter,
         }
     }

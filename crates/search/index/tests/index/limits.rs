@@ -64,7 +64,7 @@ fn invalid_arguments_are_refused_and_change_nothing() {
 
     let view = subject.replica.get_view();
     let keyword = KeywordQuery { terms: vec!["text".into()], limit: 1, statistics: Some(Statistics::default()) };
-    let vector = VectorQuery { vector: vec![1.0], limit: 1, window: 1, exact: false };
+    let vector = VectorQuery { vector: vec![1.0], limit: 1, window: 1, exact: false, hidden_fields: Vec::new() };
     for query in
         [Query { keyword: Some(keyword), ..Query::default() }, Query { vector: Some(vector), ..Query::default() }]
     {

@@ -130,7 +130,13 @@ impl Node {
             let (limit, vector) = (self.generator.random.random_range(5..200), self.draw_vector());
             let query = Query { keyword: None, ..self.generator.draw_query() };
             let create_query = |limit, exact| Query {
-                vector: Some(VectorQuery { vector: vector.clone(), limit, window: limit, exact }),
+                vector: Some(VectorQuery {
+                    vector: vector.clone(),
+                    limit,
+                    window: limit,
+                    exact,
+                    hidden_fields: Vec::new(),
+                }),
                 ..query.clone()
             };
             let search_directly = |query| SearchPlan::new(&views, &query).unwrap().execute().unwrap().vector;
@@ -189,7 +195,13 @@ fn stored_masks_change_no_result() {
     for write_count in [1, 3, 10, 300, 2, 20] {
         node.apply_writes(write_count);
         for _ in 0..20 {
-            let vector = Some(VectorQuery { vector: node.draw_vector(), limit: 3, window: 3, exact: false });
+            let vector = Some(VectorQuery {
+                vector: node.draw_vector(),
+                limit: 3,
+                window: 3,
+                exact: false,
+                hidden_fields: Vec::new(),
+            });
             searches
                 .push((node.pin_views(), Query { tenant: TENANTS[0].into(), vector, ..node.generator.draw_query() }));
         }

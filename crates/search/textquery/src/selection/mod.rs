@@ -28,8 +28,8 @@ use self::ambiguity::find_ambiguity;
 pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
-use crate::matcher::{FieldMatcher, list_fields};
 use crate::syntax::{Item, is_drive_path, iterate_items};
+use crate::matcher::{FieldMatcher, iterate_chunk_texts, list_fields};
 use crate::tokens::TokenList;
 use crate::{Role, TextQuery, is_same_field};
 
@@ -204,6 +204,7 @@ impl TextSelection {
     /// language, except for the hidden fields.
     pub fn classify_document(&self, analyzer: Analyzer, content: &Content) -> Verdict {
         let mut texts = content.text.as_ref().map(list_fields).unwrap_or_default();
+        texts.extend(iterate_chunk_texts(&content.chunks));
         texts.retain(|(name, _)| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != *name));
         let fields = Vec::from_iter(texts.iter().map(|&(name, text)| (name, LazyCell::new(|| StoredField::new(text)))));
         let classify_condition = |condition: &Condition| {

@@ -149,6 +149,11 @@ impl SegmentVectors {
         }
     }
 
+    /// Returns the space of the vectors.
+    pub fn get_space(&self) -> VectorSpace {
+        self.space
+    }
+
     /// Returns the number of rows, with or without a vector.
     pub fn get_row_count(&self) -> u32 {
         self.row_count

@@ -64,6 +64,7 @@ fn merge_patch(old: &Content, patch: &Content, operation: &Operation) -> Result<
         text,
         vector: patch.vector.as_ref().or(old.vector.as_ref()).cloned(),
         metadata: old.metadata.merge_patch(&patch.metadata),
+        chunks: Vec::new(),
     })
 }
 
@@ -80,7 +81,7 @@ pub(super) fn is_author(operation: &Operation, document: &Document) -> bool {
 /// Describes `state` for a violation.
 pub(super) fn describe_state(state: Option<&Document>) -> String {
     state.map_or("no document".to_owned(), |document| {
-        let Content { text, vector, metadata } = &document.content;
+        let Content { text, vector, metadata, .. } = &document.content;
         format!("version {} with {}, {text:?} and {vector:?}", document.version, metadata.as_json())
     })
 }

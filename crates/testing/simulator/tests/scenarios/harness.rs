@@ -86,6 +86,7 @@ pub fn create_put(id: usize, status: &str) -> Operation {
         text: Some(Text::Plain(format!("ticket {status}"))),
         vector: Some(vec![1.0, if status == "open" { 1.0 } else { -1.0 }].into()),
         metadata: Metadata::from_object(json!({"status": status}).as_object().unwrap()),
+        chunks: Vec::new(),
     };
     Operation { key: create_key(id), change: Change::Put(content), if_version: None }
 }

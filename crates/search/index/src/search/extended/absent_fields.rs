@@ -11,7 +11,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::bitmap::{clear_trailing_bits, count_bits, iterate_bits};
 use crate::search::scope::{Scope, TenantRows};
-use crate::text::TextLayout;
 
 /// An entry saves at least this many reads, and a segment has at most one entry for this many rows.
 const MIN_CACHED_ROWS: u32 = 16;
@@ -37,8 +36,8 @@ pub(super) fn is_field_absent(
         return Ok(false);
     }
     for row in iterate_bits(&rows) {
-        let has_field = match &*scope.snapshot.read_layout(scope.rows.start + row)? {
-            TextLayout::Fields(fields) => fields.iter().any(|other| is_same_field(field, &other.name)),
+        let has_field = match scope.snapshot.read_layout(scope.rows.start + row)?.get_fields() {
+            Some(fields) => fields.iter().any(|other| is_same_field(field, &other.name)),
             _ => is_same_field(field, PLAIN_TEXT_FIELD),
         };
         if has_field || should_stop(1000) {

@@ -10,7 +10,6 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::bitmap::{get_bit, iterate_bits};
 use crate::length_sum::LengthSum;
 use crate::search::scope::{Scope, Scopes, TenantRows};
-use crate::text::TextLayout;
 
 pub(super) struct VisibleLengths {
     /// By scope and by row from its start. An interruption leaves some at 0.
@@ -59,8 +58,8 @@ fn read_lengths(scope: &Scope<'_>, mask: Option<&[u64]>, hidden_fields: &[String
         if mask.is_some_and(|mask| !get_bit(mask, row - scope.rows.start)) || should_stop(300) {
             return Ok(0);
         }
-        match &*scope.snapshot.read_layout(row)? {
-            TextLayout::Fields(fields) => {
+        match scope.snapshot.read_layout(row)?.get_fields() {
+            Some(fields) => {
                 Ok(fields.iter().filter(|field| !is_hidden(&field.name)).map(|field| field.token_count).sum())
             }
             _ if is_hidden(PLAIN_TEXT_FIELD) => Ok(0),

@@ -102,6 +102,7 @@ impl PatternReader<'_> {
 
 /// Returns the name of the field that holds `position`.
 fn find_field(layout: &TextLayout, position: u32) -> &str {
-    let TextLayout::Fields(fields) = layout else { return PLAIN_TEXT_FIELD };
-    fields.iter().rfind(|field| field.first_position <= position).map_or(PLAIN_TEXT_FIELD, |field| &field.name)
+    let Some(fields) = layout.get_fields() else { return PLAIN_TEXT_FIELD };
+    let end = fields.partition_point(|field| field.first_position <= position);
+    fields[..end].last().map_or(PLAIN_TEXT_FIELD, |field| &field.name)
 }
