@@ -32,6 +32,7 @@ def run_script(cluster: LocalCluster, directory: Path, interpreter: list[str], b
         "docs/ranking.md",
         "docs/synonyms.md",
         "docs/changes.md",
+        "docs/chunks.md",
         "docs/import-export.md",
     ],
 )

@@ -89,3 +89,13 @@ async def test_documents_of_an_iterator_are_stored(client: Client, name: str) ->
     store.add_documents(iter(documents[2:3]))
     await store.aadd_documents(iter(documents[3:]))
     assert store.get_by_ids(["0", "1", "2", "3"]) == documents
+
+
+def test_split_text_is_one_hit_with_its_nearest_chunk(client: Client, name: str) -> None:
+    store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=16), split_text=str.splitlines)
+    texts = ["refund policy\nrefund form", "password reset\nlogin page\nsecurity key"]
+    store.add_texts(texts, ids=["1", "2"])
+    [(document, score), (other, _)] = store.similarity_search_with_relevance_scores("login page", k=5)
+    assert (document.id, document.page_content, other.id) == ("2", "login page", "1") and 0.999 < score <= 1
+    assert [document.id for document in store.max_marginal_relevance_search("refund form")] == ["1", "2"]
+    assert [document.page_content for document in store.get_by_ids(["1", "2"])] == texts

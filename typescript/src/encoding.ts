@@ -4,6 +4,7 @@ import { inspect, types } from "node:util";
 import { isInteger, parse, stringify } from "lossless-json";
 import { encodeVector } from "./vectors.js";
 
+const CHUNK_LIST_FIELDS = new Set(["chunks", "put_chunks"]);
 const LONG_INTEGER = /[:,[]-?\d{16}/;
 // A proxy may decode a path, even twice, and then merge its slashes, remove its dot segments, or end it at a delimiter.
 const PATH_SAFE = /^(?!\.)(?:(?![/\\%#?;])[!-~\u0080-\uffff])+$/;
@@ -35,8 +36,17 @@ export function escapeSegment(parameter: string, value: string): string {
  */
 export function encodeJson(body: object, usesBase64 = false): string {
   if ("filter" in body && body.filter !== undefined) checkDefined("filter", body.filter);
-  const fields = usesBase64 && "vector" in body ? { ...body, vector: encodeVector(body.vector) } : body;
+  let fields = usesBase64 ? encodeVectorField(body) : body;
+  for (const [name, chunks] of Object.entries(body)) {
+    // A cluster that stores chunks accepts base64.
+    if (CHUNK_LIST_FIELDS.has(name) && Array.isArray(chunks)) fields = { ...fields, [name]: chunks.map(encodeVectorField) };
+  }
   return stringify(fields, convertValue) ?? "";
+}
+
+function encodeVectorField<T>(value: T): T {
+  if (typeof value !== "object" || value === null || !("vector" in value)) return value;
+  return { ...value, vector: encodeVector(value.vector) };
 }
 
 function checkDefined(path: string, value: unknown): void {

@@ -5,6 +5,7 @@ import type { components } from "./openapi.js";
 /** Every schema of the OpenAPI document, by name. */
 export type Schemas = components["schemas"];
 
+export type Chunk = Schemas["Chunk"];
 export type Document = Schemas["Document"];
 export type Hit = Schemas["Hit"];
 export type SearchResponse = Schemas["SearchResponse"];
@@ -18,7 +19,7 @@ export type Input<T> = {
     ? Vector | null
     : Key extends "external_version"
       ? T[Key] | bigint
-      : T[Key];
+      : Key extends "chunks" | "put_chunks" ? readonly Input<Chunk>[] | null : T[Key];
 };
 
 export type Content = Input<Schemas["Content"]>;

@@ -4,7 +4,7 @@ import copy
 import dataclasses
 import hashlib
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, Self, Unpack
 
 from ._bulk import write_lines
@@ -19,6 +19,8 @@ from ._types import (
     BulkLine,
     BulkResult,
     ChangesPage,
+    Chunk,
+    ChunkInput,
     CollectionInfo,
     CountOptions,
     DeletionResult,
@@ -302,10 +304,11 @@ class CollectionCalls:
         text: Text | None = None,
         vector: Vector | None = None,
         metadata: Mapping[str, Any] | None = None,
+        chunks: Sequence[ChunkInput | Chunk] | None = None,
         **options: Unpack[WriteOptions],
     ) -> Call[WriteResult]:
         """Create or replace a whole document."""
-        return self._write("PUT", id, {"text": text, "vector": vector, "metadata": metadata}, options)
+        return self._write("PUT", id, {"text": text, "vector": vector, "metadata": metadata, "chunks": chunks}, options)
 
     def _patch(
         self,
@@ -318,15 +321,19 @@ class CollectionCalls:
         add: Mapping[str, Any] | None = None,
         remove: Mapping[str, Any] | None = None,
         remove_vector: bool = False,
+        put_chunks: Sequence[ChunkInput | Chunk] | None = None,
+        remove_chunks: Sequence[Identifier] | None = None,
         **options: Unpack[WriteOptions],
     ) -> Call[WriteResult]:
         """Merge the keys of `metadata` and the fields of `text` into a document, where None removes one.
 
         A `text` that is a string, and `vector`, replace the old ones. `append` is added to the text on a new line.
         `add` and `remove` edit lists in the metadata, as in `add={"tags": ["vip"]}`. The text of a document that has a
-        vector changes only together with `vector` or `remove_vector`.
+        vector changes only together with `vector` or `remove_vector`. Each of `put_chunks` replaces the whole chunk
+        with its id, or else is appended.
         """
-        edits = {"append": append, "add": add, "remove": remove, "remove_vector": remove_vector or None}
+        edits: Json = {"append": append, "add": add, "remove": remove, "remove_vector": remove_vector or None}
+        edits |= {"put_chunks": put_chunks, "remove_chunks": remove_chunks}
         return self._write("PATCH", id, {"text": text, "vector": vector, "metadata": metadata, **edits}, options)
 
     def _delete(self, id: Identifier, **options: Unpack[WriteOptions]) -> Call[WriteResult]:

@@ -9,10 +9,11 @@ from uuid import UUID
 
 import orjson
 
-from ._types import Identifier
+from ._types import Chunk, Identifier
 from ._vectors import encode_vector
 
 _IDENTIFIER_FIELDS = ("id", "tenant", "similar_to")
+_CHUNK_LIST_FIELDS = ("chunks", "put_chunks")
 # Maps digits to 0, and the bytes that can precede an integer's digits to a colon.
 _NUMBER_SHAPES = bytes.maketrans(b"123456789,[-", b"000000000:::")
 _LONG_INTEGER_SHAPE = b":" + b"0" * 19
@@ -83,15 +84,33 @@ def encode_json(body: Mapping[str, Any], uses_base64: bool = False) -> bytes:
     a patch would remove a metadata key.
     """
     fields = format_identifiers(body)
-    vector = fields.pop("vector", None)
-    encoded_fields = _ENCODER.encode(fields).encode()
-    if vector is None:
-        return encoded_fields
+    members = []
+    if (vector := fields.pop("vector", None)) is not None:
+        members.append(b'"vector":' + _encode_vector_value(vector, uses_base64))
+    # Release 0.3.0 refuses the fields of chunks even if they are null. A cluster that stores chunks accepts base64.
+    for name in _CHUNK_LIST_FIELDS:
+        if (chunks := fields.pop(name, None)) is not None:
+            members.append(b'"%b":[%b]' % (name.encode(), b",".join(_encode_chunk(name, chunk) for chunk in chunks)))
+    if (removed_ids := fields.pop("remove_chunks", None)) is not None:
+        fields["remove_chunks"] = removed_ids
+    if fields:
+        members.append(_ENCODER.encode(fields).encode()[1:-1])
+    return b"{%b}" % b",".join(members)
+
+
+def _encode_chunk(parameter: str, chunk: object) -> bytes:
+    fields = vars(chunk) if isinstance(chunk, Chunk) else chunk
+    if not isinstance(fields, Mapping):
+        raise ValueError(f"`{parameter}` has {chunk!r:.64}, but it must be a list of mappings")
+    return encode_json(fields, uses_base64=True)
+
+
+def _encode_vector_value(vector: Any, uses_base64: bool) -> bytes:
     encoded_vector = encode_vector(vector) if uses_base64 else None
     encoded_vector = encoded_vector or orjson.dumps(vector, _convert_value, orjson.OPT_SERIALIZE_NUMPY)
     if not encoded_vector.startswith(b'"') and b"null" in encoded_vector:
         raise ValueError(f"`vector` is {vector!r:.64}, but it must hold only finite numbers")
-    return b'{"vector":' + encoded_vector + (b"," if fields else b"") + encoded_fields[1:]
+    return encoded_vector
 
 
 def decode_json(content: bytes) -> Any:

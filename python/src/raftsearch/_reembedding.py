@@ -5,12 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple, dataclass
 from functools import cache, partial
+from typing import TypeVar
 
 from ._clients import Collection
 from ._errors import ApiError, CursorExpiredError, VersionConflictError
 from ._session import SessionTokens, list_collections, parse_token
-from ._types import BulkLine, ChangesPage, Document, Identifier, Vector
+from ._types import BulkLine, ChangesPage, Chunk, ChunkInput, Document, Identifier, Vector
 
+_Item = TypeVar("_Item")
 _CHECK_PAGE_SIZE = 256
 _MAX_RESOLVED_TOKENS = 8192
 _UNKNOWN_HASH = ".AAAA"
@@ -41,6 +43,7 @@ def reembed_documents(
     target: Collection,
     embed: Callable[[list[Document]], Iterable[Vector | None]],
     *,
+    embed_chunks: Callable[[list[Chunk]], Iterable[Vector | None]] | None = None,
     cursor: str | None = None,
     tenant: Identifier | None = None,
     page_size: int = 256,
@@ -56,6 +59,7 @@ def reembed_documents(
         source: The collection that receives the edits.
         target: The new collection.
         embed: Returns the vector, or None, of each of its documents.
+        embed_chunks: Likewise for the chunks of those documents. It is required if one has chunks.
         cursor: The result of an earlier call, or the last argument of its `save_cursor`. Without it, all documents
             are copied.
         tenant: Copy only this tenant.
@@ -66,6 +70,7 @@ def reembed_documents(
         The `cursor` of the next call. `target` has every write that was acknowledged before this call.
 
     Raises:
+        ValueError: If a document has chunks, and `embed_chunks` is None.
         CursorExpiredError: If deletions were missed, or `target` lost writes. Start again with an empty `target`.
         VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
             `source` lacks. With an API key that cannot search `target`, also if a copy was edited or deleted there.
@@ -125,14 +130,18 @@ def reembed_documents(
 
     def apply_page(page: ChangesPage) -> None:
         documents: list[Document] = [change for change in page.changes if change.op == "put"]
-        vectors = list(embed(documents)) if documents else []
-        if len(vectors) != len(documents):
-            raise ValueError(f"`embed` returned {len(vectors)} vectors for {len(documents)} documents")
-        lines, remaining_vectors = [], iter(vectors)
+        chunks = [chunk for document in documents for chunk in document.chunks]
+        chunk_vectors = _compute_vectors("embed_chunks", embed_chunks, chunks, "chunks")
+        lines, remaining_vectors = [], _compute_vectors("embed", embed, documents, "documents")
         for change in page.changes:
             line = BulkLine(op=change.op, id=change.id, tenant=change.tenant, source_version=change.version)
             if change.op == "put":
                 line["text"], line["metadata"], line["vector"] = change.text, change.metadata, next(remaining_vectors)
+            if change.chunks:
+                line["chunks"] = [
+                    ChunkInput(id=chunk.id, text=chunk.text, field=chunk.field, vector=next(chunk_vectors))
+                    for chunk in change.chunks
+                ]
             lines.append(line)
         while lines:
             lines = [
@@ -192,6 +201,20 @@ def reembed_documents(
         if save_cursor:
             save_cursor(str(state))
     return str(state)
+
+
+def _compute_vectors(
+    parameter: str, embed: Callable[[list[_Item]], Iterable[Vector | None]] | None, items: list[_Item], item_kind: str
+) -> Iterator[Vector | None]:
+    """Call `embed`, the argument `parameter`, unless `items` is empty, and check the count of its vectors."""
+    if not items:
+        return iter(())
+    if embed is None:
+        raise ValueError(f"`source` has {item_kind}, but `{parameter}` is None")
+    vectors = list(embed(items))
+    if len(vectors) != len(items):
+        raise ValueError(f"`{parameter}` returned {len(vectors)} vectors for {len(items)} {item_kind}")
+    return iter(vectors)
 
 
 def _check_target_writes(

@@ -43,6 +43,15 @@ class WriteOptions(TypedDict, total=False):
     idempotency_key: str
 
 
+class ChunkInput(TypedDict, total=False):
+    """A chunk to write. It needs `text` or `vector`. `field` is the text field that it counts as."""
+
+    id: Required[Identifier]
+    text: str | None
+    vector: Vector | None
+    field: str | None
+
+
 class BulkLine(TypedDict, total=False):
     """One operation of a bulk write. `op` is `put` by default."""
 
@@ -56,6 +65,9 @@ class BulkLine(TypedDict, total=False):
     add: Mapping[str, Any] | None
     remove: Mapping[str, Any] | None
     remove_vector: bool | None
+    chunks: Sequence[ChunkInput | Chunk] | None
+    put_chunks: Sequence[ChunkInput | Chunk] | None
+    remove_chunks: Sequence[Identifier] | None
     if_version: int | str | None
     external_version: int | None
     source_version: int | None
@@ -117,6 +129,7 @@ class SearchOptions(ScrollOptions, total=False):
     highlight: bool | Mapping[str, Any]
     allow_partial: bool
     include_positions: bool
+    include_chunks: int
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -200,6 +213,16 @@ class BulkInterruptedError(OutcomeUnknownError):
 
 
 @dataclass(frozen=True, kw_only=True)
+class Chunk:
+    """A stored part of a document, such as a comment or a passage."""
+
+    id: str
+    text: str | None = None
+    vector: list[float] | None = None
+    field: str = "chunks"
+
+
+@dataclass(frozen=True, kw_only=True)
 class Document:
     """One version of a stored document. It has a `token` only after a `get` with `include_token`."""
 
@@ -210,6 +233,7 @@ class Document:
     text: str | dict[str, str] | None = None
     vector: list[float] | None = None
     metadata: Json = field(default_factory=dict)
+    chunks: Sequence[Chunk] = ()
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -281,12 +305,16 @@ class ChangesPage:
     has_more: bool
 
 
-_Result = TypeVar("_Result", DocumentChange, CollectionInfo, ReindexStatus, WriteResult, Document, Hit, SearchResult)
+_Result = TypeVar(
+    "_Result", Chunk, DocumentChange, CollectionInfo, ReindexStatus, WriteResult, Document, Hit, SearchResult
+)
 
 
 def parse_result(result_type: type[_Result], body: Json) -> _Result:
     """Convert a response object, and ignore the fields that a newer server has added."""
     if isinstance(vector := body.get("vector"), str):
         body = body | {"vector": decode_vector(vector)}
+    if chunks := body.get("chunks"):
+        body = body | {"chunks": [parse_result(Chunk, chunk) for chunk in chunks]}
     names = result_type.__dataclass_fields__
     return result_type(**(body if body.keys() <= names.keys() else {name: body[name] for name in body.keys() & names}))

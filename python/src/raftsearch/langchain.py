@@ -2,7 +2,8 @@
 
 import asyncio
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 from typing import Any, Self
 
 import numpy as np
@@ -11,7 +12,7 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
-from . import ApiError, BulkLine, Client, Hit, Identifier, _types
+from . import ApiError, BulkLine, ChunkInput, Client, Hit, Identifier, _types
 from ._encoding import check_list, format_identifier
 from ._errors import check_coverage
 
@@ -25,6 +26,8 @@ class RaftsearchVectorStore(VectorStore):
 
     Keyword arguments of searches, such as `filter={"status": "open"}`, are those of `Collection.search`. The `tenant`
     of a search, an addition or a deletion overrides the store's.
+
+    The `page_content` of a hit is its own text, followed by its best chunk. `include_chunks=3` gives the best three.
     """
 
     def __init__(
@@ -35,6 +38,7 @@ class RaftsearchVectorStore(VectorStore):
         *,
         tenant: Identifier | None = None,
         hybrid: bool = False,
+        split_text: Callable[[str], list[str]] | None = None,
     ) -> None:
         """Open the collection, and create it with default settings if it does not exist.
 
@@ -44,6 +48,7 @@ class RaftsearchVectorStore(VectorStore):
             embedding: The model that embeds documents and queries.
             tenant: The default tenant of documents and searches. Required exactly in a multi-tenant collection.
             hybrid: Whether a search by text fuses a BM25 ranking with the vector ranking.
+            split_text: Divides each added text into chunks, which are embedded separately and stored in one document.
         """
         if _is_name_unused(client, collection):
             dimensions = len(embedding.embed_query("dimensions"))
@@ -52,6 +57,7 @@ class RaftsearchVectorStore(VectorStore):
         self._embedding = embedding
         self._tenant = tenant
         self._hybrid = hybrid
+        self._split_text = split_text
 
     @classmethod
     def from_texts(
@@ -107,15 +113,19 @@ class RaftsearchVectorStore(VectorStore):
         stored_ids = [
             format_identifier("id", uuid.uuid4() if id is None or id == "" else id) for id in ids or [None] * len(texts)
         ]
-        rows = zip(
-            stored_ids, texts, self._embedding.embed_documents(texts), metadatas or [{}] * len(texts), strict=True
-        )
-        self._session.write_bulk(
-            [
-                BulkLine(id=id, tenant=tenant, text=text, vector=vector, metadata=metadata)
-                for id, text, vector, metadata in rows
-            ]
-        )
+        parts_by_text = [self._split_text(text) if self._split_text else [text] for text in texts]
+        all_parts = [part for parts in parts_by_text for part in parts]
+        embedded_parts = iter(list(zip(all_parts, self._embedding.embed_documents(all_parts), strict=True)))
+        lines = []
+        for id, parts, metadata in zip(stored_ids, parts_by_text, metadatas or [{}] * len(texts), strict=True):
+            line = BulkLine(id=id, tenant=tenant, metadata=metadata)
+            if self._split_text:
+                chunks = enumerate(islice(embedded_parts, len(parts)))
+                line["chunks"] = [ChunkInput(id=index, text=text, vector=vector) for index, (text, vector) in chunks]
+            else:
+                line["text"], line["vector"] = next(embedded_parts)
+            lines.append(line)
+        self._session.write_bulk(lines)
         return stored_ids
 
     def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
@@ -158,7 +168,8 @@ class RaftsearchVectorStore(VectorStore):
     ) -> list[Document]:
         """Return `k` diverse documents among the `fetch_k` nearest to `embedding`."""
         hits = self._search(None, embedding, fetch_k, kwargs | {"include_vector": True})
-        indexes = maximal_marginal_relevance(np.array(embedding), [hit.vector or [] for hit in hits], lambda_mult, k)
+        vectors = [_find_nearest_vector(embedding, hit) for hit in hits]
+        indexes = maximal_marginal_relevance(np.array(embedding), vectors, lambda_mult, k)
         return [_convert_document(hits[index]) for index in indexes]
 
     def _similarity_search_with_relevance_scores(
@@ -169,7 +180,10 @@ class RaftsearchVectorStore(VectorStore):
             raise ValueError("relevance scores need `hybrid=False`")
         embedding = self._embedding.embed_query(query)
         hits = self._search(None, embedding, k, kwargs | {"include_vector": True})
-        return [(_convert_document(hit), _compute_relevance(embedding, hit.vector or [])) for hit in hits]
+        return [
+            (_convert_document(hit), _compute_relevance(embedding, _find_nearest_vector(embedding, hit)))
+            for hit in hits
+        ]
 
     async def _asimilarity_search_with_relevance_scores(
         self, query: str, k: int = 4, **kwargs: Any
@@ -178,6 +192,9 @@ class RaftsearchVectorStore(VectorStore):
 
     def _search(self, text: str | None, vector: list[float], limit: int, options: dict[str, Any]) -> list[Hit]:
         options = options | {"tenant": self._select_tenant(options.get("tenant"))}
+        # Chunks need the same cluster version as base64. An earlier release refuses the option.
+        if self._session._cluster.accepts_base64:
+            options.setdefault("include_chunks", 1)
         result = self._session.search(text, vector=vector, limit=limit, **options)
         check_coverage(result.unreachable_shards)
         return result.hits
@@ -207,6 +224,12 @@ def _compute_relevance(embedding: list[float], vector: list[float]) -> float:
     return float(np.clip(np.dot(embedding, vector) / (norm_product or 1), 0, 1))
 
 
+def _find_nearest_vector(embedding: list[float], hit: Hit) -> list[float]:
+    """Return the vector of `hit` or of its returned chunks that has the highest cosine with `embedding`."""
+    vectors = filter(None, [hit.vector, *(chunk.vector for chunk in hit.chunks)])
+    return max(vectors, key=lambda vector: _compute_relevance(embedding, vector), default=[])
+
+
 def _filter_valid_ids(ids: Iterable[str]) -> list[str]:
     """Return the distinct `ids` that a document can have."""
     check_list("ids", ids)
@@ -214,5 +237,6 @@ def _filter_valid_ids(ids: Iterable[str]) -> list[str]:
 
 
 def _convert_document(document: _types.Document) -> Document:
-    text = "\n".join(document.text.values()) if isinstance(document.text, dict) else document.text or ""
+    own_text = "\n".join(document.text.values()) if isinstance(document.text, dict) else document.text
+    text = "\n".join(filter(None, [own_text, *(chunk.text for chunk in document.chunks)]))
     return Document(id=document.id, page_content=text, metadata=document.metadata)
