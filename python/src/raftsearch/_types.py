@@ -43,6 +43,16 @@ class WriteOptions(TypedDict, total=False):
     idempotency_key: str
 
 
+@dataclass(frozen=True, kw_only=True)
+class Chunk:
+    """A stored part of a document, such as a comment or a passage."""
+
+    id: str
+    text: str | None = None
+    vector: list[float] | None = None
+    field: str = "chunks"
+
+
 class ChunkInput(TypedDict, total=False):
     """A chunk to write. It needs `text` or `vector`. `field` is the text field that it counts as."""
 
@@ -210,16 +220,6 @@ class BulkInterruptedError(OutcomeUnknownError):
     """A bulk write ended early. `result` has the outcomes of its first lines, and the later ones were not sent."""
 
     result: BulkResult
-
-
-@dataclass(frozen=True, kw_only=True)
-class Chunk:
-    """A stored part of a document, such as a comment or a passage."""
-
-    id: str
-    text: str | None = None
-    vector: list[float] | None = None
-    field: str = "chunks"
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -122,6 +122,7 @@ impl TermCounter {
                 }
             });
         };
+        document.content.chunks.iter().flat_map(|chunk| &chunk.text).for_each(|text| count_text(text));
         match &document.content.text {
             Some(Text::Plain(text)) => count_text(text),
             Some(Text::Fields(fields)) => fields.iter().for_each(|(_, text)| count_text(text)),
@@ -230,11 +231,12 @@ impl<'a, 'b> Batch<'a, 'b> {
                 evaluation.identifier_frequencies.entry(id.to_string()).or_default().push((frequency as usize, weight));
             }
         }
-        let vector_score = request.vector.as_ref().zip(document.content.vector.as_ref()).map(|(query, vector)| {
-            let (query, vector) = (&*query.to_f32(), &*vector.to_f32());
-            let score = compute_vector_score(self.oracle.metric, query, vector);
-            evaluation.vector.offer(id, score, || hash_vector_inputs(self.oracle.metric, query, vector));
-            score
+        let vector_score = request.vector.as_ref().and_then(|query| {
+            let (query, vectors) = (&*query.to_f32(), document.content.iterate_vectors().map(|vector| vector.to_f32()));
+            let scores = vectors.map(|vector| (compute_vector_score(self.oracle.metric, query, &vector), vector));
+            let (score, vector) = scores.max_by(|left, right| left.0.total_cmp(&right.0))?;
+            evaluation.vector.offer(id, score, || hash_vector_inputs(self.oracle.metric, query, &vector));
+            Some(score)
         });
         if hits.iter().any(|hit| hit.document.key.id == *id) {
             evaluation.hit_documents.push(ScoredDocument { document: document.clone(), keyword_score, vector_score });

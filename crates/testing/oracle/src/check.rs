@@ -295,6 +295,10 @@ impl<'a> Evaluation<'a> {
         require!(*version == 0 || *version == actual.version, "has version {}, expected {version}", actual.version);
         let mut content = content.clone();
         content.vector.take_if(|_| !self.case.request.include_vector);
+        content.chunks.retain_mut(|chunk| {
+            chunk.vector.take_if(|_| !self.case.request.include_vector);
+            self.case.request.include_chunks == raftsearch_model::IncludedChunks::All
+        });
         require!(actual.content == content, "has {:?}, expected {content:?}", actual.content);
         for (name, actual, expected) in [
             ("keyword_score", hit.keyword_score, scored.keyword_score),

@@ -7,8 +7,8 @@ use std::future::Future;
 use std::time::Duration;
 
 use raftsearch_model::{
-    ChangesRequest, CollectionRequest, CollectionSettings, Document, DocumentKey, Error, ErrorCode, LogIndex,
-    Operation, Result, SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
+    ChangesRequest, CollectionRequest, CollectionSettings, Document, DocumentKey, Error, ErrorCode, IncludedChunks,
+    LogIndex, Operation, Result, SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
 };
 use raftsearch_node::Node;
 use raftsearch_oracle::{Call, Event, FeedReader, History, check_history, is_read_outage};
@@ -32,6 +32,8 @@ pub struct Client<'a> {
     pub(crate) cancel_probability: Cell<f64>,
     pub(crate) history: RefCell<History>,
     pub(crate) replica_count: Cell<u32>,
+    /// Whether searches ask for all chunks of their hits.
+    pub(crate) has_chunks: Cell<bool>,
     digests: RefCell<BTreeMap<(ShardId, LogIndex), String>>,
 }
 
@@ -45,9 +47,16 @@ impl<'a> Client<'a> {
         };
         let settings = cluster.wait_until(PROGRESS_TIMEOUT, create).await?;
         let history = RefCell::new(History::new(settings.clone()));
-        let (cancel_probability, digests) = Default::default();
-        let client =
-            Self { cluster, replica_count: settings.replicas.into(), settings, cancel_probability, history, digests };
+        let (cancel_probability, has_chunks, digests) = Default::default();
+        let client = Self {
+            cluster,
+            replica_count: settings.replicas.into(),
+            settings,
+            cancel_probability,
+            has_chunks,
+            history,
+            digests,
+        };
         client.record_ranges().await.map(|()| client)
     }
 
@@ -210,7 +219,8 @@ impl<'a> Client<'a> {
 
     /// Searches through `member`, and asks for the positions and vectors that the checker needs.
     pub async fn search(&self, member: &SimulatedNode, request: SearchRequest) -> Option<Result<SearchResponse>> {
-        let request = SearchRequest { include_positions: true, include_vector: true, ..request };
+        let include_chunks = if self.has_chunks.get() { IncludedChunks::All } else { request.include_chunks };
+        let request = SearchRequest { include_chunks, include_positions: true, include_vector: true, ..request };
         let (timeout, sent) = (request.timeout, request.clone());
         let call = |node: Node| async move { node.search(COLLECTION_NAME, sent).await };
         let create_calls = |result| vec![Call::Search { request, result }];

@@ -53,6 +53,9 @@ struct Arguments {
     // after a change to routing or reindexing. See journal/design/tenant-ranges.md.
     #[arg(long, default_value_t)]
     routing: raftsearch_model::Routing,
+    /// Gives documents chunks, and patches them.
+    #[arg(long, conflicts_with = "upgrade")]
+    chunks: bool,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]
     counters: bool,
@@ -69,8 +72,12 @@ struct Totals {
 
 /// Runs `seed`, and reports a panic as a violation.
 fn check_seed(seed: u64, arguments: &Arguments) -> Report {
-    let options =
-        RunOptions { has_upgrade: arguments.upgrade, has_reindexes: arguments.reindex, routing: arguments.routing };
+    let options = RunOptions {
+        has_chunks: arguments.chunks,
+        has_upgrade: arguments.upgrade,
+        has_reindexes: arguments.reindex,
+        routing: arguments.routing,
+    };
     let run_seed = |seed| run_seed_with(seed, options);
     let run = || {
         let mut report = run_seed(seed);

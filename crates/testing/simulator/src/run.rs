@@ -61,14 +61,16 @@ pub struct RunOptions {
     pub has_reindexes: bool,
     /// Under tenant routing, reindexes convert between both routings, and a run with an upgrade begins with hash routing.
     pub routing: Routing,
+    /// Whether documents have chunks. It excludes an upgrade.
+    pub has_chunks: bool,
 }
 
 /// Like [`run_seed`], with `options`.
 pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
-    let RunOptions { has_upgrade, has_reindexes, routing } = options;
+    let RunOptions { has_upgrade, has_reindexes, routing, has_chunks } = options;
     let held_version = has_upgrade.then_some(FormatVersion::OLDEST_SERVED);
     let simulation = Simulation::new(seed);
-    let mut scenario = Scenario { has_reindexes, ..Scenario::sample(&mut simulation.create_generator()) };
+    let mut scenario = Scenario { has_reindexes, has_chunks, ..Scenario::sample(&mut simulation.create_generator()) };
     if routing == Routing::Tenant {
         scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade);
     }
@@ -102,6 +104,7 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     let (client, bootstrap_result) =
         futures::join!(Client::create_collection(cluster, &scenario.collection), injector.run_until(bootstrap_end));
     let client = bootstrap_result.and(client)?;
+    client.has_chunks.set(scenario.has_chunks);
     injector.allow_lasting_faults();
     if scenario.expects_availability {
         cluster.wait_until_healthy().await?;

@@ -63,6 +63,8 @@ pub struct Scenario {
     pub(crate) has_reindexes: bool,
     /// Whether reindexes choose between both routings.
     pub(crate) changes_routing: bool,
+    /// Whether documents have chunks. It excludes an upgrade.
+    pub(crate) has_chunks: bool,
 }
 
 /// Returns one of `choices`, which must not be empty.
@@ -119,6 +121,7 @@ impl Scenario {
             has_cluster_rollback: generator.random_bool(0.2),
             has_reindexes: false,
             changes_routing: false,
+            has_chunks: false,
         }
     }
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, ChangesRequest, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata, Operation,
-    Predicate, Result, Scalar, SearchRequest, Text, Token, Vector, WriteEffect, WriteOptions, WriteResult,
+    Change, ChangesRequest, Chunk, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata,
+    Operation, Predicate, Result, Scalar, SearchRequest, Text, Token, Vector, WriteEffect, WriteOptions, WriteResult,
 };
 use raftsearch_oracle::FeedReader;
 use raftsearch_simulation::Generator;
@@ -32,6 +32,7 @@ pub(crate) struct Workload<'a> {
     pub client: &'a Client<'a>,
     pub keys: Vec<DocumentKey>,
     expects_availability: bool,
+    has_chunks: bool,
     /// Whether slow or full disks, or a tiny limit on unapplied entries, let a few writes be a backlog that a leader refuses.
     may_have_backlog: bool,
     /// The timeout of a search that must succeed.
@@ -67,6 +68,16 @@ fn sample_vector(generator: &mut Generator, dimensions: u32) -> Vector {
     (0..dimensions).map(|_| choose(generator, &[-2.0, -1.0, 1.0, 2.0, 3.0])).collect()
 }
 
+fn sample_chunks(generator: &mut Generator, dimensions: u32) -> Vec<Chunk> {
+    let ids = generator.random_range(0..4)..generator.random_range(0..8);
+    let sample_chunk = |id: u32| {
+        let (has_text, has_vector) = choose(generator, &[(true, false), (false, true), (true, true), (true, true)]);
+        let text = has_text.then(|| sample_text(generator, 3));
+        Chunk::new(id.to_string(), text, has_vector.then(|| sample_vector(generator, dimensions)))
+    };
+    ids.map(sample_chunk).collect()
+}
+
 fn sample_filter(generator: &mut Generator) -> Filter {
     let (key, predicate) = match generator.random() {
         true => ("status", Predicate::In(vec![Scalar::String(choose(generator, &STATUSES).to_owned())])),
@@ -95,6 +106,7 @@ impl<'a> Workload<'a> {
             feed_readers: RefCell::new(feed_readers.into()),
             client,
             keys: keys.collect(),
+            has_chunks: scenario.has_chunks,
             expects_availability,
             may_have_backlog: [Fault::FullDisk, Fault::SlowDisk].iter().any(|fault| scenario.faults.contains(fault))
                 || *scenario.pool_latency.end() > Duration::from_millis(5)
@@ -139,11 +151,13 @@ impl<'a> Workload<'a> {
             _ => Some(Text::Plain(sample_text(generator, 6))),
         };
         let vector = generator.random_bool(0.9).then(|| sample_vector(generator, self.client.settings.dimensions));
+        let chunks =
+            if self.has_chunks { sample_chunks(generator, self.client.settings.dimensions) } else { Vec::new() };
         Content {
             text,
             vector,
             metadata: Metadata::from_object(metadata.as_object().expect("it is an object")),
-            chunks: Vec::new(),
+            chunks,
         }
     }
 

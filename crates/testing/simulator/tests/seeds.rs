@@ -46,8 +46,20 @@ fn seeds_140_to_159_keep_every_promise_under_tenant_routing() {
     check_seeds(140..160, |seed| {
         run_seed_with(
             seed,
-            RunOptions { has_upgrade: seed >= 157, has_reindexes: seed >= 150, routing: Routing::Tenant },
+            RunOptions {
+                has_upgrade: seed >= 157,
+                has_reindexes: seed >= 150,
+                routing: Routing::Tenant,
+                has_chunks: false,
+            },
         )
+    });
+}
+
+#[test]
+fn seeds_160_to_179_keep_every_promise_with_chunks() {
+    check_seeds(160..180, |seed| {
+        run_seed_with(seed, RunOptions { has_chunks: true, has_reindexes: seed >= 175, ..RunOptions::default() })
     });
 }
 

@@ -60,11 +60,18 @@ fn merge_patch(old: &Content, patch: &Content, operation: &Operation) -> Result<
         fields.sort_by(|left, right| left.0.cmp(&right.0));
         fields.dedup_by(|later, earlier| later.0 == earlier.0);
     }
+    let mut chunks = old.chunks.clone();
+    for chunk in &patch.chunks {
+        match chunks.iter_mut().find(|stored| stored.id == chunk.id) {
+            Some(stored) => stored.clone_from(chunk),
+            None => chunks.push(chunk.clone()),
+        }
+    }
     Ok(Content {
         text,
         vector: patch.vector.as_ref().or(old.vector.as_ref()).cloned(),
         metadata: old.metadata.merge_patch(&patch.metadata),
-        chunks: Vec::new(),
+        chunks,
     })
 }
 
@@ -81,7 +88,7 @@ pub(super) fn is_author(operation: &Operation, document: &Document) -> bool {
 /// Describes `state` for a violation.
 pub(super) fn describe_state(state: Option<&Document>) -> String {
     state.map_or("no document".to_owned(), |document| {
-        let Content { text, vector, metadata, .. } = &document.content;
-        format!("version {} with {}, {text:?} and {vector:?}", document.version, metadata.as_json())
+        let Content { text, vector, metadata, chunks } = &document.content;
+        format!("version {} with {}, {text:?}, {vector:?} and {chunks:?}", document.version, metadata.as_json())
     })
 }

@@ -1,0 +1,155 @@
+"""Documents with chunks, through HTTP, the Python client and the commands."""
+
+import numpy
+import pytest
+from raftsearch import ApiError, Chunk, Client, reembed_documents
+
+from support.cluster import Cluster
+from support.system import get_release_binary, run_checked_command, run_command
+
+CHUNKS = [
+    Chunk(id="1", text="the parcel is late", vector=[1, 0]),
+    Chunk(id="2", text="please refund the parcel", vector=[1, 1]),
+    Chunk(id="3", text="suspected fraudster", vector=[0, 1], field="note"),
+]
+TICKETS = "/v1/collections/tickets"
+
+
+@pytest.fixture
+def cluster():
+    with Cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster.list_urls()) as client:
+        yield client
+
+
+@pytest.fixture
+def tickets(client):
+    client.create_collection("tickets", 2, shards=2)
+    tickets = client.open_collection("tickets").start_session()
+    tickets.put("a", text={"subject": "delivery"}, chunks=CHUNKS)
+    return tickets
+
+
+def test_hits_have_their_best_chunks(tickets):
+    def list_chunk_ids(text=None, **options):
+        [hit] = tickets.search(text, **options).hits
+        assert all(chunk.vector is None for chunk in hit.chunks)
+        return "".join(chunk.id for chunk in hit.chunks)
+
+    assert list_chunk_ids("parcel") == ""
+    assert list_chunk_ids("refund parcel", include_chunks=5) == "213"
+    assert list_chunk_ids("late fraudster", include_chunks=1, field_weights={"note": 0.1}) == "1"
+    assert list_chunk_ids(vector=[0, 1], include_chunks=2, include_fields=[]) == "32"
+    assert list_chunk_ids("refund", vector=[0, 1], include_chunks=3) == "231"
+    assert list_chunk_ids(include_chunks=2) == "12"
+    [hit] = tickets.search("parcel", highlight=True).hits
+    assert hit.highlights == {"chunks": ["the <em>parcel</em> is late", "please refund the <em>parcel</em>"]}
+    assert [chunk.id for chunk in tickets.scroll(include_fields=["text.note"]).documents[0].chunks] == ["3"]
+
+
+def test_refused_write_changes_nothing(cluster, tickets):
+    expected, chunk = tickets.get("a"), {"id": "x", "text": "a"}
+    for method, body, message in [
+        ("PUT", {"chunks": [chunk, chunk]}, '"x" twice'),
+        ("PUT", {"chunks": [{"id": "x"}]}, "`chunks[0]`: a chunk needs `text` or `vector`"),
+        ("PUT", {"chunks": [chunk | {"field": ""}]}, "must not be empty"),
+        ("PUT", {"chunks": [chunk | {"id": index} for index in range(1001)]}, "limit of 1000"),
+        ("PUT", {"put_chunks": [chunk]}, "put_chunks"),
+        ("PATCH", {"chunks": [chunk]}, "put_chunks"),
+        ("PATCH", {"put_chunks": [chunk | {"vector": [1]}]}, "`put_chunks[0]`: `vector` has 1 dimensions"),
+        ("PATCH", {"put_chunks": [chunk], "remove_chunks": ["x"]}, "in both"),
+        ("PATCH", {"put_chunks": [chunk | {"id": f"x{index}"} for index in range(998)]}, "1001 chunks"),
+        ("PATCH", {"text": {"subject": "a" * (4 << 20)}}, "3 chunks"),
+        ("PATCH", {"remove_chunks": ["1"], "append": "a"}, "named fields"),
+    ]:
+        response = cluster.send(1, method, f"{TICKETS}/documents/a", body | {"metadata": {"changed": True}})
+        assert response.status in (400, 413) and message in response.error["message"], response
+    assert tickets.get("a") == expected
+
+
+def test_hidden_chunk_is_absent_from_every_read():
+    with Cluster(1, use_tls=True) as cluster:
+        cluster.write_bulk(cluster.create_collection(), [{"id": "a", "chunks": list(map(vars, CHUNKS))}])
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "hidden_fields": ["text.note"]})
+        search = {"text": "parcel fraudster", "vector": [0, 1], "include_chunks": 3, "highlight": True}
+        for route, body in [("documents/a", None), ("scroll", {}), ("changes", {}), ("search", search)]:
+            request = (1, "GET" if body is None else "POST", f"{TICKETS}/{route}", body)
+            assert "fraudster" in str(cluster.send_checked(*request))
+            response = str(cluster.send_checked(*request, api_key=key["secret"]))
+            assert "refund" in response and "fraudster" not in response and "'note'" not in response
+        for body in [{"text": "fraudster"}, {"filter": {"$text": "fraudster"}}]:
+            assert cluster.send_checked(1, "POST", f"{TICKETS}/count", body)["count"] == 1
+            assert cluster.send_checked(1, "POST", f"{TICKETS}/count", body, api_key=key["secret"])["count"] == 0
+
+
+def test_copies_keep_the_chunks(cluster, client, tickets, tmp_path):
+    url = ("--url", cluster.get_url())
+    assert tickets.read_changes(include_vector=True).changes[0].chunks == CHUNKS
+    for name in ["imported", "reembedded"]:
+        client.create_collection(name, 2, shards=1)
+    run_checked_command("export", "tickets", tmp_path / "rows.jsonl", *url)
+    run_checked_command("import", "imported", tmp_path / "rows.jsonl", *url)
+    arguments = (tickets, client.open_collection("reembedded"), lambda documents: [None])
+    with pytest.raises(ValueError, match="`embed_chunks` is None"):
+        reembed_documents(*arguments)
+    reembed_documents(*arguments, embed_chunks=lambda chunks: [CHUNKS[int(it.id) - 1].vector for it in chunks])
+    run_checked_command("backup", tmp_path / "backups", "--collection", "tickets", *url)
+    client.drop_collection("tickets")
+    run_checked_command("restore", tmp_path / "backups", *url)
+    client.reindex("tickets", shards=3, vector_type="int8")
+    for name in ["imported", "reembedded", "tickets"]:
+        assert client.open_collection(name).get("a").chunks == CHUNKS
+        assert client.open_collection(name).search(vector=[0, 1], consistency="linearizable").hits[0].score == 1
+    # That release would restore the documents without their chunks.
+    assert run_command("check-backup", tmp_path / "backups", binary=get_release_binary(3)).returncode != 0
+
+
+def test_document_with_the_most_vector_components_is_patched_and_copied(cluster, client, tmp_path):
+    url, vectors = ("--url", cluster.get_url()), numpy.random.default_rng(1).normal(size=(1000, 4096)).astype("<f4")
+    for name in ["tickets", "imported"]:
+        client.create_collection(name, 4096, shards=1)
+    chunks = [{"id": index, "vector": vector} for index, vector in enumerate(vectors)]
+    client.open_collection("tickets").put("a", chunks=chunks[:-1])
+    client.open_collection("tickets").patch("a", put_chunks=chunks[-1:])
+    run_checked_command("export", "tickets", tmp_path / "rows.jsonl", *url)
+    run_checked_command("import", "imported", tmp_path / "rows.jsonl", *url)
+    run_checked_command("backup", tmp_path / "backups", "--collection", "imported", *url)
+    client.drop_collection("imported")
+    run_checked_command("restore", tmp_path / "backups", *url)
+    assert numpy.array_equal([chunk.vector for chunk in client.open_collection("imported").get("a").chunks], vectors)
+
+
+def test_purge_erases_a_removed_chunk_and_deletion_reads_the_others(cluster, tickets):
+    def is_stored():
+        paths = (path for node in cluster.nodes for path in cluster.get_data_directory(node).rglob("*"))
+        return any(b"fraudster" in path.read_bytes() for path in paths if path.is_file())
+
+    assert is_stored()
+    tickets.patch("a", remove_chunks=[3])
+    tickets.purge()
+    assert not is_stored()
+    assert tickets.delete_by_query("late please") == 0
+    assert tickets.delete_by_query("please refund") == 1
+
+
+def test_chunks_need_cluster_version_4():
+    with Cluster(binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()[:1]) as client:
+        cluster.create_collection()
+        tickets = client.open_collection("tickets").start_session()
+        tickets.put("a", text="delivery", vector=[1, 2])
+        tickets.patch("a", metadata={"status": "open"})
+        cluster.replace_binary(1)
+        for patch in [{"put_chunks": CHUNKS}, {"remove_chunks": ["1"]}]:
+            with pytest.raises(ApiError, match="chunks needs cluster version 4"):
+                tickets.patch("a", **patch)
+        assert [hit.chunks for hit in tickets.search(vector=[1, 1], include_chunks=1).hits] == [()]
+        for node in (2, 3):
+            cluster.replace_binary(node)
+        cluster.wait_until_upgraded()
+        tickets.patch("a", put_chunks=CHUNKS)
+        assert (tickets.get("a").vector, tickets.get("a").chunks) == ([1, 2], CHUNKS)
