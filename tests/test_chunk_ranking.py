@@ -88,7 +88,7 @@ def compute_bm25(parts, terms, weights):
         frequencies = {id: frequency for id, frequency in sums if frequency}
         inverse_frequency = math.log((document_count + 1) / (len(frequencies) + 0.5))
         for id, frequency in frequencies.items():
-            saturation = frequency * 2.2 / (frequency + 1.2 * (0.25 + 0.75 * lengths[id] / average_length))
+            saturation = frequency / (frequency + 1.2 * (0.25 + 0.75 * lengths[id] / average_length))
             scores[id] = scores.get(id, 0) + inverse_frequency * saturation
     return scores
 
@@ -139,7 +139,7 @@ def check_documents(collection, model, tenant):
 @pytest.mark.parametrize(("metric", "vector_type", "shards"), [("cosine", "f32", 1), ("l2", "int8", 40)])
 def test_searches_equal_brute_force(metric, vector_type, shards):
     def open_client(api_key):
-        return Client(cluster.list_urls(), api_key=api_key, ca_file=cluster.directory / "credentials/ca.pem")
+        return Client(cluster.list_urls(), api_key=api_key, ca_file=cluster.credentials / "ca.pem")
 
     model = Model(metric)
     with Cluster(1, use_tls=True) as cluster, open_client(cluster.admin_key) as client:

@@ -46,7 +46,7 @@ def test_hits_have_their_best_chunks(tickets):
     assert list_chunk_ids("late fraudster", include_chunks=1, field_weights={"note": 0.1}) == "1"
     assert list_chunk_ids(vector=[0, 1], include_chunks=2, include_fields=[]) == "32"
     assert list_chunk_ids("refund", vector=[0, 1], include_chunks=3) == "231"
-    assert list_chunk_ids(include_chunks=2) == "12"
+    assert list_chunk_ids(include_chunks=2, track_total_hits=True) == "12"
     [hit] = tickets.search("parcel", highlight=True).hits
     assert hit.highlights == {"chunks": ["the <em>parcel</em> is late", "please refund the <em>parcel</em>"]}
     assert [chunk.id for chunk in tickets.scroll(include_fields=["text.note"]).documents[0].chunks] == ["3"]

@@ -19,7 +19,9 @@ A vector search without chunks pays one comparison per source. A vector query of
 
 ## What was run
 
-RESULTS
+- `raftsearch-simulator --chunks`: seeds 160 to 199 had no violation.
+- The Python client's tests of LangChain and of encoding, and the manual's example, pass.
+- `tests/test_chunks.py` found that `import` took the export of one document with only chunks for a wrapper of rows.
 
 ## What remains
 

@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 
 use super::cell::is_json;
 use super::input::{Input, TextReader};
-use super::mapping::{Mapping, Role};
+use super::mapping::{CHUNKS_COLUMN, Mapping, Role};
 use super::object::{Object, is_same_name};
 use super::source::{MAX_ROW_BYTES, Row, RowSink, count_line_feeds, describe_encoding_defect};
 
@@ -279,11 +279,12 @@ impl<'a> Probe<'a> {
     /// Fails if the file's only value has a column of a row, but may also hold many rows.
     fn check_only_value(&self) -> Result<()> {
         let get_role = |path: &str| self.mapping.get_role(path.split('.').next().unwrap_or_default());
-        // An exported document has a single id, and any names of text fields and lists in its metadata.
+        // An exported document has a single id, chunks, and any names of text fields and lists in its metadata.
         let has_single_id = self.columns.iter().any(|(name, hasher)| hasher.is_none() && get_role(name) == Role::Id);
         ensure!((has_single_id || !self.has_row_numbers) && !self.is_data_frame(), describe_data_frame());
-        let is_metadata = |path| has_single_id && get_role(path) == Role::MetadataObject;
-        let mut candidates = self.candidates.iter().filter(|(path, _)| !is_metadata(path));
+        let is_document_part =
+            |path| has_single_id && (get_role(path) == Role::MetadataObject || path == CHUNKS_COLUMN);
+        let mut candidates = self.candidates.iter().filter(|(path, _)| !is_document_part(path));
         match candidates.find(|(_, rank)| **rank == (true, true) && self.has_content != self.has_id) {
             Some((path, _)) => bail!("the object seems to wrap the rows in {path:?}; pass --rows-key, {ONE_ROW}"),
             None => Ok(()),

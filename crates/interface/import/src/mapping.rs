@@ -16,7 +16,7 @@ use super::object::{Json, Object, is_same_name, normalize_name, parse_array};
 use super::source::{MAX_ROW_BYTES, Row};
 
 const DEFAULT_TEXT_COLUMN: &str = "text";
-const CHUNKS_COLUMN: &str = "chunks";
+pub const CHUNKS_COLUMN: &str = "chunks";
 /// The keys under which help desks keep the text of a comment, in order of preference.
 const COMMENT_TEXT_KEYS: [&str; 7] = ["plain_body", "body_text", "body", "text", "content", "message", "comment"];
 /// The fields that only a patch has. In other rows, columns with these names are metadata.
