@@ -39,7 +39,8 @@ export function encodeJson(body: object, usesBase64 = false): string {
   let fields = usesBase64 ? encodeVectorField(body) : body;
   for (const [name, chunks] of Object.entries(body)) {
     // A cluster that stores chunks accepts base64.
-    if (CHUNK_LIST_FIELDS.has(name) && Array.isArray(chunks)) fields = { ...fields, [name]: chunks.map(encodeVectorField) };
+    if (CHUNK_LIST_FIELDS.has(name) && Array.isArray(chunks))
+      fields = { ...fields, [name]: chunks.map(encodeVectorField) };
   }
   return stringify(fields, convertValue) ?? "";
 }

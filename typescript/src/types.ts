@@ -19,7 +19,9 @@ export type Input<T> = {
     ? Vector | null
     : Key extends "external_version"
       ? T[Key] | bigint
-      : Key extends "chunks" | "put_chunks" ? readonly Input<Chunk>[] | null : T[Key];
+      : Key extends "chunks" | "put_chunks"
+        ? readonly Input<Chunk>[] | null
+        : T[Key];
 };
 
 export type Content = Input<Schemas["Content"]>;

@@ -30,8 +30,16 @@ test("refuses a path segment that could select another route", () => {
 
 test("sends the vectors of chunks in base64", () => {
   for (const name of ["chunks", "put_chunks"]) {
-    const body = { [name]: [{ id: "1", vector: new Float32Array([1]) }, { id: "2", text: "a" }] };
-    assert.deepEqual(JSON.parse(encodeJson(body))[name], [{ id: "1", vector: "f32:AACAPw==" }, { id: "2", text: "a" }]);
+    const body = {
+      [name]: [
+        { id: "1", vector: new Float32Array([1]) },
+        { id: "2", text: "a" },
+      ],
+    };
+    assert.deepEqual(JSON.parse(encodeJson(body))[name], [
+      { id: "1", vector: "f32:AACAPw==" },
+      { id: "2", text: "a" },
+    ]);
     assert.throws(() => encodeJson({ [name]: [{ id: "1", vector: [Number.NaN] }] }), TypeError);
   }
 });
