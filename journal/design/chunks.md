@@ -21,7 +21,9 @@ A vector search without chunks pays one comparison per source. A vector query of
 
 - `raftsearch-simulator --chunks`: seeds 160 to 199 had no violation.
 - The Python client's tests of LangChain and of encoding, and the manual's example, pass.
-- `tests/test_chunks.py` found that `import` took the export of one document with only chunks for a wrapper of rows.
+- `tests/test_chunks.py` found that `import` took the export of one document with only chunks for a wrapper of rows. That is fixed, and its 7 tests pass.
+- `tests/test_chunk_ranking.py` equals brute force through patches, purges and restarts, with 1 and 40 shards, also for a key with a hidden field. Each case takes 13 s.
+- The TypeScript client builds, and its tests of encoding and bulk writes pass.
 
 ## What remains
 
@@ -37,3 +39,6 @@ A vector search without chunks pays one comparison per source. A vector query of
 9. `verify`, `extremes`, `bench`, the console, `raftsearch search`, the index's corruption and interruption tests, and the format archive have no chunks.
    The simulator lacks `remove_chunks`, hidden fields, `--chunks` with `--upgrade`, and planted mistakes. No test asserts that inverted lists or the combined index served chunks.
 10. ARCHITECTURE.md, docs/api.md, docs/sizing.md and the clients' READMEs do not mention chunks. No independent tester has checked the feature.
+11. Clippy, the Rust tests, which pin the bytes of earlier releases, and the other end-to-end tests have not run. No test writes chunks to a cluster with the TypeScript client,
+    or with a single write of the Rust client.
+12. docs/api-reference.md is outdated: run `RAFTSEARCH_UPDATE_DOCS=1 cargo test -p raftsearch-server --test api_reference`.
