@@ -63,8 +63,8 @@ def test_refused_write_changes_nothing(cluster, tickets):
         ("PATCH", {"chunks": [chunk]}, "put_chunks"),
         ("PATCH", {"put_chunks": [chunk | {"vector": [1]}]}, "`put_chunks[0]`: `vector` has 1 dimensions"),
         ("PATCH", {"put_chunks": [chunk], "remove_chunks": ["x"]}, "in both"),
-        ("PATCH", {"put_chunks": [chunk | {"id": f"x{index}"} for index in range(998)]}, "1001 chunks"),
-        ("PATCH", {"text": {"subject": "a" * (4 << 20)}}, "3 chunks"),
+        ("PATCH", {"put_chunks": [chunk | {"id": f"x{index}"} for index in range(998)]}, "chunks is 1001"),
+        ("PATCH", {"text": {"subject": "a" * (4 << 20)}}, "the texts of the chunks"),
         ("PATCH", {"remove_chunks": ["1"], "append": "a"}, "named fields"),
     ]:
         response = cluster.send(1, method, f"{TICKETS}/documents/a", body | {"metadata": {"changed": True}})

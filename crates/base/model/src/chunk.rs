@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_CHUNK_ID_BYTES, MAX_CHUNKS, MAX_FIELD_NAME_BYTES, check_limit};
+use crate::limits::{
+    MAX_CHUNK_ID_BYTES, MAX_CHUNKED_ELEMENTS, MAX_CHUNKS, MAX_FIELD_NAME_BYTES, MAX_TEXT_BYTES, check_limit,
+};
 use crate::{CollectionSettings, Error, Result, Vector};
 
 /// The text field of a chunk that names none.
 pub const DEFAULT_CHUNK_FIELD: &str = "chunks";
+/// What a chunk takes in a memtable besides its content.
+const CHUNK_OVERHEAD_BYTES: usize = 64;
 
 /// A part of a document, such as a comment or a passage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,10 +39,11 @@ impl Chunk {
         self.text.as_deref().unwrap_or_default()
     }
 
-    /// Returns the size of all parts.
+    /// Returns the size of all parts and of their bookkeeping. Log entries and memtables end by it, so it never changes
+    /// within a format version.
     pub fn get_byte_count(&self) -> usize {
         let vector_bytes = self.vector.as_ref().map_or(0, |vector| vector.as_bytes().len());
-        self.id.len() + self.field.len() + self.get_text().len() + vector_bytes
+        CHUNK_OVERHEAD_BYTES + self.id.len() + self.field.len() + self.get_text().len() + vector_bytes
     }
 
     fn check(&self, settings: &CollectionSettings) -> Result<()> {
@@ -51,6 +56,38 @@ impl Chunk {
             None if self.text.is_none() => Err(Error::invalid_request("a chunk needs `text` or `vector`")),
             None => Ok(()),
         }
+    }
+}
+
+/// The quantities that limit a document with chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkedSize {
+    chunk_count: usize,
+    text_bytes: usize,
+    /// See [`MAX_CHUNKED_ELEMENTS`].
+    element_count: usize,
+}
+
+impl ChunkedSize {
+    /// Measures a document with `chunks`, whose own text has `own_text_bytes`, in a collection of `dimensions`.
+    pub fn measure<'a>(own_text_bytes: usize, chunks: impl IntoIterator<Item = &'a Chunk>, dimensions: u32) -> Self {
+        let mut size = Self { chunk_count: 0, text_bytes: own_text_bytes, element_count: own_text_bytes };
+        for chunk in chunks {
+            let component_count = if chunk.vector.is_some() { dimensions as usize } else { 0 };
+            size.chunk_count += 1;
+            size.text_bytes += chunk.get_text().len();
+            size.element_count += chunk.id.len() + chunk.field.len() + chunk.get_text().len() + component_count;
+        }
+        size
+    }
+
+    /// Fails if a quantity exceeds its limit.
+    pub fn check(self) -> Result<()> {
+        check_limit("the number of the document's chunks", self.chunk_count, MAX_CHUNKS)?;
+        check_limit("the byte length of `text` and the texts of the chunks", self.text_bytes, MAX_TEXT_BYTES)?;
+        let quantity =
+            "the sum of the chunks' vector components and the bytes of all texts, chunk ids and chunk fields";
+        check_limit(quantity, self.element_count, MAX_CHUNKED_ELEMENTS)
     }
 }
 

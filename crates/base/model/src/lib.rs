@@ -53,7 +53,7 @@ mod write;
 pub use access::*;
 pub use boost::*;
 pub use buckets::*;
-pub use chunk::{Chunk, DEFAULT_CHUNK_FIELD, IncludedChunks, merge_chunks};
+pub use chunk::{Chunk, ChunkedSize, DEFAULT_CHUNK_FIELD, IncludedChunks, merge_chunks};
 pub use cluster::*;
 pub use collection::*;
 pub use deletion::*;

@@ -20,6 +20,9 @@ pub const MAX_TEXT_BYTES: usize = 4 << 20;
 pub const MAX_TEXT_FIELDS: usize = 64;
 /// The chunks of a document.
 pub const MAX_CHUNKS: usize = 1000;
+/// In a document with chunks, the sum of the chunks' vector components and the bytes of all texts, chunk ids and chunk
+/// fields. Each takes at most 6 bytes as JSON, so every document that patches can build fits a request and can be restored.
+pub const MAX_CHUNKED_ELEMENTS: usize = 5 << 20;
 /// The size of a chunk's id.
 pub const MAX_CHUNK_ID_BYTES: usize = 256;
 /// The size of a text field's name.

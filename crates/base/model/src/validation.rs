@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::chunk::check_chunks;
+use crate::chunk::{ChunkedSize, check_chunks};
 use crate::limits::*;
 use crate::reindex::check_positive_counts;
 use crate::restore::{MAX_BACKUP_ID_BYTES, MAX_EXCLUSIONS};
@@ -115,8 +115,12 @@ impl CollectionSettings {
         if let Some(content) = operation.change.get_content().filter(|_| operation.change.has_chunks()) {
             let parameter = if operation.change.is_patch() { "put_chunks" } else { "chunks" };
             check_chunks(self, parameter, &content.chunks, operation.change.get_removed_chunks())?;
-            let quantity = format!("the byte length of `text` and the texts of `{parameter}`");
-            check_limit(quantity, content.count_text_bytes(), MAX_TEXT_BYTES)?;
+            ChunkedSize::measure(
+                content.text.as_ref().map_or(0, Text::get_byte_count),
+                &content.chunks,
+                self.dimensions,
+            )
+            .check()?;
         }
         operation.change.get_content().map_or(Ok(()), |content| self.check_content(content))
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use compact_str::CompactString;
-use raftsearch_index::{Candidates, Query, RowAddress, TextScanPage, TextScanQuery};
+use raftsearch_index::{Candidates, DocumentParts, Query, RowAddress, TextScanPage, TextScanQuery};
 use raftsearch_model::{
     ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
     FormatVersion, HistoryHash, Hit, LeadershipId, LogIndex, NodeId, Position, SearchRequest, SearchResponse,
@@ -145,6 +145,9 @@ pub enum Response {
     Probe(Vec<ShardWrites>),
     /// The response to [`Request::ReadIndexes`], with `None` for a group that has refused, or has taken half of the time.
     ReadIndexes(Vec<Option<LogIndex>>),
+    /// A response to [`Request::Search`]: the shards have data that only a query of this version can search. Such data
+    /// proves that the cluster has reached the version. It needs version 4.
+    NeedsVersion(FormatVersion),
 }
 
 impl Response {
@@ -307,8 +310,8 @@ pub struct ConfirmCall {
     pub collection: u64,
     /// The documents to return.
     pub fetches: Vec<Fetch>,
-    /// Whether the documents carry their vectors.
-    pub include_vector: bool,
+    /// What the documents carry.
+    pub parts: DocumentParts,
     /// The tenant of the checked documents.
     pub tenant: CompactString,
     /// The validations.

@@ -122,7 +122,7 @@ fn create_requests() -> Vec<Request> {
             shared_tenant: None,
             collection: 309,
             fetches: vec![Fetch { pin: PIN, rows: vec![(7, ROW, "fetched".into())] }],
-            include_vector: true,
+            parts: raftsearch_index::DocumentParts::All,
             tenant: "acme".into(),
             checks: vec![Check {
                 shard: 8,

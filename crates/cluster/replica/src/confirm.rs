@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::pins::PinTable;
 use super::{DroppedError, Service, describe_execution_error};
 
-/// The coordinator fetches a larger page in batches.
+/// The coordinator fetches a larger page in batches. One document with chunks may exceed it.
 const MAX_REPLY_BYTES: usize = 16 << 20;
 
 /// A document that a call asks for.
@@ -29,7 +29,7 @@ struct RequestedDocument<'a> {
     max_version: LogIndex,
 }
 
-/// Returns the documents that `call` asks for, or `None` if they exceed [`MAX_REPLY_BYTES`].
+/// Returns the documents that `call` asks for, or `None` if several exceed [`MAX_REPLY_BYTES`].
 fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Option<Vec<Option<Document>>> {
     let pinned_views: Vec<_> = call.fetches.iter().map(|fetch| pins.get_views(&fetch.pin)).collect();
     let checks = call.checks.iter().filter(|check| check.returns_documents);
@@ -54,14 +54,14 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
 
     let (mut documents, mut byte_count) = (Vec::with_capacity(requests.len()), 0);
     for RequestedDocument { shard, tenant, location, max_version } in requests {
-        let result = location.map_or(Ok(None), |location| location.fetch_document(tenant, call.include_vector));
+        let result = location.map_or(Ok(None), |location| location.fetch_document(tenant, call.parts));
         if let (Err(error), Some(replica)) = (&result, replicas.find_replica(shard)) {
             replica.report_error(error);
         }
         let document = result.ok().flatten().filter(|document| document.version <= max_version);
         let document_bytes = document.as_ref().map_or(0, Document::estimate_byte_count);
         byte_count += document_bytes;
-        if byte_count > MAX_REPLY_BYTES || should_stop(500 + document_bytes) {
+        if (byte_count > MAX_REPLY_BYTES && !documents.is_empty()) || should_stop(500 + document_bytes) {
             return None;
         }
         documents.push(document);

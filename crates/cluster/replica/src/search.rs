@@ -7,8 +7,8 @@ use std::time::Duration;
 use raftsearch_admission::search_cost::*;
 use raftsearch_admission::{ExecutionError, SearchPermit, StepKind};
 use raftsearch_context::LocalReplicas;
-use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
-use raftsearch_model::{LogIndex, Position, ShardId};
+use raftsearch_index::{Candidates, IndexError, Query, SearchPlan, View};
+use raftsearch_model::{FormatVersion, LogIndex, Position, ShardId};
 use raftsearch_protocol::{MinimumIndex, Omission, Pin, PinnedViews, Response, SearchCall, SearchReply, ViewSet};
 use raftsearch_runtime::{Instant, Interruption, should_stop};
 use tokio::sync::oneshot;
@@ -23,6 +23,7 @@ use super::{DroppedError, Origin, Service, describe_execution_error};
 enum SearchError {
     Dropped,
     Execution(ExecutionError),
+    NeedsVersion(FormatVersion),
     /// A replica has failed, and has been reported.
     Index,
 }
@@ -46,6 +47,7 @@ impl Service {
                 Ok(found) => found,
                 Err(SearchError::Dropped) => return Err(DroppedError),
                 Err(SearchError::Execution(error)) => return Ok(describe_execution_error(error)),
+                Err(SearchError::NeedsVersion(version)) => return Ok(Response::NeedsVersion(version)),
                 Err(SearchError::Index) => {
                     let omissions = call.shards.iter().map(|&shard| (shard, Omission::Unavailable));
                     (PinnedViews::default(), omissions.collect(), ShardResults::default())
@@ -180,6 +182,13 @@ fn run_search(
     let mut columns = (Vec::with_capacity(count), (Vec::with_capacity(count), Vec::with_capacity(count)));
     columns.extend(list_searched_shards(call, omissions).filter_map(|shard| Some((shard, views.get_view(shard)?))));
     let (shards, (positions, views)) = columns;
+    // An earlier query cannot name the hidden fields whose chunks it must skip.
+    if call.query.version < FormatVersion::V4
+        && call.query.vector.is_some()
+        && views.iter().any(|view: &&View| view.has_chunk_vectors())
+    {
+        return Err(SearchError::NeedsVersion(FormatVersion::V4));
+    }
     // A node that does not know the collection has no view.
     let Some(combined) = &replicas.combined else { return Ok(Some(ShardResults::default())) };
     let is_admitted = |row_count| estimate_cost(&call.query, row_count) <= max_cost;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_index::{Index, Result};
-use raftsearch_model::limits::{MAX_CHUNKS, MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
+use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
-    Chunk, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata,
+    Chunk, ChunkedSize, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata,
     MetadataEditor, Scalar, Text, Vector, WriteEffect, merge_chunks, resolve_list_edits,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -129,9 +129,11 @@ impl Draft {
             };
             self.loaded_bytes += self.chunks.len() * CHUNK_MERGE_BYTES;
             let chunks = merge_chunks(&self.chunks, &patch.chunks, &removed_chunks);
-            let text_bytes = own_text_bytes + chunks.iter().map(|chunk| chunk.get_text().len()).sum::<usize>();
-            if chunks.len() > MAX_CHUNKS || text_bytes > MAX_TEXT_BYTES {
-                return Ok(Outcome::ChunksTooLarge { chunk_count: chunks.len(), text_bytes });
+            let vector = chunks.iter().find_map(|chunk| chunk.vector.as_ref());
+            let dimensions = vector.map_or(0, |vector| vector.as_slice().get_dimensions() as u32);
+            let size = ChunkedSize::measure(own_text_bytes, chunks, dimensions);
+            if size.check().is_err() {
+                return Ok(Outcome::ChunksTooLarge(size));
             }
         }
         let mut metadata_patch = parse_metadata(&patch.metadata)?;

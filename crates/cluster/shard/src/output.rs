@@ -3,9 +3,9 @@
 //! Outputs are remembered for retries, so they hold codes, and the proposer turns those into messages.
 
 use bytes::Bytes;
-use raftsearch_model::limits::{MAX_CHUNKS, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
+use raftsearch_model::limits::{MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
-    Change, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result, Token, WriteEffect, WriteResult,
+    Change, ChunkedSize, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result, Token, WriteEffect, WriteResult,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,7 +60,7 @@ pub(crate) enum Outcome {
     CopyGenerationConflict { given: u64, stored: u64 },
     TokenConflict { actual: LogIndex },
     LostToken(Token),
-    ChunksTooLarge { chunk_count: usize, text_bytes: usize },
+    ChunksTooLarge(ChunkedSize),
 }
 
 impl Output {
@@ -163,13 +163,10 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
                  {MAX_TEXT_FIELDS} and {MAX_TEXT_BYTES}"
             ),
         ),
-        Outcome::ChunksTooLarge { chunk_count, text_bytes } => Error::new(
-            ErrorCode::TooLarge,
-            format!(
-                "the document would have {chunk_count} chunks and {text_bytes} bytes of text after the patch, but the \
-                 limits are {MAX_CHUNKS} and {MAX_TEXT_BYTES}"
-            ),
-        ),
+        Outcome::ChunksTooLarge(size) => {
+            let cause = size.check().err().map_or("the document would be too large".into(), |error| error.message);
+            Error::new(ErrorCode::TooLarge, format!("after the patch, {cause}"))
+        }
         Outcome::MetadataTooLarge { bytes, limit } => Error::new(
             ErrorCode::TooLarge,
             format!("`metadata` would have {bytes} bytes after the patch, more than the limit of {limit}"),

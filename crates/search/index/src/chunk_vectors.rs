@@ -7,11 +7,12 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use raftsearch_blockfile::{BlockFile, Corruption, Section};
+use raftsearch_blockfile::{BlockFile, Corruption, ReadScope, Section};
 use raftsearch_model::{Vector, VectorSlice};
 use raftsearch_vector::{MemtableVectors, SegmentVectors, VectorSpace};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::View;
 use crate::chunked_array::ChunkedArray;
 use crate::segment::format::section;
 use crate::source::{Snapshot, Source};
@@ -161,9 +162,38 @@ impl Snapshot {
         }
     }
 
+    /// Returns `row_count` plus the slots that so many rows of the source have on average.
+    #[inline]
+    pub fn add_chunk_slots(&self, row_count: u64) -> u64 {
+        match self.chunk_slot_count {
+            0 => row_count,
+            slot_count => row_count + row_count * u64::from(slot_count) / u64::from(self.counts.rows.max(1)),
+        }
+    }
+
+    /// Returns the number of slots of `row`.
+    pub fn count_row_slots(&self, row: u32) -> Result<u32, Corruption> {
+        let Some(chunks) = self.get_chunk_vectors() else { return Ok(0) };
+        ReadScope::run_step(|| Ok(chunks.find_slots(row..row + 1)?.len() as u32))
+    }
+
+    /// Returns the number of slots of the live rows of the writer's snapshot.
+    pub fn count_live_slots(&self) -> Result<u32, Corruption> {
+        let deletion_count = if self.chunk_slot_count == 0 { 0 } else { self.counts.deletions };
+        let mut deleted_rows = self.get_changes().iterate_deletions(0..deletion_count);
+        deleted_rows.try_fold(self.chunk_slot_count, |count, row| Ok(count.saturating_sub(self.count_row_slots(row)?)))
+    }
+
     /// Returns the vectors of those chunks of `row` that have one.
     pub fn read_chunk_vectors(&self, row: u32) -> Result<Vec<Vector>, Corruption> {
         let Some(chunks) = self.get_chunk_vectors() else { return Ok(Vec::new()) };
         chunks.find_slots(row..row + 1)?.map(|slot| chunks.read_vector(slot).map(Vector::from)).collect()
+    }
+}
+
+impl View {
+    /// Returns whether a row, which may be deleted, has a chunk with a vector.
+    pub fn has_chunk_vectors(&self) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.chunk_slot_count > 0)
     }
 }

@@ -2,6 +2,7 @@
 
 use raftsearch_blockfile::{ReadScope, load_in_batches, prefetch_lines};
 use raftsearch_model::Document;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::hashing::{HashedKey, HashedTenant};
@@ -10,6 +11,39 @@ use crate::{IndexError, Result, RowAddress, View};
 
 /// The hits whose cache misses overlap. Their cache lines must stay in the L2 cache until they are read.
 const MAX_PREFETCHED_HITS: usize = 128;
+
+/// The parts of a document that a read returns. By position, the first two variants have the bytes of a `bool`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DocumentParts {
+    /// No vector, of the document or of a chunk.
+    WithoutVectors,
+    /// The whole document.
+    All,
+    /// No chunk. In a message, it needs version 4.
+    WithoutChunks,
+    /// Neither a vector nor a chunk. In a message, it needs version 4.
+    WithoutVectorsAndChunks,
+}
+
+impl DocumentParts {
+    /// Returns the variant with the given parts.
+    pub fn new(has_vectors: bool, has_chunks: bool) -> Self {
+        match (has_vectors, has_chunks) {
+            (false, true) => Self::WithoutVectors,
+            (true, true) => Self::All,
+            (true, false) => Self::WithoutChunks,
+            (false, false) => Self::WithoutVectorsAndChunks,
+        }
+    }
+
+    pub(crate) fn has_vectors(self) -> bool {
+        matches!(self, Self::All | Self::WithoutChunks)
+    }
+
+    pub(crate) fn has_chunks(self) -> bool {
+        matches!(self, Self::All | Self::WithoutVectors)
+    }
+}
 
 /// A document to read.
 #[derive(Clone, Copy)]
@@ -24,25 +58,29 @@ pub struct HitLocation<'a> {
 
 impl HitLocation<'_> {
     /// Returns the document, or `None` if its row is unknown and `tenant` has no document with its id.
-    pub fn fetch_document(&self, tenant: &str, include_vector: bool) -> Result<Option<Document>> {
-        ReadScope::run_step(|| self.read_document(tenant, include_vector))
+    pub fn fetch_document(&self, tenant: &str, parts: DocumentParts) -> Result<Option<Document>> {
+        ReadScope::run_step(|| self.read_document(tenant, parts))
     }
 
-    fn read_document(&self, tenant: &str, include_vector: bool) -> Result<Option<Document>> {
+    fn read_document(&self, tenant: &str, parts: DocumentParts) -> Result<Option<Document>> {
         if self.row != RowAddress::UNKNOWN {
-            return self.view.fetch_document(self.row, include_vector).map(Some);
+            return self.view.fetch_parts(self.row, parts).map(Some);
         }
         let snapshots = &self.view.snapshots;
         let found = find_live_row(snapshots, HashedKey::new(HashedTenant::new(tenant), self.id))?;
-        Ok(found.map(|(source, row)| snapshots[source].read_document(row, include_vector)).transpose()?)
+        Ok(found.map(|(source, row)| snapshots[source].read_parts(row, parts)).transpose()?)
     }
 }
 
 impl View {
     /// Returns the document at an `address` of this view.
     pub fn fetch_document(&self, address: RowAddress, include_vector: bool) -> Result<Document> {
+        self.fetch_parts(address, DocumentParts::new(include_vector, true))
+    }
+
+    fn fetch_parts(&self, address: RowAddress, parts: DocumentParts) -> Result<Document> {
         let create_error = || IndexError::InvalidArgument(format!("{address:?} is not a row of the view"));
-        Ok(self.get_snapshot(address).ok_or_else(create_error)?.read_document(address.row, include_vector)?)
+        Ok(self.get_snapshot(address).ok_or_else(create_error)?.read_parts(address.row, parts)?)
     }
 
     fn get_snapshot(&self, address: RowAddress) -> Option<&Snapshot> {

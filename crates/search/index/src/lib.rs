@@ -49,7 +49,7 @@ mod writer;
 
 pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
-pub use fetch::{HitLocation, prefetch_hits};
+pub use fetch::{DocumentParts, HitLocation, prefetch_hits};
 pub use files::{STATE_SUFFIX, verify_file};
 pub use raftsearch_blockfile::BlockCache;
 pub use raftsearch_vector::VectorSpace;

@@ -12,6 +12,7 @@ use raftsearch_model::{Content, Document, DocumentKey, LogIndex, Metadata, Shard
 use raftsearch_routing::ShardMap;
 use serde::{Deserialize, Serialize};
 
+use crate::DocumentParts;
 use crate::changes::{Changes, Patch};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::memory::MemoryCharge;
@@ -350,13 +351,17 @@ impl Snapshot {
     }
 
     pub fn read_document(&self, row: u32, include_vector: bool) -> Result<Document, Corruption> {
+        self.read_parts(row, DocumentParts::new(include_vector, true))
+    }
+
+    pub fn read_parts(&self, row: u32, parts: DocumentParts) -> Result<Document, Corruption> {
         let _scope = ReadScope::enter();
         self.prefetch_content(row);
         let tenant = self.read_tenant(row)?;
         let stored = self.read_row(row)?;
-        let vector = if include_vector { self.read_vector(row)? } else { None };
-        let chunk_vectors = if include_vector { self.read_chunk_vectors(row)? } else { Vec::new() };
-        let (text, chunks) = stored.layout.join_text(stored.text.into_owned(), chunk_vectors);
+        let vector = if parts.has_vectors() { self.read_vector(row)? } else { None };
+        let chunk_vectors = if parts == DocumentParts::All { self.read_chunk_vectors(row)? } else { Vec::new() };
+        let (text, chunks) = stored.layout.join_text(stored.text, parts.has_chunks().then_some(chunk_vectors));
         let content =
             Content { text, chunks, vector: vector.map(Vector::from), metadata: stored.metadata.into_owned() };
         Ok(Document { key: DocumentKey::new(tenant, stored.id), version: stored.version, content })

@@ -1,5 +1,7 @@
 //! A document's text as one string and a layout, and its tokens.
 
+use std::borrow::Cow;
+
 use compact_str::CompactString;
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::{Chunk, Metadata, PLAIN_TEXT_FIELD, Text, Vector};
@@ -111,11 +113,14 @@ impl TextLayout {
         }
     }
 
+    fn get_chunks(&self) -> &[ChunkHeader] {
+        if let Self::Chunked(layout) = self { &layout.chunks } else { &[] }
+    }
+
     /// Returns the memory of the fields, the chunks and their names.
     pub fn count_heap_bytes(&self) -> usize {
         let Some(fields) = self.get_fields() else { return 0 };
-        let chunks = if let Self::Chunked(layout) = self { &layout.chunks[..] } else { &[] };
-        let chunk_sizes = chunks.iter().map(|chunk| size_of::<ChunkHeader>() + chunk.id.len());
+        let chunk_sizes = self.get_chunks().iter().map(|chunk| size_of::<ChunkHeader>() + chunk.id.len());
         fields.iter().map(|field| size_of::<Field>() + field.name.len()).chain(chunk_sizes).sum()
     }
 
@@ -142,22 +147,24 @@ impl TextLayout {
     }
 
     /// Reverses [`TextLayout::split_text`] for a `text` that fits. `vectors` has those of the chunks, or is empty.
-    pub fn join_text(&self, text: String, vectors: Vec<Vector>) -> (Option<Text>, Vec<Chunk>) {
+    /// With `None`, no chunk is returned.
+    pub fn join_text(&self, text: Cow<'_, str>, vectors: Option<Vec<Vector>>) -> (Option<Text>, Vec<Chunk>) {
         let Some(fields) = self.get_fields() else {
-            return (matches!(self, Self::Plain).then_some(Text::Plain(text)), Vec::new());
+            return (matches!(self, Self::Plain).then(|| Text::Plain(text.into_owned())), Vec::new());
         };
+        let own_count = fields.len().saturating_sub(self.get_chunks().len());
+        let fields = if vectors.is_some() { fields } else { &fields[..own_count] };
         let parts = fields.iter().zip(self.split_fields(&text));
         let mut parts = Vec::from_iter(parts.map(|(field, part)| (field.name.clone(), part.to_owned())));
         let Self::Chunked(layout) = self else { return (Some(Text::Fields(parts)), Vec::new()) };
-        let mut vectors = vectors.into_iter();
+        let mut vectors = vectors.into_iter().flatten();
         let create_chunk = |((field, text), header): (_, &ChunkHeader)| Chunk {
             id: header.id.as_str().into(),
             field,
             text: header.has_text.then_some(text),
             vector: if header.has_vector { vectors.next() } else { None },
         };
-        let chunk_parts = parts.drain(fields.len().saturating_sub(layout.chunks.len())..);
-        let chunks = chunk_parts.zip(&layout.chunks).map(create_chunk).collect();
+        let chunks = parts.drain(own_count..).zip(&layout.chunks).map(create_chunk).collect();
         let text = match layout.text_kind {
             TextKind::Absent => None,
             TextKind::Plain => parts.pop().map(|(_, text)| Text::Plain(text)),

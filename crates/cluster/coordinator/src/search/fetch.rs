@@ -345,7 +345,7 @@ impl Fetching<'_, '_> {
         ConfirmCall {
             collection: routes.first_group,
             fetches: fetches.collect(),
-            include_vector: request.include_vector || (request.ranks_chunks() && request.has_vector_ranking()),
+            parts: self.search.select_document_parts(),
             tenant: request.tenant.as_str().into(),
             checks: checks.collect(),
             shared_tenant: request.shared_tenant.clone(),

@@ -313,6 +313,10 @@ impl Gathering<'_, '_> {
             }
             Ok(Response::TooLarge) => return Err(describe_execution_error(ExecutionError::MemoryLimit)),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
+            Ok(Response::NeedsVersion(version)) => {
+                self.search.required_version = version;
+                return Err(self.search.routes.create_shard_error(ErrorCode::ShardsUnreachable, work.shards.to_vec()));
+            }
             response => {
                 self.was_interrupted |= now >= self.search.deadline && coordinator.cluster.is_node_alive(node);
                 self.search.was_refused |= matches!(response, Ok(Response::Overloaded)) && now < self.search.deadline;

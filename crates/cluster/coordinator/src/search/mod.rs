@@ -32,8 +32,8 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{
-    Consistency, EPOCH_SHIFT, Error, ErrorCode, History, LeadershipId, LogIndex, NO_LEADERSHIP, NodeId, Result,
-    SearchRequest, SearchResponse, ShardId, get_epoch,
+    Consistency, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, History, LeadershipId, LogIndex, NO_LEADERSHIP, NodeId,
+    Result, SearchRequest, SearchResponse, ShardId, get_epoch,
 };
 use raftsearch_routing::Span;
 use raftsearch_runtime::{Instant, Pool};
@@ -131,6 +131,8 @@ struct Search<'a> {
     repeat_count: u32,
     /// Whether a node has refused one of its calls as overloaded.
     was_refused: bool,
+    /// It exceeds the version of `queries` after a [`crate::protocol::Response::NeedsVersion`].
+    required_version: FormatVersion,
 }
 
 impl Drop for Search<'_> {
@@ -152,6 +154,25 @@ impl Coordinator {
         batch: Option<Batch>,
         deadline: Instant,
     ) -> Result<SearchResponse> {
+        let mut version = self.get_cluster_version();
+        loop {
+            let previous_version = version;
+            let result = self.search_at_version(routes, request, batch, &mut version, deadline).await;
+            if version <= previous_version {
+                return result;
+            }
+        }
+    }
+
+    /// Follows the rules of `known_version`. Fails and raises it if a replica has data that needs a later one.
+    async fn search_at_version(
+        &self,
+        routes: &CollectionRoutes,
+        request: &SearchRequest,
+        batch: Option<Batch>,
+        known_version: &mut FormatVersion,
+        deadline: Instant,
+    ) -> Result<SearchResponse> {
         let request = &*routes.translate_search(request)?;
         let request = &*remove_sort_tag(request);
         let vector = match &request.similar_to {
@@ -164,7 +185,7 @@ impl Coordinator {
             Some(set) => Some(Box::pin(self.load_synonym_map(set, analyzer, &resources)).await?),
             None => None,
         };
-        let version = self.get_cluster_version();
+        let version = *known_version;
         let parse = move |(): &mut (), request: &SearchRequest| {
             parse_text(analyzer, &weights, synonyms.as_deref(), request, version)
         };
@@ -178,7 +199,7 @@ impl Coordinator {
             search.page_grouping = Box::pin(self.fetch_page_grouping(routes, &search.span, hash, deadline)).await;
             self.search_metrics.reused_groupings.increment(search.page_grouping.is_some().into());
         }
-        let mut response = search.build_response().await?;
+        let mut response = search.build_response().await.inspect_err(|_| *known_version = search.required_version)?;
         add_sort_tags(request, &mut response.hits);
         self.health.record_search();
         if let Some(hash) = search_hash {
@@ -220,6 +241,7 @@ impl Coordinator {
             page_grouping: None,
             deadline,
             resources: SearchResources::new(self, routes, request, deadline),
+            required_version: queries.get_version(),
             queries,
             probes: SmallVec::new(),
             parts: Vec::new(),

@@ -1,8 +1,10 @@
 //! Highlights hits, and removes the fields that a search did not ask for.
 
 use raftsearch_analyzer::Analyzer;
+use raftsearch_index::DocumentParts;
 use raftsearch_model::{
-    Content, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result, SearchRequest, Text,
+    Content, FormatVersion, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result,
+    SearchRequest, Text,
 };
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
@@ -11,6 +13,18 @@ use super::Search;
 use super::query::select_analyzer;
 
 impl Search<'_> {
+    /// Returns what [`Self::present_hits`] needs of each document.
+    pub(super) fn select_document_parts(&self) -> DocumentParts {
+        let request = self.request;
+        let has_chunks = request.include_chunks != IncludedChunks::None
+            || request.highlight.is_some()
+            || self.queries.get_version() < FormatVersion::V4;
+        DocumentParts::new(
+            request.include_vector || (request.ranks_chunks() && request.has_vector_ranking()),
+            has_chunks,
+        )
+    }
+
     /// Fails as soon as the highlights exceed `max_bytes`.
     pub(super) async fn present_hits(&self, mut hits: Vec<Hit>, max_bytes: usize) -> Result<Vec<Hit>> {
         if !self.request.hidden_fields.is_empty() {

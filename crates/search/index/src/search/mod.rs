@@ -106,7 +106,7 @@ impl<'a> SearchPlan<'a> {
         });
     }
 
-    /// Returns about how many rows the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
+    /// Returns about how many rows and chunk vectors the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
     pub fn get_row_count(&self) -> u64 {
         self.scopes.count_rows()
     }
@@ -175,13 +175,12 @@ impl<'a> SearchPlan<'a> {
         let mut neighbors = Ranking::new(Vec::new());
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
-            let version = query.version;
             neighbors = match &options {
                 Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
                     let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, space, &query, version)?)
+                    Ok(nearest::rank_documents(rows, space, &query)?)
                 })?,
-                None => nearest::rank_documents(rows, space, vector_query, version)?,
+                None => nearest::rank_documents(rows, space, vector_query)?,
             };
         }
         let mut all_scores = Vec::new();

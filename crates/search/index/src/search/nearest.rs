@@ -1,7 +1,6 @@
 //! The vector ranking: passes every scope to one vector search.
 
 use raftsearch_blockfile::{Corruption, load_in_batches};
-use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{SourceCorruption, VectorHit, VectorSearch, VectorSpace};
 
@@ -23,7 +22,6 @@ pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
     space: VectorSpace,
     query: &VectorQuery,
-    version: FormatVersion,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
@@ -56,8 +54,7 @@ pub(super) fn rank_documents(
     }
     .map_err(remove_tag)?;
     let mut hits = search.finish().map_err(remove_tag)?;
-    // A query of an earlier version cannot name its hidden fields.
-    if version >= FormatVersion::V4 && scopes.scopes.iter().any(|scope| scope.snapshot.chunk_slot_count > 0) {
+    if scopes.scopes.iter().any(|scope| scope.snapshot.chunk_slot_count > 0) {
         for hit in &mut hits {
             let (scope, row) = find_origin(hit.source, hit.row);
             *hit = VectorHit { source: scope.index, row, ..*hit };

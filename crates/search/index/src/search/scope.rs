@@ -236,7 +236,7 @@ impl<'a> Scopes<'a> {
             TenantRows::Segment(..) => scope.rows.len() as u64,
             TenantRows::Memtable(memtable, tenant) => memtable.count_tenant_rows(tenant).into(),
         };
-        self.scopes.iter().map(count_scope_rows).sum()
+        self.scopes.iter().map(|scope| scope.snapshot.add_chunk_slots(count_scope_rows(scope))).sum()
     }
 
     /// Sets each scope's live mask and the tenant's statistics. An interruption removes all scopes.

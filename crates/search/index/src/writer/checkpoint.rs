@@ -225,6 +225,9 @@ impl State {
         if !self.is_layout_consistent() {
             return Err(create_error("its layout does not match its memtables and segments").into());
         }
+        for index in 0..self.snapshots.len() {
+            self.get_size(index).live_slots += self.snapshots[index].count_live_slots()?;
+        }
         self.layout
             .segments
             .iter()

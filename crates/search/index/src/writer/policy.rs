@@ -100,13 +100,17 @@ pub(crate) struct Size {
     pub live_tokens: u64,
     /// The weight of the deletions and patches since the rows were written. A typical row weighs 1.
     pub garbage: u64,
+    /// The chunk vectors of the live rows. A checkpoint derives it from them.
+    #[serde(skip)]
+    pub live_slots: u32,
 }
 
 impl Size {
-    pub fn record_deletion(&mut self, length: u32) {
+    pub fn record_deletion(&mut self, length: u32, slot_count: u32) {
         self.live_rows -= 1;
+        self.live_slots = self.live_slots.saturating_sub(slot_count);
         self.live_tokens = self.live_tokens.saturating_sub(length.into());
-        self.garbage += 1 + u64::from(length) / TOKENS_PER_WEIGHT;
+        self.garbage += 1 + u64::from(slot_count) + u64::from(length) / TOKENS_PER_WEIGHT;
     }
 
     pub fn record_patch(&mut self, metadata_bytes: usize) {
@@ -119,11 +123,17 @@ impl Size {
             live_rows: self.live_rows + other.live_rows,
             live_tokens: self.live_tokens + other.live_tokens,
             garbage: 0,
+            live_slots: self.live_slots + other.live_slots,
         }
     }
 
+    /// Returns the vectors that a segment has space for: one for each row, and those of the chunks.
+    fn count_vectors(&self) -> u64 {
+        u64::from(self.live_rows) + u64::from(self.live_slots)
+    }
+
     fn get_weight(&self) -> u64 {
-        u64::from(self.live_rows) + self.live_tokens / TOKENS_PER_WEIGHT
+        self.count_vectors() + self.live_tokens / TOKENS_PER_WEIGHT
     }
 }
 
@@ -163,6 +173,7 @@ pub(crate) struct Policy {
     bulk_memtable_rows: u32,
     max_memtable_rows: u32,
     memtable_bytes: u64,
+    /// Each chunk vector counts as a row.
     max_segment_rows: u32,
     incremental_ratio: u64,
     min_compressed_tokens: u64,
@@ -254,7 +265,7 @@ impl Policy {
     }
 
     fn fits_segment(&self, size: &Size) -> bool {
-        size.live_rows <= self.max_segment_rows && size.live_tokens <= MAX_SEGMENT_TOKENS
+        size.count_vectors() <= self.max_segment_rows.into() && size.live_tokens <= MAX_SEGMENT_TOKENS
     }
 
     /// Returns whether a segment of `size` is compressed.
@@ -265,7 +276,7 @@ impl Policy {
     /// Returns the largest share of a shard with segments of `sizes` that one build may write.
     pub fn compute_max_build_share(&self, sizes: impl Iterator<Item = Size>) -> f64 {
         let (row_count, token_count) = sizes.fold((1.0, 1.0), |(rows, tokens), size| {
-            (rows + f64::from(size.live_rows), tokens + size.live_tokens as f64)
+            (rows + size.count_vectors() as f64, tokens + size.live_tokens as f64)
         });
         (f64::from(self.max_segment_rows) / row_count).min(MAX_SEGMENT_TOKENS as f64 / token_count).min(1.0)
     }
@@ -313,7 +324,7 @@ mod tests {
     }
 
     fn create_size(live_rows: u32) -> Size {
-        Size { live_rows, live_tokens: u64::from(live_rows) * 70, garbage: 0 }
+        Size { live_rows, live_tokens: u64::from(live_rows) * 70, ..Size::default() }
     }
 
     #[test]
@@ -327,6 +338,15 @@ mod tests {
             rewrite_counts[(remaining_garbage * GARBAGE_SPREAD_DIVISOR * 4 / size.get_weight()) as usize] += 1;
         }
         assert!(rewrite_counts.iter().all(|count| (30..=70).contains(count)), "{rewrite_counts:?}");
+    }
+
+    #[test]
+    fn chunk_vectors_count_toward_the_segment_limit_and_the_garbage() {
+        let (policy, mut size) = (create_policy(), Size { live_slots: 60_000, ..create_size(100) });
+        assert_eq!(policy.select_merge(&[create_size(100); 2], MergeMode::Compaction), 0..2);
+        assert_eq!(policy.select_merge(&[size; 2], MergeMode::Compaction), 1..2);
+        (0..30).for_each(|_| size.record_deletion(70, 600));
+        assert!(policy.needs_rewrite(&size));
     }
 
     #[test]

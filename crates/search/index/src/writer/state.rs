@@ -130,7 +130,9 @@ impl State {
         }
         let usage = self.layout.memtable.as_mut().expect("there is an active memtable");
         let snapshot = self.snapshots.last_mut().expect("the active memtable has a snapshot");
+        let previous_slot_count = snapshot.chunk_slot_count;
         let length = snapshot.insert_row(key, content, version, self.builder.analyzer, &mut self.buffers);
+        usage.size.live_slots += snapshot.chunk_slot_count - previous_slot_count;
         usage.row_count += 1;
         usage.byte_count = snapshot.as_memtable().map_or(0, Memtable::get_byte_count);
         usage.size.live_rows += 1;
@@ -163,8 +165,9 @@ impl State {
     }
 
     fn delete_row(&mut self, snapshot_index: usize, row: u32) -> Result<(), Corruption> {
+        let slot_count = self.snapshots[snapshot_index].count_row_slots(row)?;
         let length = self.snapshots[snapshot_index].delete_row(row)?;
-        self.get_size(snapshot_index).record_deletion(length);
+        self.get_size(snapshot_index).record_deletion(length, slot_count);
         self.record_change();
         Ok(())
     }
@@ -181,14 +184,17 @@ impl State {
     pub fn add_segment(&mut self, segment: Segment) -> Result<(), Corruption> {
         let _scope = ReadScope::enter();
         let lengths = segment.iterate_tenants().map(|partition| Ok(partition?.total_length));
-        let size = Size { live_rows: segment.get_row_count(), live_tokens: lengths.sum::<Result<_, _>>()?, garbage: 0 };
+        let live_tokens = lengths.sum::<Result<_, _>>()?;
+        let snapshot = Snapshot::from_segment(segment);
+        let size =
+            Size { live_rows: snapshot.counts.rows, live_tokens, garbage: 0, live_slots: snapshot.chunk_slot_count };
         // A deleted row of the memtable would hide the segment's row of the same key from lookups.
         if self.layout.memtable.is_some_and(|usage| usage.size.live_rows < usage.row_count) {
             self.seal_memtable(None);
         }
         let snapshot_index = self.get_snapshot_range(0..self.layout.segments.len()).end;
         self.layout.segments.push(LogicalSegment { size, build: None, format_version: self.builder.format_version });
-        self.snapshots.insert(snapshot_index, Snapshot::from_segment(segment));
+        self.snapshots.insert(snapshot_index, snapshot);
         Ok(())
     }
 
@@ -357,7 +363,7 @@ impl State {
     }
 
     /// Returns the size of the logical segment or memtable that the snapshot at `snapshot_index` belongs to.
-    fn get_size(&mut self, snapshot_index: usize) -> &mut Size {
+    pub fn get_size(&mut self, snapshot_index: usize) -> &mut Size {
         let mut end = 0;
         for segment in &mut self.layout.segments {
             end += segment.get_snapshot_count();

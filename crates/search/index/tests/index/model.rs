@@ -89,7 +89,10 @@ impl Model {
                     HitLocation { view: views[candidate.view as usize], row: candidate.row, id: &candidate.id };
                 for location in [location, HitLocation { row: RowAddress::UNKNOWN, ..location }] {
                     prefetch_hits(&query.tenant, [location].into_iter());
-                    assert_eq!(location.fetch_document(&query.tenant, true).unwrap().as_ref(), Some(document));
+                    assert_eq!(
+                        location.fetch_document(&query.tenant, raftsearch_index::DocumentParts::All).unwrap().as_ref(),
+                        Some(document)
+                    );
                 }
             }
         };
