@@ -1,5 +1,7 @@
 """Documents with chunks, through HTTP, the Python client and the commands."""
 
+import json
+
 import numpy
 import pytest
 from raftsearch import ApiError, Chunk, Client, reembed_documents
@@ -50,6 +52,18 @@ def test_hits_have_their_best_chunks(tickets):
     [hit] = tickets.search("parcel", highlight=True).hits
     assert hit.highlights == {"chunks": ["the <em>parcel</em> is late", "please refund the <em>parcel</em>"]}
     assert [chunk.id for chunk in tickets.scroll(include_fields=["text.note"]).documents[0].chunks] == ["3"]
+
+
+def test_similar_to_uses_the_mean_of_the_visible_chunks():
+    with Cluster(1, use_tls=True) as cluster:
+        documents = [{"id": "a", "chunks": [vars(CHUNKS[0]), vars(CHUNKS[2]) | {"vector": [0, 9]}]}]
+        documents += [{"id": "diagonal", "vector": [1, 1]}, {"id": "horizontal", "vector": [1, 0]}]
+        cluster.write_bulk(cluster.create_collection(), documents)
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "hidden_fields": ["text.note"]})
+        request = (1, "POST", f"{TICKETS}/search", {"similar_to": "a", "limit": 1})
+        for options, expected_id in [({}, "diagonal"), ({"api_key": key["secret"]}, "horizontal")]:
+            [hit] = cluster.send_checked(*request, **options)["hits"]
+            assert (hit["id"], hit["score"]) == (expected_id, pytest.approx(1))
 
 
 def test_refused_write_changes_nothing(cluster, tickets):
@@ -109,13 +123,26 @@ def test_copies_keep_the_chunks(cluster, client, tickets, tmp_path):
     assert run_command("check-backup", tmp_path / "backups", binary=get_release_binary(3)).returncode != 0
 
 
+def test_import_keeps_other_values_of_the_column_chunks_as_metadata(cluster, tickets, tmp_path):
+    values = [3, [], ["a"], [{"id": 1}], [{"text": "a"}], [{"id": 1, "text": "a", "page": 2}]]
+    rows = [{"id": index, "text": "a", "chunks": value} for index, value in enumerate(values)]
+    (tmp_path / "rows.json").write_text(json.dumps(rows))
+    run_checked_command("import", "tickets", tmp_path / "rows.json", "--url", cluster.get_url())
+    assert [tickets.get(str(row["id"])).metadata["chunks"] for row in rows] == values
+
+
 def test_document_with_the_most_vector_components_is_patched_and_copied(cluster, client, tmp_path):
     url, vectors = ("--url", cluster.get_url()), numpy.random.default_rng(1).normal(size=(1000, 4096)).astype("<f4")
     for name in ["tickets", "imported"]:
         client.create_collection(name, 4096, shards=1)
     chunks = [{"id": index, "vector": vector} for index, vector in enumerate(vectors)]
     client.open_collection("tickets").put("a", chunks=chunks[:-1])
-    client.open_collection("tickets").patch("a", put_chunks=chunks[-1:])
+    tickets = client.open_collection("tickets").start_session()
+    tickets.patch("a", put_chunks=chunks[-1:], text="\x01" * 1_100_000)
+    with pytest.raises(ApiError, match="vector components"):
+        tickets.patch("a", append="a" * 100_000)
+    [hit] = tickets.search(vector=vectors[7], include_chunks=1).hits
+    assert [chunk.id for chunk in hit.chunks] == ["7"]
     run_checked_command("export", "tickets", tmp_path / "rows.jsonl", *url)
     run_checked_command("import", "imported", tmp_path / "rows.jsonl", *url)
     run_checked_command("backup", tmp_path / "backups", "--collection", "imported", *url)

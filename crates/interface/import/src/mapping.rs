@@ -406,7 +406,14 @@ fn merge_metadata<'a>(
     Ok(Some(ValueOrObject::Object(entries)))
 }
 
-/// Returns whether `value` is an array of objects. Any other value of the column `chunks`, such as a count, is metadata.
+/// Returns whether `value` is an array of at least one chunk. Any other value of the column `chunks` is metadata.
 fn is_chunk_list(value: &RawValue) -> bool {
-    parse_array(value).is_some_and(|elements| elements.iter().all(|element| element.get().starts_with('{')))
+    let is_chunk = |object: Object| {
+        let has_key = |key| object.iter_names().any(|name| name == key);
+        has_key("id")
+            && (has_key("text") || has_key("vector"))
+            && object.iter_names().all(|name| ["id", "text", "vector", "field"].contains(&name))
+    };
+    let elements = parse_array(value).unwrap_or_default();
+    !elements.is_empty() && elements.iter().all(|element| Object::parse(element.get()).is_ok_and(is_chunk))
 }

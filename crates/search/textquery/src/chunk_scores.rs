@@ -27,7 +27,7 @@ impl TextQuery {
             }
         }
         let get_length = |chunk: &Chunk| chunk.get_text().len() as f64;
-        let average_length = chunks.iter().map(get_length).sum::<f64>() / chunks.len() as f64;
+        let average_length = chunks.iter().map(get_length).sum::<f64>().max(1.0) / chunks.len() as f64;
         let mut scores = vec![None; chunks.len()];
         for postings in posting_lists {
             let inverse_frequency = libm::log((chunks.len() as f64 + 1.0) / (postings.len() as f64 + 0.5));

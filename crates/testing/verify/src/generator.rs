@@ -1,7 +1,7 @@
 //! Random documents, writes and searches.
 
 use raftsearch_model::{
-    Change, Consistency, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, SearchRequest, Text, Vector,
+    Change, Chunk, Consistency, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, SearchRequest, Text, Vector,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -57,6 +57,16 @@ impl Generator {
             41..45 => Change::Put(Content { text, vector: None, metadata, chunks: Vec::new() }),
             _ => Change::Put(Content { text, vector, metadata, chunks: Vec::new() }),
         }
+    }
+
+    /// Returns chunks with the ids from 0 on, so that patches keep the stored order that of the ids.
+    pub fn sample_chunks(&mut self) -> Vec<Chunk> {
+        let ids = 0..self.choose(&[0, 1, 1, 2, 3, 9]);
+        let sample_chunk = |id: u32| {
+            let (has_text, has_vector) = self.choose(&[(true, false), (false, true), (true, true), (true, true)]);
+            Chunk::new(id.to_string(), has_text.then(|| self.sample_text(4)), has_vector.then(|| self.sample_vector()))
+        };
+        ids.map(sample_chunk).collect()
     }
 
     /// Returns a search without tokens.

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use hyper::Method;
 use parking_lot::Mutex;
+use raftsearch_model::limits::MAX_CHUNKS;
 use raftsearch_model::{
-    Change, ChangesRequest, CollectionSettings, Document, DocumentKey, Operation, Result, SearchRequest,
-    SearchResponse, WriteOptions, WriteResult, json,
+    Change, ChangesRequest, CollectionSettings, Document, DocumentKey, IncludedChunks, Operation, Result,
+    SearchRequest, SearchResponse, WriteOptions, WriteResult, json,
 };
 use raftsearch_oracle::{Call, Event, FeedReader, History, check_history};
 
@@ -26,6 +27,8 @@ pub struct Recorder {
     pub cluster: Arc<Cluster>,
     /// The collection's URL path.
     pub path: String,
+    /// Whether documents have chunks. Their stored order is that of their ids.
+    pub has_chunks: bool,
     history: Mutex<History>,
     /// Line `i` is event `i`.
     file: HistoryFile,
@@ -33,7 +36,13 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(cluster: Arc<Cluster>, path: String, settings: CollectionSettings, file: &Path) -> anyhow::Result<Self> {
-        Ok(Self { cluster, path, history: Mutex::new(History::new(settings)), file: HistoryFile::create(file)? })
+        Ok(Self {
+            cluster,
+            path,
+            has_chunks: false,
+            history: Mutex::new(History::new(settings)),
+            file: HistoryFile::create(file)?,
+        })
     }
 
     /// Returns the settings after the last reindex, which may not have switched yet.
@@ -109,11 +118,20 @@ impl Recorder {
     }
 
     pub async fn search(&self, url: &str, search: SearchRequest) -> Option<Result<SearchResponse>> {
-        let search = SearchRequest { include_positions: true, include_vector: true, ..search };
+        let mut search = SearchRequest { include_positions: true, include_vector: true, ..search };
+        if self.has_chunks {
+            search.include_chunks = IncludedChunks::Best(MAX_CHUNKS);
+        }
         let body = json::encode_search_request(&search);
         let mut request = Request::new(Method::POST, format!("{}/search", self.path), body);
         request.timeout = search.timeout + RESPONSE_MARGIN;
-        let create_call = |result| Call::Search { request: search, result };
+        // The checker expects all chunks in their stored order.
+        let create_call = |mut result: Option<Result<SearchResponse>>| {
+            for hit in result.iter_mut().flatten().flat_map(|response| &mut response.hits) {
+                hit.document.content.chunks.sort_by(|left, right| left.id.cmp(&right.id));
+            }
+            Call::Search { request: SearchRequest { include_chunks: IncludedChunks::All, ..search }, result }
+        };
         self.send(url, "search", &request, json::decode_search_response, create_call).await
     }
 

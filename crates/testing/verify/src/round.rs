@@ -110,7 +110,8 @@ impl Round<'_> {
         let settings = self.runtime.block_on(cluster.wait_until(create)).context("cannot create the collections")?;
         let shard_count = settings.shards;
         eprintln!("seed {}: {name} has {shard_count} shards of {} replicas", self.seed, settings.replicas);
-        let recorder = Recorder::new(cluster.clone(), format_collection_path(&name), settings, history_path)?;
+        let mut recorder = Recorder::new(cluster.clone(), format_collection_path(&name), settings, history_path)?;
+        recorder.has_chunks = self.arguments.chunks;
         self.runtime.block_on(cluster.wait_until(async || recorder.record_ranges(&cluster.list_urls()[0]).await))?;
         let workload = Workload::new(recorder, self.arguments.resolve_writes);
         let backup_client = DataClient::new(cluster, data_history, Generator::new(self.seed, 9));

@@ -1,7 +1,8 @@
 //! Reads the vector of the document that a search names in `similar_to`.
 
 use raftsearch_model::{
-    Consistency, Document, DocumentKey, Error, ErrorCode, Filter, Predicate, Result, Scalar, SearchRequest,
+    Consistency, Content, Document, DocumentKey, Error, ErrorCode, Filter, IncludedChunks, Metric, Predicate, Result,
+    Scalar, SearchRequest,
 };
 use raftsearch_runtime::Instant;
 
@@ -25,10 +26,7 @@ impl Coordinator {
             }
             result => result?,
         };
-        document
-            .content
-            .vector
-            .map(|vector| vector.to_f32().into_owned())
+        select_query_vector(document.content, request, routes.settings.metric)
             .ok_or_else(|| Error::invalid_request(format!("`similar_to` is \"{id}\", which has no vector")))
     }
 
@@ -44,6 +42,7 @@ impl Coordinator {
             tenant: key.tenant.clone(),
             filter: Some(Filter::Id(Predicate::In(vec![Scalar::String(key.id.clone())]))),
             include_vector: true,
+            include_chunks: IncludedChunks::All,
             tokens: request.tokens.clone(),
             consistency: request.consistency,
             allow_partial: request.allow_partial,
@@ -60,4 +59,24 @@ impl Coordinator {
             None => Err(create_absence_error(key)),
         }
     }
+}
+
+/// Returns the document's own vector, or else the mean of the vectors of the chunks that `request` may see.
+fn select_query_vector(mut content: Content, request: &SearchRequest, metric: Metric) -> Option<Vec<f32>> {
+    if let Some(vector) = &content.vector {
+        return Some(vector.to_f32().into_owned());
+    }
+    request.hidden_fields.remove_from(&mut content);
+    let (vector_count, mut mean) = (content.iterate_vectors().count() as f64, Vec::new());
+    for vector in content.iterate_vectors().map(|vector| vector.to_f32()) {
+        let compute_norm = || vector.iter().map(|&value| f64::from(value) * f64::from(value)).sum::<f64>().sqrt();
+        let divisor = vector_count * if metric == Metric::Cosine { compute_norm() } else { 1.0 };
+        mean.resize(vector.len(), 0.0);
+        mean.iter_mut().zip(&*vector).for_each(|(sum, &value)| *sum += f64::from(value) / divisor);
+    }
+    let mean = Vec::from_iter(mean.into_iter().map(|value| value as f32));
+    // Opposite vectors may cancel, and the cosine needs a direction.
+    let is_usable = metric != Metric::Cosine || mean.iter().any(|&value| value != 0.0);
+    let first_vector = content.iterate_vectors().next()?;
+    Some(if is_usable { mean } else { first_vector.to_f32().into_owned() })
 }

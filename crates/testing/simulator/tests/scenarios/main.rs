@@ -6,6 +6,7 @@ mod access;
 mod availability;
 mod bulk;
 mod checkpoint_damage;
+mod chunks;
 mod congestion;
 mod damage;
 mod deletions;
