@@ -18,7 +18,7 @@ pub fn create_changes_call() -> ChangesCall {
         limit: 343,
         max_bytes: 344,
         requires_progress: true,
-        parts: raftsearch_index::DocumentParts::WithoutVectors,
+        include_vector: false,
         include_deletions: true,
     };
     ChangesCall { collection: 348, shard: 14, minimum_index: 349, query }
