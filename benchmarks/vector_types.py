@@ -22,11 +22,12 @@ SEARCH_COUNT = 300
 
 
 @contextmanager
-def measure_cpu_time(label: str, count: int, node: psutil.Process) -> Iterator[None]:
-    """Print the rate of the `count` items of the block, and the CPU time per item of the client and of `node`."""
+def measure_cpu_time(label: str, count: int, nodes: list[psutil.Process]) -> Iterator[None]:
+    """Print the rate of the `count` items of the block, and the CPU time per item of the client and of `nodes`."""
 
     def read_clocks() -> list[float]:
-        return [time.monotonic(), sum(psutil.Process().cpu_times()[:4]), sum(node.cpu_times()[:2])]
+        node_time = sum(sum(node.cpu_times()[:2]) for node in nodes)
+        return [time.monotonic(), sum(psutil.Process().cpu_times()[:4]), node_time]
 
     start = read_clocks()
     yield
@@ -36,23 +37,23 @@ def measure_cpu_time(label: str, count: int, node: psutil.Process) -> Iterator[N
 
 def measure_clients(client: Client, arguments: argparse.Namespace) -> None:
     """Load and read random unit vectors, or their `int8` form."""
-    node, count = psutil.Process(arguments.node_pid), arguments.documents
+    nodes, count = [psutil.Process(arguments.node_pid)], arguments.documents
     vectors = np.random.default_rng(1).normal(size=(count, arguments.dimensions)).astype("f4")
     vectors = quantize_vectors(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), arguments.vector_type)
     collection = client.open_collection(COLLECTION_NAME)
 
     def run_command(*words: str) -> None:
-        with measure_cpu_time(words[0], count, node):
+        with measure_cpu_time(words[0], count, nodes):
             subprocess.run([arguments.binary, *words, "--url", arguments.url], check=True, capture_output=True)
 
     for label, rows in [("lists", vectors.tolist()), ("NumPy", vectors)]:
         create_collection(client, arguments)
-        with measure_cpu_time(f"write {label}", count, node):
+        with measure_cpu_time(f"write {label}", count, nodes):
             collection.write_bulk({"id": index, "vector": row} for index, row in enumerate(rows))
-    with measure_cpu_time("get_many", count, node):
+    with measure_cpu_time("get_many", count, nodes):
         for start in range(0, count, 500):
             collection.get_many(range(start, start + 500))
-    with measure_cpu_time("search", SEARCH_COUNT, node):
+    with measure_cpu_time("search", SEARCH_COUNT, nodes):
         for query in vectors[:SEARCH_COUNT]:
             collection.search(vector=query)
     with tempfile.TemporaryDirectory() as directory:

@@ -322,6 +322,7 @@ impl Snapshot {
     pub fn read_vector(&self, row: u32) -> Result<Option<VectorSlice<'_>>, Corruption> {
         match &self.source {
             Source::Memtable(memtable) => Ok(memtable.rows.vectors.get_vector(row)),
+            Source::Segment(segment) if segment.rows.has_only_chunk_vectors() => Ok(None),
             Source::Segment(segment) => segment.rows.vectors.get_vector(row),
         }
     }

@@ -10,6 +10,21 @@ use super::order::RowOrder;
 use crate::segment::format::section;
 use crate::{IndexError, Result};
 
+/// Returns whether a row has a chunk vector and none has its own. The section of the latter then has no rows.
+pub(super) fn has_only_chunk_vectors(order: &RowOrder<'_>) -> Result<bool> {
+    if order.inputs.iter().all(|input| input.chunk_slot_count == 0) {
+        return Ok(false);
+    }
+    let mut has_slots = false;
+    for (snapshot, row) in (0..order.get_row_count()).map(|row| order.get_origin(row)) {
+        if ReadScope::run_step(|| snapshot.read_vector(row).map(|vector| vector.is_some()))? {
+            return Ok(false);
+        }
+        has_slots = has_slots || snapshot.count_row_slots(row)? > 0;
+    }
+    Ok(has_slots)
+}
+
 impl Builder {
     /// Writes nothing if no live row has a chunk with a vector. Breaks once `is_cancelled` is true.
     pub(super) fn write_chunk_vectors(

@@ -26,6 +26,7 @@ use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
 pub(crate) use memory::MemoryEstimate;
 pub(crate) use order::NO_ROW;
 
+use self::chunk_vectors::has_only_chunk_vectors;
 use crate::files::{Directory, SegmentFile, TemporaryFile};
 use crate::segment::Segment;
 use crate::segment::format::{Header, section};
@@ -125,7 +126,8 @@ impl Builder {
 
         writer.begin_section(section::VECTORS)?;
         let mut vectors = SegmentVectorsWriter::new(self.space, self.format_version);
-        for tenant in &order.tenants {
+        let tenants = if has_only_chunk_vectors(&order)? { &[][..] } else { &order.tenants };
+        for tenant in tenants {
             if is_cancelled() {
                 return Ok(None);
             }

@@ -7,6 +7,7 @@ use raftsearch_columns::CompiledFilter;
 use raftsearch_runtime::should_stop;
 
 use super::scope::{Scopes, TenantRows};
+use crate::chunk_vectors::ChunkVectors;
 use crate::segment::Segment;
 use crate::segment::dictionary::Bucket;
 use crate::segment::format::Partition;
@@ -36,6 +37,12 @@ pub(super) fn load_scanned_blocks(
                 is_loaded &= segment.columns.evaluate(filter, scope.rows.clone(), &mut mask).is_ok();
             }
             is_loaded &= !scans_vectors || segment.vectors.read_scanned_parts(scope.rows.clone());
+            if let Some(chunks @ ChunkVectors::Segment(stored)) =
+                scope.snapshot.get_chunk_vectors().filter(|_| scans_vectors)
+            {
+                is_loaded &=
+                    chunks.find_slots(scope.rows.clone()).is_ok_and(|slots| stored.vectors.read_scanned_parts(slots));
+            }
             !is_loaded
         });
     });

@@ -99,11 +99,13 @@ fn add_scopes<'a>(
         }
         if let Some(later) = get_scope(index + PREFETCH_DISTANCE)
             && let TenantRows::Segment(segment, _) = later.tenant_rows
+            && !segment.has_only_chunk_vectors()
         {
             segment.vectors.prefetch_rows(&later.rows);
         }
         let (tag, mask) = (scope.index, rows.get_mask(scope));
         match scope.tenant_rows {
+            TenantRows::Segment(segment, _) if segment.has_only_chunk_vectors() => {}
             TenantRows::Segment(segment, _) => search.add_segment(tag, &segment.vectors, scope.rows.clone(), mask)?,
             TenantRows::Memtable(memtable, _) => search.add_memtable(tag, &memtable.vectors, mask.unwrap_or(&[]))?,
         }

@@ -17,6 +17,9 @@ use crate::chunk_vectors::{ChunkVectors, hash_field};
 const ROUND_FACTOR: usize = 2;
 /// The most chunks of a round, unless the first has more.
 const MAX_ROUND_LENGTH: usize = 1 << 14;
+/// One batch of disk reads has this many vectors of each of this many hits. They stay in memory until it is scored.
+const BATCH_SLOTS_PER_HIT: usize = 16;
+const BATCH_HITS: usize = 64;
 
 /// The chunk vectors of one scope.
 struct ChunkScope<'a> {
@@ -71,6 +74,7 @@ pub(super) fn merge_chunk_hits(
     // A few documents may have all chunks of a round, so the next one searches the other documents.
     while found_rows.len() < query.limit && !should_stop(0) {
         let chunk_hits = search_chunks(&scopes, rows, space, query, round_length)?;
+        load_in_batches(|| chunk_hits.iter().for_each(|hit| _ = scopes[hit.source as usize].read_row(hit.row)));
         for hit in chunk_hits.iter().take_while(|_| !should_stop(50)) {
             let scope = &mut scopes[hit.source as usize];
             let (source, row) = (scope.scope.index, scope.read_row(hit.row)?);
@@ -92,9 +96,16 @@ pub(super) fn merge_chunk_hits(
     hits.retain(|hit| found_rows.insert((hit.source, hit.row)));
     hits.truncate(find_tie_end(&hits, query.limit, |hit| hit.score));
     // An approximate search may have found a document by another vector than its nearest.
-    for hit in hits.iter_mut().take_while(|_| !query.exact && !should_stop(50)) {
-        let scope = &rows.scopes.scopes[hit.source as usize];
-        hit.score = hit.score.max(ReadScope::run_step(|| score_row(scope, hit.row, space, query, &hidden_fields))?);
+    let get_scope = |hit: &VectorHit| &rows.scopes.scopes[hit.source as usize];
+    for batch in hits.chunks_mut(BATCH_HITS).take_while(|_| !query.exact) {
+        ReadScope::run_step(|| {
+            load_in_batches(|| batch.iter().for_each(|hit| load_vectors(get_scope(hit), hit.row, BATCH_SLOTS_PER_HIT)));
+            batch.iter_mut().take_while(|_| !should_stop(50)).try_for_each(|hit| {
+                let score = ReadScope::run_step(|| score_row(get_scope(hit), hit.row, space, query, &hidden_fields))?;
+                hit.score = hit.score.max(score);
+                Ok::<_, Corruption>(())
+            })
+        })?;
     }
     hits.sort_by(|left, right| right.score.total_cmp(&left.score));
     Ok(hits)
@@ -139,6 +150,7 @@ fn search_chunks(
             .is_ok_and(|row| rows.contains(scope.scope, row))
     };
     let mut search = VectorSearch::new(space, &query.vector, limit, query.exact);
+    search.set_window(query.window.saturating_mul(limit / query.limit), query.estimate_share());
     if rows.scopes.has_filter() {
         search.set_row_filter(&matches_filter);
     }
@@ -153,6 +165,18 @@ fn search_chunks(
     filter_error.take().map_or(Ok(hits), Err)
 }
 
+/// Reads the own vector of `row` and those of its first `slot_count` slots, for [`load_in_batches`].
+fn load_vectors(scope: &Scope<'_>, row: u32, slot_count: usize) {
+    let Some(chunks) = scope.snapshot.get_chunk_vectors() else { return };
+    _ = scope.snapshot.read_vector(row);
+    chunks
+        .find_slots(row..row + 1)
+        .into_iter()
+        .flatten()
+        .take(slot_count)
+        .for_each(|slot| _ = chunks.read_vector(slot));
+}
+
 /// Returns the best score among the visible vectors of `row`, or negative infinity if no chunk of its source has one.
 fn score_row(
     scope: &Scope<'_>,
@@ -163,10 +187,7 @@ fn score_row(
 ) -> Result<f64, Corruption> {
     let Some(chunks) = scope.snapshot.get_chunk_vectors() else { return Ok(f64::NEG_INFINITY) };
     let slots = chunks.find_slots(row..row + 1)?;
-    load_in_batches(|| {
-        _ = scope.snapshot.read_vector(row);
-        slots.clone().for_each(|slot| _ = chunks.read_vector(slot));
-    });
+    load_in_batches(|| load_vectors(scope, row, usize::MAX));
     let mut vectors = Vec::from_iter(scope.snapshot.read_vector(row)?);
     for slot in slots.take_while(|_| !should_stop(20 + query.vector.len())) {
         if hidden_fields.is_empty() || !hidden_fields.contains(&chunks.read_field_hash(slot)?) {

@@ -132,6 +132,12 @@ impl Segment {
         self.row_count
     }
 
+    /// Returns whether `vectors` has no rows, because all vectors of the segment are those of chunks.
+    #[inline]
+    pub fn has_only_chunk_vectors(&self) -> bool {
+        self.vectors.get_row_count() == 0 && self.chunk_vectors.is_some()
+    }
+
     /// Returns the rows by their stored versions. The first call sorts them, and may block.
     pub fn load_version_order(&self) -> Result<&[u32], Corruption> {
         Ok(load_once(&self.version_order, || crate::feed::compute_version_order(self))?)

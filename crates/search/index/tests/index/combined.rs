@@ -164,6 +164,19 @@ fn searches_of_any_shards_and_revisions_match_the_model() {
 }
 
 #[test]
+fn searches_of_chunks_match_the_model() {
+    let mut node = Node::new(3);
+    node.generator.own_vector_probability = Some(0.1);
+    for round in 0..12 {
+        node.apply_writes([300, 5][round % 2]);
+        node.run_maintenance(usize::from(round % 4 == 0));
+        let current = node.pin_shards([1.0, 1.0, 0.6][round % 3]);
+        node.check_searches(&current);
+    }
+    assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize, "the index was discarded");
+}
+
+#[test]
 fn reopened_shards_are_searched_directly_until_their_rows_are_replaced() {
     let mut node = Node::new(7);
     for shard in 0..4 {

@@ -20,7 +20,10 @@ fn get_case_count(default: usize) -> usize {
 
 /// Returns a subject with segments, deletions, patches and a memtable, and its checkpoint.
 fn create_subject(seed: u64, write_count: usize) -> (Subject, Checkpoint) {
-    let mut subject = Subject::new(seed, 64);
+    fill_subject(Subject::new(seed, 64), write_count)
+}
+
+fn fill_subject(mut subject: Subject, write_count: usize) -> (Subject, Checkpoint) {
     subject.apply_random_writes(write_count);
     subject.apply_entry(&Entry::Compact);
     subject.replica.finish_builds();
@@ -171,6 +174,27 @@ fn malformed_section_with_valid_checksums_causes_no_panic() {
                 &mut sections.choose_mut(&mut subject.generator.random).unwrap().1,
                 &mut subject.generator.random,
             );
+            let manifest = forge_segment(&subject, &checkpoint, &sections);
+            failure_count += subject.replica.restart(&manifest).map_or(0, |()| count_failed_reads(&mut subject));
+        }
+    }
+    assert!(failure_count > 0, "no mutation reached a reader");
+}
+
+#[test]
+fn malformed_section_of_chunks_causes_no_panic() {
+    let mut failure_count = 0;
+    for probability in [0.0, 1.0] {
+        let mut subject = Subject::new(10, 64);
+        subject.generator.own_vector_probability = Some(probability);
+        let (mut subject, checkpoint) = fill_subject(subject, 100);
+        let original_sections = read_sections(&subject, &checkpoint);
+        for _ in 0..get_case_count(200) {
+            let mut sections = original_sections.clone();
+            let mut targets =
+                Vec::from_iter(sections.iter_mut().filter(|(name, _)| name.starts_with("chunk_") || name == "records"));
+            let random = &mut subject.generator.random;
+            mutate_bytes(&mut targets.choose_mut(random).unwrap().1, random);
             let manifest = forge_segment(&subject, &checkpoint, &sections);
             failure_count += subject.replica.restart(&manifest).map_or(0, |()| count_failed_reads(&mut subject));
         }

@@ -1,7 +1,7 @@
 //! Random documents, entries and queries from small alphabets, so that keys, terms and scores often coincide.
 
 use raftsearch_index::{KeywordQuery, Query, Statistics, VectorQuery};
-use raftsearch_model::{Change, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, Text};
+use raftsearch_model::{Change, Chunk, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, Text};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -16,11 +16,13 @@ pub const TENANTS: [&str; 4] = ["acme", "", "acme-international-holdings", "z"];
 pub struct Generator {
     pub random: StdRng,
     id_count: u32,
+    /// If it is set, documents have chunks, and keep their own vectors with this probability.
+    pub own_vector_probability: Option<f64>,
 }
 
 impl Generator {
     pub fn new(seed: u64, id_count: u32) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), id_count }
+        Self { random: StdRng::seed_from_u64(seed), id_count, own_vector_probability: None }
     }
 
     pub fn list_keys(&self) -> Vec<DocumentKey> {
@@ -53,12 +55,24 @@ impl Generator {
             1 | 2 => Some(Text::Fields(vec![("body".into(), self.draw_text()), ("subject".into(), self.draw_text())])),
             _ => Some(Text::Plain(self.draw_text())),
         };
-        Content {
+        let mut content = Content {
             text,
             vector: self.random.random_bool(0.9).then(|| self.draw_vector()).map(Into::into),
             metadata: self.draw_metadata(),
             chunks: Vec::new(),
+        };
+        if let Some(probability) = self.own_vector_probability {
+            content.vector.take_if(|_| !self.random.random_bool(probability));
+            let chunk_count = *[0, 1, 1, 2, 3, 3, 20].choose(&mut self.random).unwrap();
+            content.chunks = (0..chunk_count).map(|id| self.draw_chunk(id)).collect();
         }
+        content
+    }
+
+    fn draw_chunk(&mut self, id: u32) -> Chunk {
+        let text = self.random.random_bool(0.5).then(|| self.draw_term());
+        let vector = (text.is_none() || self.random.random_bool(0.7)).then(|| self.draw_vector().into());
+        Chunk { id: id.to_string(), field: ["body", "note"][id as usize % 2].into(), text, vector }
     }
 
     pub fn draw_query(&mut self) -> Query {
@@ -80,6 +94,7 @@ impl Generator {
             2 => Some(Filter::Condition { key: "priority".into(), predicate: Predicate::Greater(Scalar::Integer(1)) }),
             _ => None,
         };
+        let hides_notes = self.own_vector_probability.is_some() && self.random.random_bool(0.3);
         Query {
             options: None,
             language_term: None,
@@ -92,7 +107,7 @@ impl Generator {
                 limit,
                 window: limit,
                 exact: true,
-                hidden_fields: Vec::new(),
+                hidden_fields: Vec::from_iter(hides_notes.then(|| "note".into())),
             }),
             filter,
         }

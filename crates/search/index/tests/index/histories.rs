@@ -14,8 +14,7 @@ use crate::model::{Entry, Model};
 use crate::replica::Replica;
 
 /// The first replica finishes each build at once, the second lags, and the third lags and restarts.
-fn check_history(seed: u64, options: &IndexOptions, id_count: u32, entry_count: u64) {
-    let mut generator = Generator::new(seed, id_count);
+fn check_history(seed: u64, options: &IndexOptions, mut generator: Generator, entry_count: u64) {
     let keys = generator.list_keys();
     let mut model = Model::default();
     let mut replicas = [0, 1, 2].map(|number| Replica::new(seed ^ number, options));
@@ -74,7 +73,17 @@ proptest! {
         min_compressed_tokens in prop_oneof![Just(0), Just(1000), Just(u64::MAX)],
         id_count in prop_oneof![2..20u32, 20..200u32],
     ) {
-        check_history(seed, &IndexOptions { max_memtable_rows, min_compressed_tokens, ..IndexOptions::default() }, id_count, 150);
+        check_history(seed, &IndexOptions { max_memtable_rows, min_compressed_tokens, ..IndexOptions::default() }, Generator::new(seed, id_count), 150);
+    }
+}
+
+#[test]
+fn replicas_with_chunks_match_the_model_and_each_other() {
+    for (seed, probability) in (0..9).zip([0.0, 0.05, 1.0].into_iter().cycle()) {
+        let mut generator = Generator::new(seed, 10 + 10 * seed as u32);
+        generator.own_vector_probability = Some(probability);
+        let options = IndexOptions { max_memtable_rows: 2 + 5 * seed as u32, ..IndexOptions::default() };
+        check_history(seed, &options, generator, 150);
     }
 }
 

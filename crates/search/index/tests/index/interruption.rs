@@ -72,9 +72,20 @@ fn draw_extended_query(generator: &mut Generator) -> Query {
 
 #[test]
 fn an_interrupted_search_returns_no_result_and_changes_no_later_one() {
+    check_interruptions(300, None);
+}
+
+#[test]
+fn an_interrupted_search_of_chunks_returns_no_result_and_changes_no_later_one() {
+    check_interruptions(60, Some(0.1));
+}
+
+fn check_interruptions(search_count: usize, own_vector_probability: Option<f64>) {
     let [mut interrupted, mut reference] = [0; 2].map(|seed| Subject::new(seed, 32));
+    interrupted.generator.own_vector_probability = own_vector_probability;
+    reference.generator.own_vector_probability = own_vector_probability;
     let (mut generator, mut interruption_count) = (Generator::new(1, 100), 0);
-    for _ in 0..300 {
+    for _ in 0..search_count {
         interrupted.apply_random_writes(7);
         reference.apply_random_writes(7);
         let query = draw_extended_query(&mut generator);
@@ -91,7 +102,7 @@ fn an_interrupted_search_returns_no_result_and_changes_no_later_one() {
         };
         assert_eq!(result.unwrap(), search(&reference).unwrap(), "{query:?}");
     }
-    assert!(interruption_count > 3000, "only {interruption_count} searches were interrupted");
+    assert!(interruption_count > 10 * search_count, "only {interruption_count} searches were interrupted");
 }
 
 #[test]

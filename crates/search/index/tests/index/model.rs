@@ -122,7 +122,11 @@ impl Model {
         if let Some(vector) = &query.vector {
             let space = VectorSpace::new(DIMENSIONS, Metric::Dot);
             let expected = (documents.iter()).filter_map(|&document| {
-                Some((space.compute_score(&vector.vector, &document.content.vector.as_ref()?.to_f32()), document))
+                let chunks =
+                    document.content.chunks.iter().filter(|chunk| !vector.hidden_fields.contains(&chunk.field));
+                let vectors = document.content.vector.iter().chain(chunks.flat_map(|chunk| &chunk.vector));
+                let scores = vectors.map(|stored| space.compute_score(&vector.vector, &stored.to_f32()));
+                Some((scores.reduce(f64::max)?, document))
             });
             vector_ranking = expected.collect();
         }
@@ -159,7 +163,7 @@ fn count_terms(document: &Document, terms: &[String]) -> (Vec<u32>, u32) {
         Some(Text::Fields(fields)) => fields.iter().map(|(_, text)| text).collect(),
     };
     let (mut frequencies, mut length) = (vec![0; terms.len()], 0);
-    for text in texts {
+    for text in texts.into_iter().chain(document.content.chunks.iter().flat_map(|chunk| &chunk.text)) {
         Analyzer::new("standard", 1).unwrap().analyze(text, &mut Scratch::default(), |term, _, _| {
             length += 1;
             terms.iter().position(|candidate| candidate == term).inspect(|&index| frequencies[index] += 1);

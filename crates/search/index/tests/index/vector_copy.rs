@@ -80,7 +80,8 @@ impl Node {
 
     fn apply_operation(&mut self, key: DocumentKey, mut change: Change) {
         if let Change::Put(content) = &mut change {
-            (content.text, content.vector) = (None, content.vector.take().map(|_| self.draw_vector().into()));
+            content.text = None;
+            content.iterate_vectors_mut().for_each(|vector| *vector = self.draw_vector().into());
         }
         self.apply_entry(ShardMap::create_hashed(SHARD_COUNT).find_shard(&key), Entry::Write(vec![(key, change)]));
         if self.log_index.is_multiple_of(500) {
@@ -184,6 +185,24 @@ fn searches_are_right_through_writes_merges_and_rebuilds() {
         node.run_maintenance(4);
         assert!(node.check_searches(&node.pin_views()) > 0, "the rebuilt copy is unused");
     }
+}
+
+#[test]
+fn searches_of_chunks_are_right_beside_a_copy() {
+    let mut node = Node::new(4, Metric::Cosine, 0.5, 1 << 30);
+    node.generator.own_vector_probability = Some(0.5);
+    node.apply_writes(1000);
+    // The first shard gets so many chunk vectors that they have lists.
+    let keys = (0..TENANT_SIZES[0]).map(|number| create_key(TENANTS[0], number));
+    for key in keys.filter(|key| ShardMap::create_hashed(SHARD_COUNT).find_shard(key) == 0) {
+        let content = node.generator.draw_content();
+        node.apply_operation(key, Change::Put(content));
+    }
+    (0..SHARD_COUNT).for_each(|shard| node.rewrite_shard(shard));
+    node.run_maintenance(4);
+    node.apply_writes(100);
+    assert!(node.combined.get_vector_copy_status().0 > 0);
+    node.check_searches(&node.pin_views());
 }
 
 #[test]
