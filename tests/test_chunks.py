@@ -164,6 +164,17 @@ def test_purge_erases_a_removed_chunk_and_deletion_reads_the_others(cluster, tic
     assert tickets.delete_by_query("please refund") == 1
 
 
+def test_deletion_spares_by_the_field_of_a_chunk(tickets):
+    tickets.put("b", chunks=CHUNKS[:2])
+    assert tickets.delete_by_query("parcel -note:fraudster") == 1
+    assert [hit.id for hit in tickets.search("parcel").hits] == ["a"]
+
+
+def test_search_command_prints_the_included_chunks(cluster, tickets):
+    options = ("--request", '{"include_chunks": 1}', "--consistency", "linearizable", "--url", cluster.get_url())
+    assert "delivery | please refund" in run_command("search", "tickets", "refund", *options).stdout
+
+
 def test_chunks_need_cluster_version_4():
     with Cluster(binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()[:1]) as client:
         cluster.create_collection()

@@ -29,12 +29,14 @@ pub fn format_hits(hits: &[Hit]) -> String {
     let format_score = |score: Option<f64>| score.map_or_else(|| "-".to_owned(), |score| format!("{score:.4}"));
     let rows = hits.iter().map(|hit| {
         let content = &hit.document.content;
+        let chunk_texts = content.chunks.iter().filter_map(|chunk| chunk.text.clone());
+        let texts = Vec::from_iter(content.text.iter().map(join_fields).chain(chunk_texts));
         [
             hit.document.key.id.clone(),
             format_score(Some(hit.score)),
             format_score(hit.keyword_score),
             format_score(hit.vector_score),
-            truncate(&content.text.as_ref().map(join_fields).unwrap_or_default(), MAX_TEXT_CHARACTERS),
+            truncate(&texts.join(" | "), MAX_TEXT_CHARACTERS),
             truncate(content.metadata.as_json(), MAX_METADATA_CHARACTERS),
         ]
     });

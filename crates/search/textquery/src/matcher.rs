@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, Scratch, Token, TokenKind};
-use raftsearch_model::{Chunk, PLAIN_TEXT_FIELD, Text};
+use raftsearch_model::{Chunk, Content, PLAIN_TEXT_FIELD, Text};
 use raftsearch_runtime::should_stop;
 
 use crate::{Clause, TermMatcher, TextQuery};
@@ -20,6 +20,13 @@ pub(crate) fn list_fields(text: &Text) -> Vec<(&str, &str)> {
 /// Returns the field and the text of each of `chunks` that has a text.
 pub(crate) fn iterate_chunk_texts(chunks: &[Chunk]) -> impl Iterator<Item = (&str, &str)> {
     chunks.iter().filter_map(|chunk| Some((chunk.field.as_str(), chunk.text.as_deref()?)))
+}
+
+/// Returns the name and the text of each field and chunk of `content`. Names may repeat.
+pub(crate) fn list_texts(content: &Content) -> Vec<(&str, &str)> {
+    let mut texts = content.text.as_ref().map(list_fields).unwrap_or_default();
+    texts.extend(iterate_chunk_texts(&content.chunks));
+    texts
 }
 
 /// Matches one query against one field after another.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::literal::{Literal, StoredField};
 use super::{TextSelection, Verdict};
-use crate::matcher::list_fields;
+use crate::matcher::list_texts;
 use crate::{Role, is_same_field};
 
 /// What some document must have for the negated `name:word` conditions of one name to spare any document.
@@ -22,7 +22,7 @@ pub struct FieldProbe {
 impl FieldProbe {
     /// Returns whether `content` has the text field, or one of the conditions as text.
     pub fn matches_content(&self, content: &Content) -> bool {
-        let fields = content.text.as_ref().map(list_fields).unwrap_or_default();
+        let fields = list_texts(content);
         let has_literal = |text| {
             let field = StoredField::new(text);
             self.literals.iter().any(|literal| literal.classify_field(&field) == Verdict::Selected)

@@ -28,8 +28,8 @@ use self::ambiguity::find_ambiguity;
 pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
+use crate::matcher::{FieldMatcher, list_texts};
 use crate::syntax::{Item, is_drive_path, iterate_items};
-use crate::matcher::{FieldMatcher, iterate_chunk_texts, list_fields};
 use crate::tokens::TokenList;
 use crate::{Role, TextQuery, is_same_field};
 
@@ -203,8 +203,7 @@ impl TextSelection {
     /// Returns the verdict on the document with `content` in a collection with `analyzer`. It reads the text and the
     /// language, except for the hidden fields.
     pub fn classify_document(&self, analyzer: Analyzer, content: &Content) -> Verdict {
-        let mut texts = content.text.as_ref().map(list_fields).unwrap_or_default();
-        texts.extend(iterate_chunk_texts(&content.chunks));
+        let mut texts = list_texts(content);
         texts.retain(|(name, _)| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != *name));
         let fields = Vec::from_iter(texts.iter().map(|&(name, text)| (name, LazyCell::new(|| StoredField::new(text)))));
         let classify_condition = |condition: &Condition| {
