@@ -54,6 +54,25 @@ def test_hits_have_their_best_chunks(tickets):
     assert [chunk.id for chunk in tickets.scroll(include_fields=["text.note"]).documents[0].chunks] == ["3"]
 
 
+def test_best_chunk_follows_the_rules_of_documents(tickets):
+    texts = ["cart cart", "my card was lost in town", "see PROJ-4012 for more", "PROJ 7 and 4012", "in lost"]
+    chunks = [{"id": index, "text": text, "vector": [1, -abs(index - 3)]} for index, text in enumerate(texts)]
+    tickets.put("a", chunks=chunks)
+    for text, options, expected_id in [
+        ("card", {"fuzziness": 1}, "1"),
+        ("PROJ-4012", {"vector": [1, 0]}, "2"),
+        ('"lost in"', {"syntax": "simple"}, "1"),
+    ]:
+        assert tickets.search(text, include_chunks=1, **options).hits[0].chunks[0].id == expected_id
+
+
+def test_highlights_show_the_rarest_word_of_all_chunks(tickets):
+    texts = ["parcel"] * 4 + ["<p>a <b>chargeback</b></p>"]
+    tickets.put("a", chunks=[{"id": index, "text": text} for index, text in enumerate(texts)])
+    [hit] = tickets.search("parcel chargeback", highlight={"max_fragments": 2}).hits
+    assert hit.highlights == {"chunks": ["<em>parcel</em>", "a <em>chargeback</em>"]}
+
+
 def test_similar_to_uses_the_mean_of_the_visible_chunks():
     with Cluster(1, use_tls=True) as cluster:
         documents = [{"id": "a", "chunks": [vars(CHUNKS[0]), vars(CHUNKS[2]) | {"vector": [0, 9]}]}]
@@ -129,6 +148,12 @@ def test_import_keeps_other_values_of_the_column_chunks_as_metadata(cluster, tic
     (tmp_path / "rows.json").write_text(json.dumps(rows))
     run_checked_command("import", "tickets", tmp_path / "rows.json", "--url", cluster.get_url())
     assert [tickets.get(str(row["id"])).metadata["chunks"] for row in rows] == values
+
+
+def test_import_reads_rows_whose_only_content_is_chunks(cluster, tickets, tmp_path):
+    (tmp_path / "rows.csv").write_text('id,status,chunks\n1,open,"[{""id"":1,""text"":""hello""}]"\n2,open,[]\n')
+    run_checked_command("import", "tickets", tmp_path / "rows.csv", "--url", cluster.get_url())
+    assert [chunk.text for key in "12" for chunk in tickets.get(key).chunks] == ["hello"]
 
 
 def test_document_with_the_most_vector_components_is_patched_and_copied(cluster, client, tmp_path):

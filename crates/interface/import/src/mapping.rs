@@ -215,11 +215,14 @@ impl Mapping {
         let column_count = columns.0.len();
         let text = self.remove_text(&mut columns, is_patch)?;
         let vector = columns.remove_value(self.get_vector_column())?;
-        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|&index| is_chunk_list(&columns.0[index].1)) {
-            other_fields.0.push((CHUNKS_COLUMN.to_owned(), columns.0.remove(index).1));
-        }
-        let has_content_column =
+        let mut has_content_column =
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
+        // Beside a text or a vector, an empty list stays metadata, as in earlier releases.
+        let has_chunks = |value: &RawValue| count_chunks(value).is_some_and(|count| count > 0 || !has_content_column);
+        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|&index| has_chunks(&columns.0[index].1)) {
+            other_fields.0.push((CHUNKS_COLUMN.to_owned(), columns.0.remove(index).1));
+            has_content_column = true;
+        }
         let object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
         ensure!(
             has_content_column || text.is_some() || columns.0.is_empty() || op.is_some(),
@@ -406,14 +409,14 @@ fn merge_metadata<'a>(
     Ok(Some(ValueOrObject::Object(entries)))
 }
 
-/// Returns whether `value` is an array of at least one chunk. Any other value of the column `chunks` is metadata.
-fn is_chunk_list(value: &RawValue) -> bool {
+/// Returns the length of `value` if it is an array of chunks. Any other value of the column `chunks` is metadata.
+fn count_chunks(value: &RawValue) -> Option<usize> {
     let is_chunk = |object: Object| {
         let has_key = |key| object.iter_names().any(|name| name == key);
         has_key("id")
             && (has_key("text") || has_key("vector"))
             && object.iter_names().all(|name| ["id", "text", "vector", "field"].contains(&name))
     };
-    let elements = parse_array(value).unwrap_or_default();
-    !elements.is_empty() && elements.iter().all(|element| Object::parse(element.get()).is_ok_and(is_chunk))
+    let elements = parse_array(value)?;
+    elements.iter().all(|element| Object::parse(element.get()).is_ok_and(is_chunk)).then_some(elements.len())
 }

@@ -10,7 +10,7 @@ use super::cell::ColumnType;
 use super::dialect::Dialect;
 use super::inference::ColumnProfile;
 use super::input::{Input, TextReader};
-use super::mapping::{Mapping, Role};
+use super::mapping::{CHUNKS_COLUMN, Mapping, Role};
 use super::object::{is_same_name, normalize_name};
 use super::records::{QUOTING_RULE, QuotingEvidence, Records};
 use super::source::{Row, RowSink, SourceArguments, describe_encoding_defect};
@@ -234,7 +234,9 @@ fn describe_columns(names: &[String], mapping: &mut Mapping) -> Result<Vec<Colum
     missing_columns.retain(|column| !names.iter().any(|name| is_same_name(name, column)));
     mapping.resolve_columns(&missing_columns, names)?;
     ensure!(
-        names.iter().any(|name| matches!(mapping.get_role(name), Role::Text | Role::Vector)),
+        names.iter().any(
+            |name| matches!(mapping.get_role(name), Role::Text | Role::Vector) || is_same_name(name, CHUNKS_COLUMN)
+        ),
         "there is neither a text nor a vector column; pass --text-column with one of {names:?}"
     );
     let (mut columns, mut column_indexes) = (Vec::<Column>::new(), HashMap::new());

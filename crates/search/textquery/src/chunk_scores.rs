@@ -1,42 +1,75 @@
 //! Scores the chunks of one document against each other.
 
-use raftsearch_analyzer::Analyzer;
+use raftsearch_analyzer::{Analyzer, Identifier};
 use raftsearch_model::Chunk;
 use raftsearch_runtime::should_stop;
 
-use crate::matcher::FieldMatcher;
+use crate::matcher::{FieldMatcher, FieldMatches};
 use crate::{Role, TextQuery};
 
 /// The parameters `k1` and `b` of BM25.
 const SATURATION: f64 = 1.2;
 const LENGTH_WEIGHT: f64 = 0.75;
 
+/// How well a chunk matches the text of a search.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChunkScore {
+    /// It is `None` if the chunk has no match.
+    pub bm25: Option<f64>,
+    /// The sum of the weights of the identifiers that the chunk has.
+    pub identifier_weight: usize,
+}
+
 impl TextQuery {
-    /// Returns the BM25 score of each of `chunks`, or `None` if it has no match. The statistics are those of `chunks`
-    /// alone, each clause counts as a term, and lengths are in bytes.
-    pub fn score_chunks(&self, analyzer: Analyzer, chunks: &[Chunk]) -> Vec<Option<f64>> {
-        let mut matcher = FieldMatcher::new(analyzer, self);
-        let clauses = Vec::from_iter(self.iterate_all_clauses().filter(|clause| clause.role != Role::Excluded));
-        let mut posting_lists = vec![Vec::new(); clauses.len()];
-        for (index, chunk) in chunks.iter().enumerate().take_while(|_| !should_stop(200 + 20 * clauses.len())) {
-            let matches = matcher.match_field(&chunk.field, chunk.get_text());
+    /// Returns the score of each of `chunks`. The statistics are those of `chunks` alone, and lengths are in bytes. The
+    /// terms of `identifiers` are indexes of patterns.
+    pub fn score_chunks(
+        &self,
+        analyzer: Analyzer,
+        chunks: &[Chunk],
+        identifiers: &[Identifier<usize>],
+    ) -> Vec<ChunkScore> {
+        let (mut matcher, pattern_pairs) = (FieldMatcher::new(analyzer, self), self.pair_expanded_patterns());
+        let (mut scores, mut posting_lists) = (vec![ChunkScore::default(); chunks.len()], Vec::new());
+        let cost_ns = 200 + 20 * (self.patterns.len() + self.clauses.len());
+        for (index, chunk) in chunks.iter().enumerate().take_while(|_| !should_stop(cost_ns)) {
+            let mut frequencies = self.count_terms(&matcher.match_field(&chunk.field, chunk.get_text()));
+            let found_identifiers = identifiers.iter().filter(|identifier| frequencies[identifier.term] > 0.0);
+            scores[index].identifier_weight = found_identifiers.map(|identifier| identifier.weight).sum();
+            // As among documents, the exact word outranks any number of its variants.
+            for &(expanded, exact) in &pattern_pairs {
+                if frequencies[exact] > 0.0 && frequencies[expanded] > 0.0 {
+                    frequencies[expanded] = f64::INFINITY;
+                }
+            }
             let weight = self.field_weights.get(&chunk.field).copied().unwrap_or(1.0);
-            for (clause, postings) in clauses.iter().zip(&mut posting_lists) {
-                let match_count = matches.find_ranges(clause).count();
-                postings.extend((match_count > 0).then_some((index, weight * match_count as f64)));
+            posting_lists.resize(frequencies.len(), Vec::new());
+            for (frequency, postings) in frequencies.into_iter().zip(&mut posting_lists) {
+                postings.extend((frequency > 0.0).then_some((index, weight * frequency)));
             }
         }
         let get_length = |chunk: &Chunk| chunk.get_text().len() as f64;
         let average_length = chunks.iter().map(get_length).sum::<f64>().max(1.0) / chunks.len() as f64;
-        let mut scores = vec![None; chunks.len()];
         for postings in posting_lists {
             let inverse_frequency = libm::log((chunks.len() as f64 + 1.0) / (postings.len() as f64 + 0.5));
             for (index, frequency) in postings {
                 let length_factor = 1.0 - LENGTH_WEIGHT + LENGTH_WEIGHT * get_length(&chunks[index]) / average_length;
-                *scores[index].get_or_insert(0.0) +=
-                    inverse_frequency * frequency / (frequency + SATURATION * length_factor);
+                *scores[index].bm25.get_or_insert(0.0) +=
+                    inverse_frequency / (1.0 + SATURATION * length_factor / frequency);
             }
         }
         scores
+    }
+
+    /// Returns the frequency of each pattern, which is 0 unless it is scored, and then that of each phrase.
+    fn count_terms(&self, matches: &FieldMatches) -> Vec<f64> {
+        let mut counts = Vec::from_iter((0..self.patterns.len()).map(|pattern| matches.count_tokens(pattern)));
+        for group in &self.synonyms {
+            counts[group.pattern] = group.phrases.iter().flat_map(|phrase| matches.find_ranges(phrase)).count();
+        }
+        counts.iter_mut().zip(&self.is_scored).for_each(|(count, &is_scored)| *count *= usize::from(is_scored));
+        let phrases = self.clauses.iter().filter(|clause| clause.role != Role::Excluded && clause.words.len() > 1);
+        counts.extend(phrases.map(|phrase| matches.find_ranges(phrase).count()));
+        counts.into_iter().map(|count| count as f64).collect()
     }
 }

@@ -6,12 +6,12 @@ use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, VisibleText};
 use raftsearch_model::limits::MAX_RESPONSE_BYTES;
-use raftsearch_model::{Chunk, Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
+use raftsearch_model::{Content, Error, ErrorCode, HighlightOptions, Highlights, Result, Text};
 use raftsearch_runtime::should_stop;
 use unicode_segmentation::UnicodeSegmentation;
 
-use crate::matcher::{FieldMatcher, iterate_chunk_texts, list_fields};
-use crate::{Role, TextQuery};
+use crate::matcher::{FieldMatcher, FieldMatches, list_fields, list_texts};
+use crate::{Clause, Role, TextQuery};
 
 /// A fragment cuts graphemes that are longer on average, because each match in one would otherwise scan all of its rest.
 const MAX_GRAPHEME_BYTES: usize = 64;
@@ -24,8 +24,38 @@ pub struct Highlighter<'a> {
     remaining_bytes: usize,
 }
 
-/// A range of a field and the matches that it contains.
+/// The matches of one clause in a field.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct ClauseMatches<'a> {
+    count: usize,
+    first_length: Reverse<usize>,
+    clause: &'a Clause,
+}
+
+/// A field's own text or one of its chunks, with at least one match.
+struct FieldPart<'a> {
+    text: &'a str,
+    /// It is present if `text` is HTML.
+    rendered: Option<VisibleText>,
+    matches: FieldMatches,
+    /// The ascending, disjoint matches in the visible text.
+    ranges: Vec<Range<usize>>,
+}
+
+impl FieldPart<'_> {
+    fn get_visible_text(&self) -> &str {
+        self.rendered.as_ref().map_or(self.text, |rendered| &rendered.text)
+    }
+
+    /// Converts a `range` of `text` to one of the visible text.
+    fn map_range(&self, range: Range<usize>) -> Range<usize> {
+        self.rendered.as_ref().map_or(range.clone(), |rendered| rendered.map_from_source(range))
+    }
+}
+
+/// A range of `text` and the matches that it contains.
 struct Fragment<'a> {
+    text: &'a str,
     range: Range<usize>,
     matches: &'a [Range<usize>],
 }
@@ -45,36 +75,73 @@ impl<'a> Highlighter<'a> {
     /// Returns the fragments of each field of `text` that has a match. All of the document's text in them is escaped,
     /// and the markup of HTML is left out. It fails as soon as the output exceeds `max_bytes`.
     pub fn highlight_text(&mut self, text: &Text) -> Result<Highlights> {
+        self.highlight_texts(list_fields(text))
+    }
+
+    /// Like [`Self::highlight_text`], for the text and the chunks of `content`. No fragment spans two of them.
+    pub fn highlight_content(&mut self, content: &Content) -> Result<Highlights> {
+        self.highlight_texts(list_texts(content))
+    }
+
+    fn highlight_texts(&mut self, mut texts: Vec<(&str, &str)>) -> Result<Highlights> {
+        texts.sort_by_key(|&(name, _)| name);
         let mut highlights = Highlights::new();
-        for (name, text) in list_fields(text) {
-            let fragments = self.highlight_field(name, text, self.options.max_fragments)?;
+        for field in texts.chunk_by(|left, right| left.0 == right.0) {
+            let fragments = self.highlight_field(field)?;
             if !fragments.is_empty() {
-                highlights.insert(name.to_owned(), fragments);
+                highlights.insert(field[0].0.to_owned(), fragments);
             }
         }
         Ok(highlights)
     }
 
-    /// Adds the fragments of `chunks` to those of their fields in `highlights`, until a field has `max_fragments`.
-    pub fn highlight_chunks(&mut self, chunks: &[Chunk], highlights: &mut Highlights) -> Result<()> {
-        for (name, text) in iterate_chunk_texts(chunks).take_while(|_| !should_stop(200)) {
-            let remaining_count = self.options.max_fragments.saturating_sub(highlights.get(name).map_or(0, Vec::len));
-            let fragments =
-                if remaining_count > 0 { self.highlight_field(name, text, remaining_count)? } else { Vec::new() };
-            if !fragments.is_empty() {
-                highlights.entry(name.to_owned()).or_default().extend(fragments);
-            }
+    /// Selects among the fragments of all `texts`, which have the same field name.
+    fn highlight_field(&mut self, texts: &[(&str, &str)]) -> Result<Vec<String>> {
+        let clauses = self.query.iterate_all_clauses().filter(|clause| clause.role != Role::Excluded);
+        let mut clauses =
+            Vec::from_iter(clauses.map(|clause| ClauseMatches { count: 0, first_length: Reverse(0), clause }));
+        let texts = texts.iter().take_while(|_| !should_stop(200));
+        let parts = Vec::from_iter(texts.filter_map(|&(name, text)| self.match_part(name, text, &mut clauses)));
+        let (mut fragments, mut part_ranges) = (Vec::new(), Vec::new());
+        for part in &parts {
+            let start = fragments.len();
+            fragments.extend(create_fragments(part.get_visible_text(), &part.ranges, self.options.fragment_size));
+            part_ranges.push(start..fragments.len());
         }
-        Ok(())
+        // The clause with the fewest and longest matches says most about the field.
+        clauses.retain(|clause| clause.count > 0);
+        clauses.sort_unstable();
+        let list_fragments = |ClauseMatches { clause, .. }| {
+            let mut indexes = Vec::new();
+            for (part, range) in parts.iter().zip(&part_ranges).filter(|(_, range)| !range.is_empty()) {
+                let later_fragments = &fragments[range.start + 1..range.end];
+                let starts = part.matches.find_ranges(clause).map(|found| part.map_range(found).start);
+                indexes.extend(
+                    starts.map(|start| range.start + later_fragments.partition_point(|next| next.range.start <= start)),
+                );
+            }
+            indexes
+        };
+        let indexes = select_fragments(&fragments, clauses.into_iter().map(list_fragments), self.options.max_fragments);
+        indexes.into_iter().map(|index| self.render_fragment(&fragments[index])).collect()
     }
 
-    fn highlight_field(&mut self, name: &str, text: &str, max_fragments: usize) -> Result<Vec<String>> {
+    /// Returns `None` if `text` has no match. Adds its matches to `clauses`.
+    fn match_part<'t>(
+        &mut self,
+        name: &str,
+        text: &'t str,
+        clauses: &mut [ClauseMatches<'_>],
+    ) -> Option<FieldPart<'t>> {
         let matches = self.matcher.match_field(name, text);
-        let (mut ranges, mut clauses, mut merged_count) = (Vec::new(), Vec::new(), 0);
-        for clause in self.query.iterate_all_clauses().filter(|clause| clause.role != Role::Excluded) {
+        let (mut ranges, mut merged_count) = (Vec::new(), 0);
+        for ClauseMatches { count, first_length, clause } in clauses {
             let start = ranges.len();
             ranges.extend(matches.find_ranges(clause));
-            clauses.extend(ranges.get(start).map(|first| (ranges.len() - start, Reverse(first.len()), clause)));
+            if let Some(first) = ranges.get(start).filter(|_| *count == 0) {
+                *first_length = Reverse(first.len());
+            }
+            *count += ranges.len() - start;
             if ranges.len() > 2 * merged_count {
                 merge_ranges(&mut ranges);
                 merged_count = ranges.len();
@@ -82,23 +149,17 @@ impl<'a> Highlighter<'a> {
         }
         merge_ranges(&mut ranges);
         if ranges.is_empty() {
-            return Ok(Vec::new());
+            return None;
         }
         let rendered = VisibleText::render_html(self.matcher.analyzer, text, &ranges);
-        let text = rendered.as_ref().map_or(text, |rendered| &rendered.text);
-        let map_range = |range: Range<usize>| rendered.as_ref().map_or(range.clone(), |it| it.map_from_source(range));
-        ranges = ranges.into_iter().map(map_range).filter(|range| !range.is_empty()).collect();
-        // The clause with the fewest and longest matches says most about the field.
-        clauses.sort_unstable();
-        let fragments = create_fragments(text, &ranges, self.options.fragment_size);
-        let clauses = clauses.into_iter().map(|(_, _, clause)| matches.find_ranges(clause).map(map_range));
-        let indexes = select_fragments(&fragments, clauses, max_fragments);
-        indexes.into_iter().map(|index| self.render_fragment(text, &fragments[index])).collect()
+        let mut part = FieldPart { text, rendered, matches, ranges: Vec::new() };
+        part.ranges = ranges.into_iter().map(|range| part.map_range(range)).filter(|range| !range.is_empty()).collect();
+        Some(part)
     }
 
-    fn render_fragment(&mut self, text: &str, fragment: &Fragment<'_>) -> Result<String> {
+    fn render_fragment(&mut self, fragment: &Fragment<'_>) -> Result<String> {
         self.reserve_bytes(size_of::<String>())?;
-        let (mut html, options) = (String::new(), self.options);
+        let (mut html, options, text) = (String::new(), self.options, fragment.text);
         let mut offset = fragment.range.start;
         for found in fragment.matches {
             self.reserve_bytes(options.pre_tag.len() + options.post_tag.len())?;
@@ -152,7 +213,7 @@ fn merge_ranges(ranges: &mut Vec<Range<usize>>) {
 }
 
 /// Covers the ascending, disjoint `matches` with disjoint fragments.
-fn create_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], fragment_size: usize) -> Vec<Fragment<'a>> {
+fn create_fragments<'a>(text: &'a str, mut matches: &'a [Range<usize>], fragment_size: usize) -> Vec<Fragment<'a>> {
     let mut fragments: Vec<Fragment<'_>> = Vec::new();
     while let Some(first) = matches.first().filter(|_| !should_stop(2000)) {
         let previous_end = fragments.last().map_or(0, |fragment| fragment.range.end);
@@ -162,30 +223,28 @@ fn create_fragments<'a>(text: &str, mut matches: &'a [Range<usize>], fragment_si
         };
         let (inside, later) = matches.split_at(matches.partition_point(|found| found.start < range.end));
         range.end = range.end.max(inside[inside.len() - 1].end);
-        fragments.push(Fragment { range, matches: inside });
+        fragments.push(Fragment { text, range, matches: inside });
         matches = later;
     }
     fragments
 }
 
 /// Returns the indexes of at most `limit` fragments: first one for each of `clauses` that the earlier ones do not show,
-/// then those with the most matches. A clause is given as the ranges of its matches.
+/// then those with the most matches. A clause is given as the indexes of the fragments of its matches.
 fn select_fragments(
     fragments: &[Fragment<'_>],
-    clauses: impl Iterator<Item = impl Iterator<Item = Range<usize>>>,
+    clauses: impl Iterator<Item = Vec<usize>>,
     limit: usize,
 ) -> BTreeSet<usize> {
     if fragments.len() <= limit {
         return (0..fragments.len()).collect();
     }
     let get_rank = |&index: &usize| (Reverse(fragments[index].matches.len()), index);
-    let find_fragment = |found: Range<usize>| fragments[1..].partition_point(|next| next.range.start <= found.start);
     let mut selected = BTreeSet::new();
-    for clause in clauses {
+    for indexes in clauses {
         if selected.len() == limit {
             break;
         }
-        let indexes = Vec::from_iter(clause.map(find_fragment));
         if !indexes.iter().any(|index| selected.contains(index)) {
             selected.extend(indexes.into_iter().min_by_key(get_rank));
         }

@@ -26,6 +26,7 @@ use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
 pub use boolean::parse_boolean_query;
+pub use chunk_scores::ChunkScore;
 pub use conditions::ConditionCompiler;
 pub use highlight::Highlighter;
 pub use pattern::{PrefixRange, TermMatcher, TermPattern, TermSignature};

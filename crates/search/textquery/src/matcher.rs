@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use raftsearch_analyzer::{Analyzer, Scratch, Token, TokenKind};
-use raftsearch_model::{Chunk, Content, PLAIN_TEXT_FIELD, Text};
+use raftsearch_model::{Content, PLAIN_TEXT_FIELD, Text};
 use raftsearch_runtime::should_stop;
 
 use crate::{Clause, TermMatcher, TextQuery};
@@ -17,15 +17,10 @@ pub(crate) fn list_fields(text: &Text) -> Vec<(&str, &str)> {
     }
 }
 
-/// Returns the field and the text of each of `chunks` that has a text.
-pub(crate) fn iterate_chunk_texts(chunks: &[Chunk]) -> impl Iterator<Item = (&str, &str)> {
-    chunks.iter().filter_map(|chunk| Some((chunk.field.as_str(), chunk.text.as_deref()?)))
-}
-
 /// Returns the name and the text of each field and chunk of `content`. Names may repeat.
 pub(crate) fn list_texts(content: &Content) -> Vec<(&str, &str)> {
     let mut texts = content.text.as_ref().map(list_fields).unwrap_or_default();
-    texts.extend(iterate_chunk_texts(&content.chunks));
+    texts.extend(content.chunks.iter().filter_map(|chunk| Some((chunk.field.as_str(), chunk.text.as_deref()?))));
     texts
 }
 
@@ -116,6 +111,11 @@ impl FieldMatches {
         let alternatives = clause.alternatives.iter().flat_map(|&pattern| self.iterate_groups(pattern)).flatten();
         let alternatives = alternatives.take_while(|_| !should_stop(20)).map(|token| token.range.clone());
         ranges.chain(alternatives).map(|range| range.start as usize..range.end as usize)
+    }
+
+    /// Returns the number of tokens that match `pattern`.
+    pub fn count_tokens(&self, pattern: usize) -> usize {
+        self.iterate_groups(pattern).map(<[_]>::len).sum()
     }
 
     fn iterate_groups(&self, pattern: usize) -> impl Iterator<Item = &[MatchedToken]> {

@@ -1,6 +1,6 @@
 //! Selects the chunks of `include_chunks`.
 
-use raftsearch_analyzer::Analyzer;
+use raftsearch_analyzer::{Analyzer, Identifier};
 use raftsearch_index::VectorSpace;
 use raftsearch_model::{Content, FusionWeights, Hit, Result, SearchRequest};
 use raftsearch_runtime::should_stop;
@@ -15,6 +15,7 @@ const RANK_CONSTANT: f64 = 60.0;
 struct ChunkRanker {
     analyzer: Analyzer,
     text: Option<TextQuery>,
+    identifiers: Vec<Identifier<usize>>,
     space: VectorSpace,
     vector: Option<Vec<f32>>,
 }
@@ -25,6 +26,7 @@ impl Search<'_> {
         let ranker = ChunkRanker {
             analyzer: select_analyzer(self.routes, self.request)?,
             text: self.queries.text.clone(),
+            identifiers: self.queries.identifiers.clone(),
             space: VectorSpace::new(self.routes.settings.dimensions as usize, self.routes.settings.metric),
             vector: self.queries.get_vector().map(Vec::from),
         };
@@ -50,11 +52,16 @@ impl ChunkRanker {
     /// Returns the indexes of the chunks of `content`, best first. Ties keep their stored order.
     fn rank_chunks(&self, content: &Content, weights: FusionWeights) -> Vec<usize> {
         let chunks = &content.chunks;
-        let mut fused_scores = vec![0.0; chunks.len()];
+        let (mut fused_scores, mut identifier_weights) = (vec![0.0; chunks.len()], vec![0; chunks.len()]);
         if let Some(text) = self.text.as_ref().filter(|_| chunks.len() > 1) {
             let language = self.analyzer.find_document_language(&content.metadata);
-            let scores = text.score_chunks(language.map_or(self.analyzer, |language| language.analyzer), chunks);
-            let ranking = scores.into_iter().enumerate().filter_map(|(index, score)| Some((index, score?)));
+            let scores = text.score_chunks(
+                language.map_or(self.analyzer, |language| language.analyzer),
+                chunks,
+                &self.identifiers,
+            );
+            identifier_weights = scores.iter().map(|score| score.identifier_weight).collect();
+            let ranking = scores.into_iter().enumerate().filter_map(|(index, score)| Some((index, score.bm25?)));
             add_ranking(&mut fused_scores, ranking.collect(), weights.keyword);
         }
         if let Some(query) = self.vector.as_ref().filter(|query| !should_stop(chunks.len() * query.len())) {
@@ -65,7 +72,11 @@ impl ChunkRanker {
             add_ranking(&mut fused_scores, ranking.collect(), weights.vector);
         }
         let mut order = Vec::from_iter(0..chunks.len());
-        order.sort_by(|&left, &right| fused_scores[right].total_cmp(&fused_scores[left]));
+        order.sort_by(|&left, &right| {
+            identifier_weights[right]
+                .cmp(&identifier_weights[left])
+                .then(fused_scores[right].total_cmp(&fused_scores[left]))
+        });
         order
     }
 }

@@ -77,10 +77,7 @@ fn highlight_hits(
     for hit in hits.iter_mut().take_while(|_| !should_stop(500)) {
         let language = analyzer.find_document_language(&hit.document.content.metadata);
         highlighter.set_analyzer(language.map_or(analyzer, |language| language.analyzer));
-        let text = hit.document.content.text.as_ref();
-        let mut highlights = text.map(|text| highlighter.highlight_text(text)).transpose()?.unwrap_or_default();
-        highlighter.highlight_chunks(&hit.document.content.chunks, &mut highlights)?;
-        hit.highlights = Some(highlights);
+        hit.highlights = Some(highlighter.highlight_content(&hit.document.content)?);
     }
     Ok(())
 }
