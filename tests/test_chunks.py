@@ -140,6 +140,8 @@ def test_copies_keep_the_chunks(cluster, client, tickets, tmp_path):
         assert client.open_collection(name).search(vector=[0, 1], consistency="linearizable").hits[0].score == 1
     # That release would restore the documents without their chunks.
     assert run_command("check-backup", tmp_path / "backups", binary=get_release_binary(3)).returncode != 0
+    result = run_command("backup", tmp_path / "old", *url, binary=get_release_binary(3))
+    assert result.returncode != 0 and "documents with chunks" in result.stderr
 
 
 def test_import_keeps_other_values_of_the_column_chunks_as_metadata(cluster, tickets, tmp_path):
@@ -191,7 +193,7 @@ def test_purge_erases_a_removed_chunk_and_deletion_reads_the_others(cluster, tic
 
 def test_deletion_spares_by_the_field_of_a_chunk(tickets):
     tickets.put("b", chunks=CHUNKS[:2])
-    assert tickets.delete_by_query("parcel -note:fraudster") == 1
+    assert tickets.delete_by_query("parcel -note:fraudster", syntax="simple") == 1
     assert [hit.id for hit in tickets.search("parcel").hits] == ["a"]
 
 

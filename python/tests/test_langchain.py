@@ -97,5 +97,6 @@ def test_split_text_is_one_hit_with_its_nearest_chunk(client: Client, name: str)
     store.add_texts(texts, ids=["1", "2"])
     [(document, score), (other, _)] = store.similarity_search_with_relevance_scores("login page", k=5)
     assert (document.id, document.page_content, other.id) == ("2", "login page", "1") and 0.999 < score <= 1
+    assert store.similarity_search_with_relevance_scores("login page", include_chunks=0)[0][1] == score
     assert [document.id for document in store.max_marginal_relevance_search("refund form")] == ["1", "2"]
     assert [document.page_content for document in store.get_by_ids(["1", "2"])] == texts

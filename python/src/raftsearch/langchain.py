@@ -195,6 +195,9 @@ class RaftsearchVectorStore(VectorStore):
         # Chunks need the same cluster version as base64. An earlier release refuses the option.
         if self._session._cluster.accepts_base64:
             options.setdefault("include_chunks", 1)
+        if options.get("include_vector") and options.get("include_chunks") == 0:
+            # The nearest vector may be that of a chunk.
+            options["include_chunks"] = 1 if self._session._cluster.accepts_base64 else None
         result = self._session.search(text, vector=vector, limit=limit, **options)
         check_coverage(result.unreachable_shards)
         return result.hits

@@ -123,3 +123,6 @@ pub struct CopyResponse {
     /// The `copy_token` of its bulk requests, from cluster version 4 on.
     pub copy_token: Option<String>,
 }
+
+/// The request header in which a client states the latest format version whose documents it can represent.
+pub const CLIENT_VERSION_HEADER: &str = "raftsearch-client-version";

@@ -12,7 +12,9 @@ use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::Mutex;
 use raftsearch_model::json::{self, ErrorResponseJson};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, Token, VectorEncoding, get_resource_kind};
+use raftsearch_model::{
+    CLIENT_VERSION_HEADER, Error, ErrorCode, FormatVersion, Token, VectorEncoding, get_resource_kind,
+};
 
 use crate::connector::{Connector, create_connector};
 use crate::path::check_target;
@@ -183,7 +185,8 @@ impl Transport {
         let mut builder = hyper::Request::builder()
             .method(&request.method)
             .uri(format!("{url}{}", request.target))
-            .header(CONTENT_TYPE, "application/json");
+            .header(CONTENT_TYPE, "application/json")
+            .header(CLIENT_VERSION_HEADER, u16::from(u8::from(FormatVersion::LATEST)));
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
