@@ -54,7 +54,7 @@ fn fetch_documents(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall
 
     let (mut documents, mut byte_count) = (Vec::with_capacity(requests.len()), 0);
     for RequestedDocument { shard, tenant, location, max_version } in requests {
-        let result = location.map_or(Ok(None), |location| location.fetch_document(tenant, call.parts));
+        let result = location.map_or(Ok(None), |location| location.fetch_document(tenant, &call.parts));
         if let (Err(error), Some(replica)) = (&result, replicas.find_replica(shard)) {
             replica.report_error(error);
         }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use raftsearch_blockfile::{BlockFile, Corruption, ReadScope, Section};
+use raftsearch_blockfile::{BlockFile, Corruption, ReadScope, Section, load_in_batches};
 use raftsearch_model::{Vector, VectorSlice};
 use raftsearch_vector::{MemtableVectors, SegmentVectors, VectorSpace};
 use xxhash_rust::xxh3::xxh3_64;
@@ -187,7 +187,9 @@ impl Snapshot {
     /// Returns the vectors of those chunks of `row` that have one.
     pub fn read_chunk_vectors(&self, row: u32) -> Result<Vec<Vector>, Corruption> {
         let Some(chunks) = self.get_chunk_vectors() else { return Ok(Vec::new()) };
-        chunks.find_slots(row..row + 1)?.map(|slot| chunks.read_vector(slot).map(Vector::from)).collect()
+        let slots = chunks.find_slots(row..row + 1)?;
+        load_in_batches(|| slots.clone().for_each(|slot| _ = chunks.read_vector(slot)));
+        slots.map(|slot| chunks.read_vector(slot).map(Vector::from)).collect()
     }
 }
 

@@ -7,13 +7,13 @@ use smallvec::SmallVec;
 
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::source::{Snapshot, find_live_row};
-use crate::{IndexError, Result, RowAddress, View};
+use crate::{ChunkSelection, IndexError, Result, RowAddress, View};
 
 /// The hits whose cache misses overlap. Their cache lines must stay in the L2 cache until they are read.
 const MAX_PREFETCHED_HITS: usize = 128;
 
 /// The parts of a document that a read returns. By position, the first two variants have the bytes of a `bool`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum DocumentParts {
     /// No vector, of the document or of a chunk.
     WithoutVectors,
@@ -23,6 +23,8 @@ pub enum DocumentParts {
     WithoutChunks,
     /// Neither a vector nor a chunk. In a message, it needs version 4.
     WithoutVectorsAndChunks,
+    /// What the selection leaves. In a message, it needs version 4.
+    Selected(Box<ChunkSelection>),
 }
 
 impl DocumentParts {
@@ -36,12 +38,15 @@ impl DocumentParts {
         }
     }
 
-    pub(crate) fn has_vectors(self) -> bool {
-        matches!(self, Self::All | Self::WithoutChunks)
+    pub(crate) fn has_vectors(&self) -> bool {
+        match self {
+            Self::Selected(selection) => selection.include_vector || selection.vector.is_some(),
+            _ => matches!(self, Self::All | Self::WithoutChunks),
+        }
     }
 
-    pub(crate) fn has_chunks(self) -> bool {
-        matches!(self, Self::All | Self::WithoutVectors)
+    pub(crate) fn has_chunks(&self) -> bool {
+        matches!(self, Self::All | Self::WithoutVectors | Self::Selected(_))
     }
 }
 
@@ -58,11 +63,15 @@ pub struct HitLocation<'a> {
 
 impl HitLocation<'_> {
     /// Returns the document, or `None` if its row is unknown and `tenant` has no document with its id.
-    pub fn fetch_document(&self, tenant: &str, parts: DocumentParts) -> Result<Option<Document>> {
-        ReadScope::run_step(|| self.read_document(tenant, parts))
+    pub fn fetch_document(&self, tenant: &str, parts: &DocumentParts) -> Result<Option<Document>> {
+        let mut document = ReadScope::run_step(|| self.read_document(tenant, parts))?;
+        if let (Some(document), DocumentParts::Selected(selection)) = (&mut document, parts) {
+            selection.apply_to(&mut document.content, self.view)?;
+        }
+        Ok(document)
     }
 
-    fn read_document(&self, tenant: &str, parts: DocumentParts) -> Result<Option<Document>> {
+    fn read_document(&self, tenant: &str, parts: &DocumentParts) -> Result<Option<Document>> {
         if self.row != RowAddress::UNKNOWN {
             return self.view.fetch_parts(self.row, parts).map(Some);
         }
@@ -75,10 +84,10 @@ impl HitLocation<'_> {
 impl View {
     /// Returns the document at an `address` of this view.
     pub fn fetch_document(&self, address: RowAddress, include_vector: bool) -> Result<Document> {
-        self.fetch_parts(address, DocumentParts::new(include_vector, true))
+        self.fetch_parts(address, &DocumentParts::new(include_vector, true))
     }
 
-    fn fetch_parts(&self, address: RowAddress, parts: DocumentParts) -> Result<Document> {
+    fn fetch_parts(&self, address: RowAddress, parts: &DocumentParts) -> Result<Document> {
         let create_error = || IndexError::InvalidArgument(format!("{address:?} is not a row of the view"));
         Ok(self.get_snapshot(address).ok_or_else(create_error)?.read_parts(address.row, parts)?)
     }

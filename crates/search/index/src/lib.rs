@@ -17,6 +17,7 @@
 //!
 //! The crate knows nothing of Raft or the network.
 
+mod best_chunks;
 mod bitmap;
 mod build;
 mod changes;
@@ -47,12 +48,12 @@ mod vector_copy;
 mod view;
 mod writer;
 
+pub use best_chunks::ChunkSelection;
 pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
 pub use fetch::{DocumentParts, HitLocation, prefetch_hits};
 pub use files::{STATE_SUFFIX, verify_file};
 pub use raftsearch_blockfile::BlockCache;
-pub use raftsearch_vector::VectorSpace;
 pub use search::{
     Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
     RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,

@@ -352,16 +352,17 @@ impl Snapshot {
     }
 
     pub fn read_document(&self, row: u32, include_vector: bool) -> Result<Document, Corruption> {
-        self.read_parts(row, DocumentParts::new(include_vector, true))
+        self.read_parts(row, &DocumentParts::new(include_vector, true))
     }
 
-    pub fn read_parts(&self, row: u32, parts: DocumentParts) -> Result<Document, Corruption> {
+    pub fn read_parts(&self, row: u32, parts: &DocumentParts) -> Result<Document, Corruption> {
         let _scope = ReadScope::enter();
         self.prefetch_content(row);
         let tenant = self.read_tenant(row)?;
         let stored = self.read_row(row)?;
         let vector = if parts.has_vectors() { self.read_vector(row)? } else { None };
-        let chunk_vectors = if parts == DocumentParts::All { self.read_chunk_vectors(row)? } else { Vec::new() };
+        let chunk_vectors =
+            if parts.has_vectors() && parts.has_chunks() { self.read_chunk_vectors(row)? } else { Vec::new() };
         let (text, chunks) = stored.layout.join_text(stored.text, parts.has_chunks().then_some(chunk_vectors));
         let content =
             Content { text, chunks, vector: vector.map(Vector::from), metadata: stored.metadata.into_owned() };

@@ -1,6 +1,6 @@
 //! Scores the chunks of one document against each other.
 
-use raftsearch_analyzer::{Analyzer, Identifier};
+use raftsearch_analyzer::Analyzer;
 use raftsearch_model::Chunk;
 use raftsearch_runtime::should_stop;
 
@@ -21,21 +21,21 @@ pub struct ChunkScore {
 }
 
 impl TextQuery {
-    /// Returns the score of each of `chunks`. The statistics are those of `chunks` alone, and lengths are in bytes. The
-    /// terms of `identifiers` are indexes of patterns.
+    /// Returns the score of each of `chunks`. The statistics are those of `chunks` alone, and lengths are in bytes. Each
+    /// of `identifiers` is the index of a pattern and a weight.
     pub fn score_chunks(
         &self,
         analyzer: Analyzer,
         chunks: &[Chunk],
-        identifiers: &[Identifier<usize>],
+        identifiers: &[(usize, usize)],
     ) -> Vec<ChunkScore> {
         let (mut matcher, pattern_pairs) = (FieldMatcher::new(analyzer, self), self.pair_expanded_patterns());
         let (mut scores, mut posting_lists) = (vec![ChunkScore::default(); chunks.len()], Vec::new());
         let cost_ns = 200 + 20 * (self.patterns.len() + self.clauses.len());
         for (index, chunk) in chunks.iter().enumerate().take_while(|_| !should_stop(cost_ns)) {
             let mut frequencies = self.count_terms(&matcher.match_field(&chunk.field, chunk.get_text()));
-            let found_identifiers = identifiers.iter().filter(|identifier| frequencies[identifier.term] > 0.0);
-            scores[index].identifier_weight = found_identifiers.map(|identifier| identifier.weight).sum();
+            let found_identifiers = identifiers.iter().filter(|(term, _)| frequencies.get(*term) > Some(&0.0));
+            scores[index].identifier_weight = found_identifiers.map(|(_, weight)| weight).sum();
             // As among documents, the exact word outranks any number of its variants.
             for &(expanded, exact) in &pattern_pairs {
                 if frequencies[exact] > 0.0 && frequencies[expanded] > 0.0 {

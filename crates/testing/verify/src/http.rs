@@ -81,6 +81,7 @@ impl Http {
     /// Sends `request` once to the node at `url`.
     pub async fn send(&self, url: &str, request: &Request) -> Reply {
         let mut builder = hyper::Request::builder().method(&request.method).uri(format!("{url}{}", request.target));
+        builder = builder.header(CLIENT_VERSION_HEADER, u16::from(u8::from(FormatVersion::LATEST)));
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("idempotency-key", key);
         }

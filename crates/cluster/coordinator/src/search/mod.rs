@@ -3,7 +3,6 @@
 //! The candidates of one node request form a [`Part`]. Its shards shared one pruning threshold, so a part is kept or
 //! replaced as a whole. Every step may discard parts, after which the search repeats from the first step.
 
-mod best_chunks;
 mod calls;
 mod confirm;
 mod evaluation;

@@ -1,10 +1,10 @@
 //! Highlights hits, and removes the fields that a search did not ask for.
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_index::DocumentParts;
+use raftsearch_index::{ChunkSelection, DocumentParts};
 use raftsearch_model::{
-    Content, FormatVersion, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result,
-    SearchRequest, Text,
+    Content, ErrorCode, FormatVersion, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD,
+    Result, SearchRequest, Text,
 };
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
@@ -16,13 +16,33 @@ impl Search<'_> {
     /// Returns what [`Self::present_hits`] needs of each document.
     pub(super) fn select_document_parts(&self) -> DocumentParts {
         let request = self.request;
-        let has_chunks = request.include_chunks != IncludedChunks::None
-            || request.highlight.is_some()
-            || self.queries.get_version() < FormatVersion::V4;
-        DocumentParts::new(
-            request.include_vector || (request.ranks_chunks() && request.has_vector_ranking()),
-            has_chunks,
-        )
+        match request.include_chunks {
+            _ if self.queries.get_version() < FormatVersion::V4 => DocumentParts::new(request.include_vector, true),
+            IncludedChunks::None if request.highlight.is_none() => DocumentParts::new(request.include_vector, false),
+            IncludedChunks::None | IncludedChunks::All => DocumentParts::new(request.include_vector, true),
+            IncludedChunks::Best(count) => DocumentParts::Selected(Box::new(ChunkSelection {
+                count,
+                keeps_other_texts: request.highlight.is_some(),
+                include_vector: request.include_vector,
+                text: self.queries.text.clone(),
+                identifiers: self.queries.identifiers.iter().map(|it| (it.term, it.weight)).collect(),
+                vector: self.queries.get_vector().map(Vec::from),
+                weights: request.fusion_weights,
+                hidden_fields: request.hidden_fields.iterate_text_fields().map(String::from).collect(),
+            })),
+        }
+    }
+
+    /// Fails the search for a repetition at version 4 if `hits` have chunks that its version could not select.
+    pub(super) fn check_chunk_version(&mut self, hits: &[Hit]) -> Result<()> {
+        if self.queries.get_version() < FormatVersion::V4
+            && self.request.ranks_chunks()
+            && hits.iter().any(|hit| !hit.document.content.chunks.is_empty())
+        {
+            self.required_version = FormatVersion::V4;
+            return Err(self.routes.create_shard_error(ErrorCode::ShardsUnreachable, self.span.get_shards().to_vec()));
+        }
+        Ok(())
     }
 
     /// Fails as soon as the highlights exceed `max_bytes`.
@@ -46,7 +66,7 @@ impl Search<'_> {
         }
         match self.request.include_chunks {
             IncludedChunks::None => hits.iter_mut().for_each(|hit| hit.document.content.chunks = Vec::new()),
-            IncludedChunks::Best(count) => Box::pin(self.retain_best_chunks(&mut hits, count)).await?,
+            IncludedChunks::Best(count) => hits.iter_mut().for_each(|hit| hit.document.content.chunks.truncate(count)),
             IncludedChunks::All => {}
         }
         if let Some(paths) = self.request.include_fields.clone() {

@@ -1,12 +1,12 @@
 //! The route that backups read.
 
 use axum::extract::State;
-use axum::http::HeaderMap;
 use raftsearch_model::json::{self, ExportPageJson};
-use raftsearch_model::{Action, CLIENT_VERSION_HEADER, Error, ExportPage, FormatVersion, SynonymPage, VectorEncoding};
+use raftsearch_model::{Action, Error, SynonymPage, VectorEncoding};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::client_version::{ClientKind, ClientVersionHeader};
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::extract::{PathParameters, QueryParameters};
@@ -43,28 +43,6 @@ pub(super) struct SynonymExportQuery {
     after: Option<String>,
 }
 
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-#[expect(dead_code, reason = "it only describes the header in the OpenAPI document")]
-struct ClientVersionHeader {
-    /// A page that has a document with chunks is a 400 unless this is at least 4.
-    #[param(rename = "Raftsearch-Client-Version")]
-    version: Option<u32>,
-}
-
-/// Fails if `page` has chunks, and its client does not state in `headers` that it knows them.
-fn check_client_version(page: &ExportPage, headers: &HeaderMap) -> raftsearch_model::Result<()> {
-    let version = headers.get(CLIENT_VERSION_HEADER).and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
-    let knows_chunks = version >= Some(u8::from(FormatVersion::V4).into());
-    if knows_chunks || page.documents.changed.iter().all(|document| document.content.chunks.is_empty()) {
-        return Ok(());
-    }
-    Err(Error::invalid_request(
-        "the shard has documents with chunks, which a backup by release 0.3.0 or earlier would omit; upgrade the \
-         `raftsearch` command, or send the header `Raftsearch-Client-Version: 4`",
-    ))
-}
-
 fn authorize_export(caller: &Caller, collection: &str) -> raftsearch_model::Result<()> {
     caller.authorize_collection(&[Action::Backup, Action::Admin], collection)?;
     caller.authorize_collection(&[Action::Backup, Action::Search], collection)
@@ -94,13 +72,14 @@ pub(super) async fn export_shard(
     caller: Caller,
     PathParameters(ShardPath { collection, shard }): PathParameters<ShardPath>,
     QueryParameters(query): QueryParameters<ExportQuery>,
-    headers: HeaderMap,
+    client: ClientKind,
 ) -> ApiResult {
     authorize_export(&caller, &collection)?;
     let shard =
         shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
     let since = query.since.map(|token| token.parse()).transpose()?;
     let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
-    check_client_version(&page, &headers)?;
+    // A proxy may add headers, and the loss of chunks from a backup would be permanent.
+    client.require_declaration().check_documents(&page.documents.changed)?;
     Ok(json::split_export_page(page).with_vector_encoding(query.vector_encoding.unwrap_or_default()).into())
 }

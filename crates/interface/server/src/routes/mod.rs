@@ -3,6 +3,7 @@
 mod access;
 mod aliases;
 mod changes;
+mod client_version;
 mod cluster;
 mod collections;
 mod console;

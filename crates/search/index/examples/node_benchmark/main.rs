@@ -374,7 +374,7 @@ fn run_search(
     measure_time(fetch_time, || {
         prefetch_hits(&query.tenant, locations.clone());
         for location in locations {
-            black_box(location.fetch_document(&query.tenant, raftsearch_index::DocumentParts::WithoutVectors)?);
+            black_box(location.fetch_document(&query.tenant, &raftsearch_index::DocumentParts::WithoutVectors)?);
         }
         anyhow::Ok(())
     })?;

@@ -90,7 +90,7 @@ impl Model {
                 for location in [location, HitLocation { row: RowAddress::UNKNOWN, ..location }] {
                     prefetch_hits(&query.tenant, [location].into_iter());
                     assert_eq!(
-                        location.fetch_document(&query.tenant, raftsearch_index::DocumentParts::All).unwrap().as_ref(),
+                        location.fetch_document(&query.tenant, &raftsearch_index::DocumentParts::All).unwrap().as_ref(),
                         Some(document)
                     );
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, Chunk, Content, FormatVersion, HiddenFields, Operation, SearchRequest, Token, WriteOptions,
+    Change, Chunk, Content, FormatVersion, HiddenFields, IncludedChunks, Operation, SearchRequest, Token, WriteOptions,
 };
 use raftsearch_node::{Node, Tuning};
 use raftsearch_simulator::Cluster;
@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(40);
 const WRITE_COUNT: u64 = 20;
 
 #[test]
-fn a_search_that_began_before_the_upgrade_ranks_by_the_vectors_of_visible_chunks() {
+fn a_search_that_began_before_the_upgrade_ranks_the_visible_chunks() {
     let create_cluster = |simulation| {
         Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
     };
@@ -28,30 +28,42 @@ fn a_search_that_began_before_the_upgrade_ranks_by_the_vectors_of_visible_chunks
             writer.call(TIMEOUT, write).await.unwrap().unwrap().token
         };
         let token = put_chunks(Vec::new()).await;
-        let search = async |hidden_fields| {
+        let search = async |request| {
             let request = SearchRequest {
-                vector: Some(vec![1.0, 0.0].into()),
                 // The search waits for a later write.
                 tokens: vec![Token { index: token.index + WRITE_COUNT, ..token }],
                 timeout: TIMEOUT,
-                hidden_fields: HiddenFields(hidden_fields),
-                ..SearchRequest::default()
+                ..request
             };
             let response = reader.call(TIMEOUT, async |node: Node| node.search(COLLECTION, request).await).await;
-            Vec::from_iter(response.unwrap().unwrap().hits.iter().map(|hit| hit.score))
+            response.unwrap().unwrap().hits.pop().expect("the document is a hit")
         };
         let upgrade_and_write = async {
             harness.sleep_millis(10).await;
             harness.cluster.wait_until_upgraded().await.unwrap();
             let chunks = vec![
                 Chunk::new("public", None, Some(vec![0.0, 1.0].into())),
-                Chunk { field: "note".into(), ..Chunk::new("private", None, Some(vec![1.0, 0.0].into())) },
+                Chunk {
+                    field: "note".into(),
+                    ..Chunk::new("private", Some("refund".into()), Some(vec![1.0, 0.0].into()))
+                },
             ];
             for _ in 0..WRITE_COUNT {
                 put_chunks(chunks.clone()).await;
             }
         };
-        let scores = futures::join!(search(Vec::new()), search(vec!["text.note".into()]), upgrade_and_write);
-        assert_eq!(scores, (vec![1.0], vec![0.0], ()));
+        let by_vector = SearchRequest { vector: Some(vec![1.0, 0.0].into()), ..SearchRequest::default() };
+        let (hit, limited_hit, keyword_hit, ()) = futures::join!(
+            search(by_vector.clone()),
+            search(SearchRequest { hidden_fields: HiddenFields(vec!["text.note".into()]), ..by_vector }),
+            search(SearchRequest {
+                text: Some("refund".into()),
+                include_chunks: IncludedChunks::Best(1),
+                ..SearchRequest::default()
+            }),
+            upgrade_and_write,
+        );
+        assert_eq!((hit.score, limited_hit.score), (1.0, 0.0));
+        assert_eq!(keyword_hit.document.content.chunks[0].id, "private");
     });
 }
