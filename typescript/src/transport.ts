@@ -172,7 +172,7 @@ export class Transport {
     for (const [name, value] of Object.entries(parameters)) {
       if (value !== undefined && value !== null) url.searchParams.set(name, String(value));
     }
-    const headers: Record<string, string> = { "Content-Type": "application/json" };
+    const headers: Record<string, string> = { "Content-Type": "application/json", "Raftsearch-Client-Version": "4" };
     if (this.#apiKey) headers.Authorization = `Bearer ${this.#apiKey}`;
     if (request.idempotencyKey) headers["Idempotency-Key"] = request.idempotencyKey;
     if (request.resource) headers["Raftsearch-Resource"] = request.resource;

@@ -90,7 +90,7 @@ class _ClientBase(ClusterCalls):
         self._cluster = Cluster(os.getenv("RAFTSEARCH_URL", _DEFAULT_URL) if urls is None else urls, retry_timeout)
         api_key = api_key or os.getenv("RAFTSEARCH_API_KEY")
         ca_file = ca_file or os.getenv("RAFTSEARCH_CA_FILE")
-        headers = {"Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json", "Raftsearch-Client-Version": "4"}
         if api_key:
             headers["Authorization"] = f"Bearer {api_key.strip()}"
         verify = ssl.create_default_context(cafile=ca_file) if ca_file else httpx.create_ssl_context()

@@ -10,7 +10,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use raftsearch_model::json::{self, ErrorResponseJson};
-use raftsearch_model::{Error, Result};
+use raftsearch_model::{CLIENT_VERSION_HEADER, Error, FormatVersion, Result};
 use serde::de::DeserializeOwned;
 
 /// How long a client waits for a call that has no timeout of its own.
