@@ -52,6 +52,20 @@ test("returns the stored vectors of each type as arrays", async () => {
   }
 });
 
+test("patches, searches and scrolls chunks", async () => {
+  const session = await createSession();
+  const chunks = [
+    { id: "1", text: "late parcel", vector: [1, 0] },
+    { id: "2", text: "refund", vector: [0, 1] },
+  ];
+  await session.put("a", { chunks: chunks.slice(0, 1) });
+  await session.patch("a", { put_chunks: chunks.slice(1) });
+  const { hits } = await session.search({ vector: [0, 1], include_chunks: 1, include_vector: true });
+  assert.deepEqual(hits[0].chunks, chunks.slice(1));
+  assert.deepEqual((await session.scroll({ include_vector: true })).documents[0].chunks, chunks);
+  assert.deepEqual((await session.readChanges({ include_vector: true })).changes[0].chunks, chunks);
+});
+
 test("loads a stream in several requests, scrolls and deletes by query", async () => {
   const session = await createSession();
   async function* generateLines() {
