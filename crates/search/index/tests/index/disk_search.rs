@@ -44,7 +44,13 @@ fn a_hybrid_search_has_the_whole_vector_ranking_of_a_vector_search() {
     let mut found_count = 0;
     for vector in queries {
         let rank_by_vector = |keyword, exact| {
-            let vector = Some(VectorQuery { vector: vector.clone(), limit: LIMIT, window: LIMIT, exact });
+            let vector = Some(VectorQuery {
+                vector: vector.clone(),
+                limit: LIMIT,
+                window: LIMIT,
+                exact,
+                hidden_fields: Vec::new(),
+            });
             let query = Query { tenant: TENANTS[0].into(), keyword, vector, ..Query::default() };
             SearchPlan::new(&[&view], &query).unwrap().execute().unwrap().vector
         };
