@@ -18,9 +18,13 @@ def isolate_mounts():
 
 
 @pytest.fixture(autouse=True)
-def isolate_network(monkeypatch):
+def remove_proxy_variables(monkeypatch):
     for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
         monkeypatch.delenv(name)
+
+
+@pytest.fixture(autouse=True)
+def isolate_network():
     if can_isolate():
         unshare_namespace(CLONE_NEWNET)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)

@@ -10,7 +10,7 @@
 deletion. From version 3 on, a record has a digest of its tenant, which a reindex carries along and by which `--tenant` and exclusions select.
 `Command::Import` could not serve, because a shard ignores it after its first write and accepts it while frozen.
 
-**Test.** `restore_keeps_the_deleted_versions_of_its_tenants`.
+**Test.** `test_restore_keeps_the_deleted_versions_of_its_tenants`.
 
 **Cost.** Each backup reads all such versions, and then has manifest version 3, so that no earlier `--keep` deletes their objects. A cluster
 at version 2 cannot export or import them. A restore begins their 7 days again.

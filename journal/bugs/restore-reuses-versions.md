@@ -13,7 +13,7 @@ in the metadata was rejected: restore drills would exhaust the 4,095 epochs, and
 
 A forced recovery at first still began at the first index of its epoch, so two restores shared versions again after one recovery each. It now uses the same offset.
 
-**Tests.** `restores_and_reindexes_in_one_epoch_share_no_version`, `test_recovered_restores_of_one_backup_share_no_version`.
+**Tests.** `test_restores_and_reindexes_in_one_epoch_share_no_version`, `test_recovered_restores_of_one_backup_share_no_version`.
 
 **Cost.** Such an epoch has room for at least 2^39 entries instead of 2^40. The versions of two restores are distinct, but not ordered.
 

@@ -17,6 +17,7 @@ from support.system import BINARY, can_isolate, run_checked_command, wait_until
 
 PORT_BLOCKS = range(10_000, 16_300, 100)
 FIRST_GROUP_ID = 5000
+EPOCH_SHIFT = 40  # The bits of a document's version from this one up are its epoch.
 TRANSIENT_CODES = ("overloaded", "no_quorum", "outcome_unknown")
 
 
@@ -277,6 +278,15 @@ class Cluster:
             if not page["cursor"]:
                 return documents
             request["search_after"] = page["cursor"]
+
+
+class ZonedCluster(Cluster):
+    """Three nodes in the zones `a`, `b` and `c`."""
+
+    def __init__(self):
+        super().__init__()
+        for node, zone in zip(self.nodes, "abc", strict=True):
+            self.arguments[node] += ["--zone", zone]
 
 
 def reserve_port_block(port_blocks=PORT_BLOCKS):

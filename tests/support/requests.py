@@ -20,6 +20,7 @@ class Response:
     status: int
     body: Any
     seconds: float
+    content_type: str | None = None
 
     @property
     def error(self):
@@ -63,7 +64,7 @@ def send_request(port, method, path, body=None, headers=None, timeout=60, tls_co
     seconds = time.monotonic() - start
     with contextlib.suppress(ValueError):
         result = json.loads(result)
-    return Response(reply.status, result, seconds)
+    return Response(reply.status, result, seconds, reply.getheader("Content-Type"))
 
 
 def encode_json(value):

@@ -83,3 +83,44 @@ async fn client_exposes_the_shards_that_a_search_did_not_reach() {
         "{count:?}"
     );
 }
+
+#[tokio::test]
+async fn a_session_survives_a_reindex_and_the_move_of_an_alias_but_not_a_drop() {
+    let cluster = TestCluster::get_shared();
+    let options = ClientOptions { retry_timeout: TIMEOUT, ..ClientOptions::default() };
+    let client = Client::with_options(cluster.list_urls(), options).unwrap();
+    let ([old, new, alias], request) = ([(); 3].map(|()| generate_name()), CollectionRequest::new(2));
+    for name in [&new, &old] {
+        client.create_collection(name, &request).await.unwrap();
+        client.set_alias(&alias, name).await.unwrap();
+    }
+    let [session, direct_session] = [&alias, &old].map(|name| client.open_collection(name).start_session());
+    let content = Content { text: Some(Text::Plain("ticket".into())), ..Content::default() };
+    let search = SearchRequest { text: Some("ticket".into()), timeout: TIMEOUT, ..SearchRequest::default() };
+    let put_and_count = async |id: &str| {
+        session.put(DocumentKey::new("", id), content.clone()).await.unwrap();
+        session.search(search.clone()).await.unwrap().hits.len()
+    };
+    assert_eq!(put_and_count("1").await, 1);
+    while client
+        .begin_reindex(&alias, &ReindexRequest { shards: Some(5), ..Default::default() })
+        .await
+        .unwrap()
+        .is_some()
+    {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    assert_eq!((put_and_count("2").await, session.get_tokens().len()), (2, 2));
+    direct_session.add_tokens(session.get_tokens());
+
+    client.set_alias(&alias, &new).await.unwrap();
+    assert_eq!((put_and_count("3").await, session.get_tokens().len()), (1, 1));
+    assert_eq!(session.preview_deletion(search.clone()).await.unwrap().matched_count, 1);
+    let update = SettingsUpdate { replicas: Some(2), ..SettingsUpdate::default() };
+    assert_eq!(client.update_settings(&alias, &update).await.unwrap().replicas, 2);
+    assert_eq!(client.cancel_reindex(&new).await.unwrap_err().get_code(), Some(ErrorCode::NotFound));
+
+    client.drop_collection(&old).await.unwrap();
+    client.create_collection(&old, &request).await.unwrap();
+    assert_eq!(direct_session.search(search).await.unwrap_err().get_code(), Some(ErrorCode::InvalidToken));
+}

@@ -305,6 +305,14 @@ pub fn wait_for_success(mut request: impl FnMut() -> Reply) -> Value {
     wait_for("status 200", || Some(request()).filter(|reply| reply.status == 200)).body
 }
 
+/// Reindexes `collection`, and returns its description after the switch.
+pub fn reindex(collection: &Resource, request: Value) -> Value {
+    collection.post("/reindex", request).expect_success();
+    wait_for("the end of the reindex", || {
+        Some(collection.get("").expect_success()).filter(|body| body["reindex"].is_null())
+    })
+}
+
 /// Runs the binary to its end. Returns its standard output if it succeeds, and else its standard error.
 pub fn run_command(arguments: &[&str]) -> Result<String, String> {
     let output = Command::new(BINARY).args(arguments).output().unwrap();

@@ -1,7 +1,6 @@
 //! Tests of the public interface against real `raftsearch` processes, with plain HTTP and JSON.
 
 mod access;
-mod backup;
 mod bad_input;
 mod bench;
 mod bulk;
@@ -15,8 +14,6 @@ mod edits;
 mod environment;
 mod faults;
 mod features;
-mod format;
-mod format_archive;
 mod harness;
 mod health;
 mod identifiers;
@@ -30,14 +27,11 @@ mod membership;
 mod memory;
 mod operation;
 mod ranking;
-mod recovery;
-mod reindex;
 mod relevance;
 mod routes;
 mod search;
 mod search_limits;
 mod synonyms;
 mod system;
-mod upgrade;
 mod verify;
 mod write_input;

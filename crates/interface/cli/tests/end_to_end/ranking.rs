@@ -9,8 +9,7 @@ use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Resource, TIMEOUT, TestCluster};
-use crate::reindex::reindex;
+use crate::harness::{Resource, TIMEOUT, TestCluster, reindex};
 
 const DOCUMENT_COUNT: u64 = 20_000;
 const WRITES_PER_ROUND: u64 = 3000;

@@ -168,6 +168,6 @@ fn synonyms_outlive_a_reindex_into_languages() {
     collection.load([json!({"id": "1", "text": "Rechnungen", "metadata": {"language": "de"}})]);
     collection.put("/synonyms", json!({"rules": [{"terms": ["Faktura", "Rechnung"]}]})).expect_success();
     assert_eq!(collection.post("/count", json!({"text": "Faktura"})).expect_success()["count"], 0);
-    crate::reindex::reindex(&collection, json!({"analyzer": "multilingual", "shards": 2}));
+    reindex(&collection, json!({"analyzer": "multilingual", "shards": 2}));
     assert_eq!(collection.post("/count", json!({"text": "Faktura", "language": "de"})).expect_success()["count"], 1);
 }
