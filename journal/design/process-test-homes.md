@@ -76,3 +76,13 @@ A ported test has its old name, with the prefix `test_`.
 The three S3 tests still run against SeaweedFS through `scripts/with-s3`, in the background of `.ci/run`. `MockS3` checks no signature, so it would
 be less strict. A server for each test, inside the test's network namespace, was rejected: the slow upload would then hold a worker of `scripts/test` for over 130 s.
 These tests share the machine's network with the Rust tests, whose launcher takes ports from 10,000 to 16,383, so their nodes use ports from 9,300.
+
+## Checks
+
+All on six cores of a busy machine, with a development build.
+
+- The 34 cases without S3 passed five times in a row, in 65 to 97 s with four workers, and once more with a later binary that has chunks.
+- The three S3 tests passed six times, in 154 to 162 s.
+- With the comparison of feed positions inverted, and with that of the pages after a hit's cursor, the test of recorded responses fails. So it reaches both.
+- The ported recorder wrote new archives with releases 1 and 3. Their documents equal the stored archives', their requests differ only in secrets, tokens and a
+  cursor, and the tests pass on them. They were not kept.
