@@ -52,6 +52,12 @@ impl Cluster {
         newest_configurations
     }
 
+    /// Returns whether the metadata of `node` has the checked collection.
+    pub(crate) fn has_applied_collection(&self, node: NodeId) -> bool {
+        let state = self.find_replica(node, GroupId::METADATA).and_then(read_state);
+        state.is_some_and(|state| state.collections.contains_key(COLLECTION_NAME))
+    }
+
     /// Returns the newest configuration of `shard` of the checked collection that one of `members` has.
     pub(crate) fn find_shard_configuration(
         &self,

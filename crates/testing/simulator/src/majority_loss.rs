@@ -132,7 +132,12 @@ impl Workload<'_> {
         };
         let is_searched = |shard: &ShardId| self.client.get_settings().routing.is_hash() || span.contains(shard);
         let lost_shards = &Vec::from_iter(lost_shards.iter().copied().filter(is_searched));
+        let knows_shards = self.client.cluster.has_applied_collection(member.id);
         let Some(result) = self.client.search(member, request).await else { return };
+        // A node that joined just before the outage may have no metadata. It must still refuse the search.
+        if !knows_shards && result.as_ref().is_err_and(|error| error.code == ErrorCode::NoQuorum) {
+            return;
+        }
         let named_shards =
             result.as_ref().map_or_else(|error| &error.unreachable_shards, |page| &page.unreachable_shards);
         if named_shards != lost_shards {
@@ -248,7 +253,7 @@ mod tests {
     #[test]
     fn a_shard_that_loses_its_majority_during_a_move_refuses_writes_and_is_named() {
         let has_learner: fn(&Configuration) -> bool = |it| is_moving(it) && !it.learners.is_empty();
-        for (seed, is_due) in (0..8).zip([has_learner, Configuration::is_joint].into_iter().cycle()) {
+        for (seed, is_due) in (0..32).zip([has_learner, Configuration::is_joint].into_iter().cycle()) {
             let cluster = Cluster::new(Simulation::new(seed), 4, 0, Tuning::create_for_simulation());
             cluster.run(async {
                 let request = CollectionRequest { shards: Some(4), ..CollectionRequest::new(1) };
