@@ -11,6 +11,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A deletion above the rest of the reserve | `known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
+| The move of an only replica | `known_issue_a_node_with_late_metadata_finds_the_moved_only_replica`. The failures first showed at a load average of about 100; that they had this cause is not proven |
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
@@ -27,7 +28,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Low throughput in a flood | Tested floods of each kind of request | It is [a matter of CPU time](rule-overload.md), which the simulator does not charge |
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
-| Failed requests while shards with one replica move | Measured placement by load | It showed only on a machine with a load average of about 100 |
+| A slow `status` beside a missing founder | Followed the manual as a new user | It would wait 30 s |
 | 507 for overwrites that fit | Changed the timing of metadata reads | `overwrites_that_fit_wait_for_a_follower_with_slow_builds` showed it at seed 3, only with a change that was not kept |
 
 The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.

@@ -34,6 +34,7 @@ mod reindex_faults;
 mod restore;
 mod shared_calls;
 mod shared_tenant;
+mod single_replica_moves;
 mod stalls;
 mod text_settings;
 mod time_slots;
