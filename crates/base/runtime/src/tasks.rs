@@ -57,6 +57,11 @@ pub trait Tasks: Send + Sync {
     /// [`Pool::Background`] that calls it often runs mostly when cores are free, but is never starved.
     fn pause_for_searches(&self) {}
 
+    /// Returns the recent load of the cores without builds, from 0 to 1, or 0 if it is unknown or no search was part of it.
+    fn get_search_load(&self) -> f64 {
+        0.0
+    }
+
     /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
     fn expect_bursts(&self) {}
 

@@ -56,6 +56,7 @@ fn create_frame() -> Vec<u8> {
         is_receiving_no_frames: false,
         is_probe: true,
         has_read_backlog: true,
+        announces_round: true,
     }
     .encode_into(&mut frame);
     create_envelopes().iter().for_each(|envelope| envelope.encode_into(&mut frame));

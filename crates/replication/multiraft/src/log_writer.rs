@@ -126,6 +126,15 @@ impl LogWriter {
         })
     }
 
+    pub fn is_appending(&self) -> bool {
+        self.append.is_some()
+    }
+
+    /// Returns whether records wait for the next batch.
+    pub fn has_queued_records(&self) -> bool {
+        !self.owners.is_empty()
+    }
+
     /// Starts the next batch, unless it is empty or another is in flight. Returns whether it did.
     pub fn flush(&mut self) -> bool {
         if self.append.is_some() || self.owners.is_empty() {

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_identity::{NodeIdentity, WATERMARK_BYTES};
-use raftsearch_model::NodeId;
+use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{HashMap, HashSet, Runtime, WorkBudget};
 use raftsearch_transport::Lane;
 
@@ -16,6 +16,8 @@ use crate::{DiskId, GroupMember, Tuning};
 const FRAME_FLUSH_BYTES: usize = 1 << 20;
 /// With at most this many peers, each gets a frame in every tick.
 const MAX_PEERS_WITHOUT_IDLING: usize = 4;
+/// With more peers, the announcements of a shared round would add many frames without entries.
+const MAX_PEERS_WITH_SHARED_ROUNDS: usize = 4;
 /// A peer that has had no control message for this many ticks is idle.
 const IDLE_DELAY_TICKS: u64 = 10;
 /// The probes that a node may send at once, as when a zone falls silent, and their lasting rate.
@@ -57,6 +59,8 @@ struct Outbox {
     is_idle: bool,
     /// Whether the next frame asks for an answer.
     is_probing: bool,
+    /// Whether the next frame announces a round.
+    announces_round: bool,
 }
 
 pub(crate) struct Peers {
@@ -264,6 +268,21 @@ impl Peers {
         }
     }
 
+    /// Returns whether this node starts its rounds together with its peers.
+    pub fn can_share_rounds(&self) -> bool {
+        (1..=MAX_PEERS_WITH_SHARED_ROUNDS).contains(&self.peers.len())
+            && self.identity.get_cluster_version() >= FormatVersion::V4
+    }
+
+    /// Sends each live peer a replication frame that announces a round, even one without messages.
+    pub fn announce_round(&mut self) {
+        for node in self.list_live_peers() {
+            self.outboxes.entry(node).or_default().announces_round = true;
+            self.open_frame(node, Lane::Replication);
+        }
+        self.flush(Lane::Replication);
+    }
+
     /// Makes the next flush send a control frame to `node`, even one without messages.
     pub fn send_empty_frame(&mut self, node: NodeId) {
         self.open_frame(node, Lane::Control);
@@ -325,6 +344,7 @@ impl Peers {
         let is_idle =
             self.peers.len() > MAX_PEERS_WITHOUT_IDLING && self.tick >= outbox.last_control_tick + IDLE_DELAY_TICKS;
         outbox.is_idle = is_idle;
+        let announces_round = std::mem::take(&mut outbox.announces_round);
         outbox.is_pending[get_lane_index(lane)] = false;
         let frame = if lane == Lane::Control { &mut outbox.control } else { &mut outbox.replication };
         if !frame.is_empty()
@@ -334,8 +354,16 @@ impl Peers {
                 self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
             let is_probe = std::mem::take(&mut outbox.is_probing);
             let Self { own_health: health, has_read_backlog, .. } = *self;
-            FrameHeader { watermark, health, is_idle, is_receiving_no_frames, is_probe, has_read_backlog }
-                .encode_into(frame);
+            FrameHeader {
+                watermark,
+                health,
+                is_idle,
+                is_receiving_no_frames,
+                is_probe,
+                has_read_backlog,
+                announces_round,
+            }
+            .encode_into(frame);
             // A frame that cannot be queued counts as lost, and heartbeats trigger the retransmission.
             if self.identity.get_transport().send(node, lane, FRAME_SERVICE, frame).is_ok() {
                 self.frame_counter.increment(1);

@@ -22,6 +22,7 @@ pub struct Tuning {
     /// The longest time that a shutdown waits for leadership transfers.
     pub shutdown_timeout: Duration,
     /// The longest time for which a node with a contended CPU collects writes into one batch. Zero turns this off.
+    /// In a small cluster, the time beside searches follows the load of the cores instead.
     pub max_batch_interval: Duration,
     /// The size of one WAL segment file.
     pub wal_segment_bytes: u32,

@@ -36,6 +36,7 @@ fn frame_headers_keep_their_bytes() {
         is_receiving_no_frames: flag == 3,
         is_probe: flag == 4,
         has_read_backlog: false,
+        announces_round: false,
     });
     let encode = |header: &FrameHeader| {
         let mut frame = vec![0; FRAME_HEADER_BYTES];

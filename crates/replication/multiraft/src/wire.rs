@@ -46,6 +46,8 @@ pub(crate) struct FrameHeader {
     pub is_probe: bool,
     /// Whether reads wait for the sender's cores. Version 1 ignores this bit.
     pub has_read_backlog: bool,
+    /// Whether the frame completes the entries of the sender's new round. It is set from cluster version 4 on.
+    pub announces_round: bool,
 }
 
 impl FrameHeader {
@@ -59,7 +61,8 @@ impl FrameHeader {
             | u8::from(self.is_receiving_no_frames) << 3
             | u8::from(self.is_probe) << 4
             | u8::from(self.health.delays_bulk_writes) << 5
-            | u8::from(self.has_read_backlog) << 6;
+            | u8::from(self.has_read_backlog) << 6
+            | u8::from(self.announces_round) << 7;
     }
 
     /// Returns the header and the encoded envelopes.
@@ -72,8 +75,12 @@ impl FrameHeader {
             is_disk_full: status & 2 != 0,
             delays_bulk_writes: status & 32 != 0,
         };
-        let [is_idle, is_receiving_no_frames, is_probe, has_read_backlog] = [4, 8, 16, 64].map(|bit| status & bit != 0);
-        Ok((Self { watermark, health, is_idle, is_receiving_no_frames, is_probe, has_read_backlog }, envelopes))
+        let [is_idle, is_receiving_no_frames, is_probe, has_read_backlog, announces_round] =
+            [4, 8, 16, 64, 128].map(|bit| status & bit != 0);
+        Ok((
+            Self { watermark, health, is_idle, is_receiving_no_frames, is_probe, has_read_backlog, announces_round },
+            envelopes,
+        ))
     }
 }
 

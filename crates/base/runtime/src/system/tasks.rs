@@ -165,6 +165,10 @@ impl Tasks for SystemTasks {
         Box::pin(WORKERS.yield_to_io())
     }
 
+    fn get_search_load(&self) -> f64 {
+        WORKERS.get_search_load()
+    }
+
     fn expect_bursts(&self) {
         WORKERS.expect_bursts();
     }

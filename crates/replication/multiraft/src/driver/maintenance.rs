@@ -12,7 +12,7 @@ use super::Driver;
 use super::disk_monitor::DiskMonitor;
 use super::wal_limits::WalLimits;
 use crate::GroupId;
-use crate::group::{CompactionLimits, Group, QUIESCENCE_DELAY_TICKS};
+use crate::group::{CompactionLimits, Context, Group, QUIESCENCE_DELAY_TICKS};
 use crate::log_writer::BatchNumber;
 use crate::shared::Shared;
 use crate::wire::ReportedHealth;
@@ -145,6 +145,12 @@ impl Driver {
         self.pacing.update_rates(self.context.now, self.context.writer.get_entry_count(), read_count);
         let last_batch = self.context.writer.get_last_batch();
         if std::mem::replace(&mut self.maintenance.observed_batch, last_batch) != last_batch {
+            let Context { peers, shared, .. } = &self.context;
+            self.pacing.update_load(if peers.can_share_rounds() {
+                shared.runtime.tasks.get_search_load()
+            } else {
+                0.0
+            });
             self.maintenance.write_tick = self.context.tick;
             self.pacing.sample_worker_delay(&self.context.shared.runtime);
         }

@@ -8,6 +8,7 @@ mod lifecycle;
 mod maintenance;
 mod pacing;
 mod problems;
+mod shared_round;
 mod wal_limits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ pub(crate) use self::lifecycle::remove_directories;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub use self::problems::NodeProblems;
+use self::shared_round::SharedRound;
 use crate::group::{Action, Context, Group, GroupMetrics, is_superseded_by};
 use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
@@ -64,6 +66,9 @@ pub(crate) struct Driver {
     forced_recoveries: BTreeMap<GroupId, ForcedRecovery>,
     maintenance: Maintenance,
     pacing: Pacing,
+    shared_round: SharedRound,
+    /// Whether a peer has announced a round in this iteration, which this node must announce too.
+    must_join_round: bool,
     next_tick_time: Instant,
     /// The last tick at which the WAL was not too large.
     small_wal_tick: u64,
@@ -108,6 +113,8 @@ impl Driver {
             forced_recoveries: BTreeMap::new(),
             maintenance: Maintenance::new(&shared),
             pacing: Pacing::new(tuning.max_batch_interval),
+            shared_round: SharedRound::default(),
+            must_join_round: false,
             next_tick_time: now,
             small_wal_tick: 0,
             shutdown: None,
@@ -158,7 +165,9 @@ impl Driver {
 
     fn get_wake_time(&self) -> Instant {
         let optional_times = self.context.next_campaign_time.into_iter().chain(self.pacing.get_round_end());
-        optional_times.fold(self.next_tick_time, Instant::min)
+        // A batch that is past its deadline waits for the one in flight.
+        let batch_deadline = self.shared_round.get_batch_deadline().filter(|&time| time > self.context.now);
+        optional_times.chain(batch_deadline).fold(self.next_tick_time, Instant::min)
     }
 
     fn may_stop(&self) -> bool {
@@ -296,6 +305,9 @@ impl Driver {
     fn receive_frame(&mut self, node: NodeId, frame: &[u8]) -> anyhow::Result<()> {
         let (header, mut envelopes) = FrameHeader::decode(frame)?;
         let Some(disk) = self.context.peers.accept_frame(node, &header) else { return Ok(()) };
+        if header.announces_round && self.context.peers.can_share_rounds() {
+            self.handle_round_announcement(node, !envelopes.is_empty());
+        }
         if header.has_read_backlog {
             self.context.shared.any_backlog_time_ns.store(self.context.now.as_nanos(), Relaxed);
         }
@@ -304,6 +316,21 @@ impl Driver {
             self.receive_message(GroupMember { replica: envelope.from, node, disk }, envelope);
         }
         Ok(())
+    }
+
+    /// An announcement without messages starts no round, so that the nodes do not keep answering each other.
+    fn handle_round_announcement(&mut self, node: NodeId, has_messages: bool) {
+        let now = self.context.now;
+        self.shared_round.record_announcement(node, now);
+        if self.shared_round.get_batch_deadline().is_some() {
+            return;
+        }
+        if self.pacing.is_in_first_half(now) {
+            self.shared_round.add_batch(now);
+        } else if has_messages {
+            self.pacing.end_round();
+            self.must_join_round = true;
+        }
     }
 
     fn receive_message(&mut self, sender: GroupMember, envelope: Envelope) {
@@ -379,13 +406,27 @@ impl Driver {
         self.publish_changes();
     }
 
-    /// In a round, the replication frames leave when its batch is durable, so that they include the acknowledgements.
+    /// In a round, the replication frames leave when its batch is durable, so that they include the acknowledgements. In
+    /// a shared round, they also leave at its start, and in a long one at once.
     fn flush_output(&mut self, has_synced: bool) {
         let Context { writer, peers, now, shared, .. } = &mut self.context;
         let backlog_time_ns = shared.own_backlog_time_ns.load(Relaxed);
         peers.has_read_backlog =
             backlog_time_ns > 0 && *now < Instant::from_nanos(backlog_time_ns) + BACKLOG_REPORT_TIME;
-        let mut may_replicate = has_synced;
+        let mut may_replicate = has_synced || self.pacing.is_long_round();
+        let must_join_round = std::mem::take(&mut self.must_join_round);
+        if self.pacing.get_round_end().is_none()
+            && (must_join_round || writer.has_queued_records() || peers.has_pending_frames(Lane::Replication))
+            && peers.can_share_rounds()
+            && self.pacing.start_round(*now)
+        {
+            peers.announce_round();
+            self.shared_round.begin(*now);
+        }
+        if self.shared_round.is_batch_due(*now) && !writer.is_appending() {
+            writer.flush();
+            self.shared_round.record_batch_start();
+        }
         if self.pacing.get_round_end().is_none() {
             let has_started_batch = writer.flush();
             let has_started_round =

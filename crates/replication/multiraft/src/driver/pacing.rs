@@ -4,7 +4,11 @@
 //! the driver therefore works in rounds, each with one `fdatasync` and one frame per peer. A node is busy if tasks wait
 //! for its workers, or if a steady stream of writes competes with reads. An idle node adds no delay, and neither does
 //! one that serves only a few writers. See `journal/design/write-path.md`.
+//!
+//! Beside searches, the length of a shared round follows the load of the cores: it is short while CPU time is spare, and
+//! long when searches need it. See `journal/design/shared-rounds.md`.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -22,6 +26,11 @@ const SMOOTHING_SAMPLE_COUNT: u64 = 8;
 const MIN_ENTRY_RATE: f64 = 1500.0;
 /// Writes yield to reads while there are at least this many reads per entry.
 const MIN_READS_PER_ENTRY: f64 = 0.5;
+/// Over these loads of the cores, a shared round beside searches grows from [`MIN_INTERVAL`] to [`MAX_SHARED_INTERVAL`].
+const GROWTH_LOADS: Range<f64> = 0.68..0.85;
+const MAX_SHARED_INTERVAL: Duration = Duration::from_millis(8);
+/// In a longer round, commit notices leave at once, because searches with fresh tokens wait for them.
+const MAX_NOTICE_DELAY: Duration = Duration::from_millis(3);
 
 /// The moving average of a counter's increase per second.
 #[derive(Default)]
@@ -40,6 +49,8 @@ impl Rate {
 
 pub(super) struct Pacing {
     max_interval: Duration,
+    /// The length of a round while writes compete with reads.
+    read_interval: Duration,
     /// The moving average of the time from spawning a task until it runs.
     worker_delay_ns: Arc<AtomicU64>,
     entry_rate: Rate,
@@ -47,17 +58,20 @@ pub(super) struct Pacing {
     rate_time: Instant,
     /// The end of the current round, during which proposals, WAL records and replication frames accumulate.
     round_end: Option<Instant>,
+    round_start: Instant,
 }
 
 impl Pacing {
     pub fn new(max_interval: Duration) -> Self {
         Self {
             max_interval,
+            read_interval: max_interval,
             worker_delay_ns: Arc::default(),
             entry_rate: Rate::default(),
             read_rate: Rate::default(),
             rate_time: Instant::default(),
             round_end: None,
+            round_start: Instant::default(),
         }
     }
 
@@ -81,12 +95,23 @@ impl Pacing {
         self.read_rate.update(read_count, elapsed);
     }
 
+    /// Takes the load of the cores, from 0 to 1. It is 0 if it is unknown, or if the rounds are not shared: a write then
+    /// waits for two of them.
+    pub fn update_load(&mut self, load: f64) {
+        let fraction = ((load - GROWTH_LOADS.start) / (GROWTH_LOADS.end - GROWTH_LOADS.start)).clamp(0.0, 1.0);
+        self.read_interval = if load > 0.0 && !self.max_interval.is_zero() {
+            MIN_INTERVAL + (MAX_SHARED_INTERVAL - MIN_INTERVAL).mul_f64(fraction)
+        } else {
+            self.max_interval
+        };
+    }
+
     /// Returns zero while the node is not busy.
     pub fn get_interval(&self) -> Duration {
         let interval = Duration::from_nanos(self.worker_delay_ns.load(Ordering::Relaxed)) * INTERVAL_PER_WORKER_DELAY;
         let entry_rate = self.entry_rate.per_second;
         if entry_rate >= MIN_ENTRY_RATE && self.read_rate.per_second >= MIN_READS_PER_ENTRY * entry_rate {
-            self.max_interval
+            self.read_interval
         } else if interval < MIN_INTERVAL {
             Duration::ZERO
         } else {
@@ -102,9 +127,24 @@ impl Pacing {
         self.round_end.take_if(|end| *end <= now);
     }
 
+    /// Returns whether less than half of the current round has passed.
+    pub fn is_in_first_half(&self, now: Instant) -> bool {
+        self.round_end.is_some_and(|end| now - self.round_start < end - now)
+    }
+
+    /// Returns whether the current round is too long for commit notices to wait for its end.
+    pub fn is_long_round(&self) -> bool {
+        self.round_end.is_some_and(|end| end - self.round_start > MAX_NOTICE_DELAY)
+    }
+
+    pub fn end_round(&mut self) {
+        self.round_end = None;
+    }
+
     /// Starts a round if the node is busy. Returns whether it did.
     pub fn start_round(&mut self, now: Instant) -> bool {
         let interval = self.get_interval();
+        self.round_start = now;
         self.round_end = (!interval.is_zero()).then(|| now + interval);
         self.round_end.is_some()
     }
@@ -115,7 +155,12 @@ mod tests {
     use super::*;
 
     fn find_interval(entry_rate: u64, read_rate: u64) -> Duration {
+        find_interval_at_load(entry_rate, read_rate, 0.0)
+    }
+
+    fn find_interval_at_load(entry_rate: u64, read_rate: u64, load: f64) -> Duration {
         let mut pacing = Pacing::new(Duration::from_millis(3));
+        pacing.update_load(load);
         for second in 1..=50 {
             pacing.update_rates(
                 Instant::default() + Duration::from_secs(second),
@@ -131,5 +176,13 @@ mod tests {
         assert_eq!(find_interval(3000, 4000), Duration::from_millis(3));
         assert_eq!(find_interval(600, 4000), Duration::ZERO);
         assert_eq!(find_interval(20_000, 4000), Duration::ZERO);
+    }
+
+    #[test]
+    fn round_beside_reads_grows_with_the_load() {
+        let intervals = [0.1, 0.6, 0.75, 0.9].map(|load| find_interval_at_load(3000, 4000, load));
+        assert_eq!([intervals[0], intervals[1], intervals[3]], [MIN_INTERVAL, MIN_INTERVAL, MAX_SHARED_INTERVAL]);
+        assert!(MIN_INTERVAL < intervals[2] && intervals[2] < MAX_SHARED_INTERVAL);
+        assert_eq!(find_interval_at_load(600, 4000, 0.9), Duration::ZERO);
     }
 }

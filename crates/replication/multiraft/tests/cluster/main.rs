@@ -11,5 +11,6 @@ mod outdated_disks;
 mod purge;
 mod random_faults;
 mod replication;
+mod shared_rounds;
 mod snapshots;
 mod stalls;
