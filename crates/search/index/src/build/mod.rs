@@ -14,7 +14,6 @@ mod split;
 mod terms;
 
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
@@ -108,19 +107,15 @@ impl Builder {
             compresses_text,
             &mut writer,
         )?;
-        for (tenant, partition) in &mut partitions {
-            let Range { start, end } = partition.get_tenant_rows();
-            for start in (start..end).step_by(STEP_ROWS as usize) {
-                if is_cancelled() {
-                    return Ok(None);
-                }
-                if rows.column_bytes > max_column_bytes {
-                    return Err(io::Error::from(ErrorKind::OutOfMemory).into());
-                }
-                ReadScope::run_step(|| {
-                    rows.write_rows(*tenant, partition, start..end.min(start + STEP_ROWS), &mut writer)
-                })?;
+        for start in (0..order.get_row_count()).step_by(STEP_ROWS as usize) {
+            if is_cancelled() {
+                return Ok(None);
             }
+            if rows.column_bytes > max_column_bytes {
+                return Err(io::Error::from(ErrorKind::OutOfMemory).into());
+            }
+            let step = start..order.get_row_count().min(start + STEP_ROWS);
+            ReadScope::run_step(|| rows.write_rows(&mut partitions, step, &mut writer))?;
         }
         rows.finish(&mut writer)?;
 

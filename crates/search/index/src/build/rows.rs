@@ -16,7 +16,10 @@ use crate::hashing::{HashedKey, HashedTenant, probe_slots, tagged_slot};
 use crate::segment::compression::PartCompressor;
 use crate::segment::format::{InlineString, Partition, RowHeader, section};
 use crate::segment::record::{RecordHeader, compute_record_checksum};
+use crate::source::StoredRow;
 
+/// Rows are compressed together until they have this many bytes.
+const BATCH_BYTES: usize = 64 << 10;
 const SAMPLE_ROW_COUNT: usize = 256;
 const SAMPLE_BYTES_PER_ROW: usize = 1024;
 
@@ -28,6 +31,8 @@ pub(super) struct RowsWriter<'a> {
     stores_text: bool,
     /// For the metadata and the text.
     compressors: Option<[PartCompressor; 2]>,
+    /// The partition of the last row that was written.
+    partition_index: usize,
     headers: Vec<RowHeader>,
     key_slots: Vec<u32>,
     columns: ColumnsWriter,
@@ -56,6 +61,7 @@ impl<'a> RowsWriter<'a> {
             counts_empty_rows: version >= FormatVersion::V4,
             stores_text,
             compressors,
+            partition_index: 0,
             headers: Vec::with_capacity(row_count + 1),
             key_slots: vec![0; row_count + row_count / 2 + 1],
             columns: ColumnsWriter::new(version),
@@ -64,15 +70,41 @@ impl<'a> RowsWriter<'a> {
         })
     }
 
-    /// Writes the records of the next `rows`, which belong to `partition`, and adds their lengths to its total.
+    /// Writes the records of the next `rows`, and adds their lengths to the totals of their `partitions`.
     pub fn write_rows(
         &mut self,
-        tenant: HashedTenant<'_>,
-        partition: &mut Partition,
-        rows: Range<u32>,
+        partitions: &mut [(HashedTenant<'_>, Partition)],
+        mut rows: Range<u32>,
         writer: &mut BlockFileWriter,
     ) -> Result<()> {
-        for row in rows {
+        while !rows.is_empty() {
+            let batch = self.read_batch(&mut rows)?;
+            let compressed = self.compressors.as_ref().map(|compressors| {
+                [0, 1].map(|part| {
+                    compressors[part].compress_values(&Vec::from_iter(batch.iter().map(|row| get_parts(row)[part])))
+                })
+            });
+            for (index, stored) in batch.iter().enumerate() {
+                if partitions[self.partition_index].1.get_tenant_rows().end == self.headers.len() as u32 {
+                    self.partition_index += 1;
+                }
+                let (tenant, partition) = &mut partitions[self.partition_index];
+                let parts = match &compressed {
+                    Some(parts) => parts.each_ref().map(|values| values.get_codes(index)),
+                    None => get_parts(stored),
+                };
+                self.write_row(*tenant, partition, stored, parts, writer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the first of `rows`, until they have [`BATCH_BYTES`].
+    fn read_batch(&self, rows: &mut Range<u32>) -> Result<Vec<StoredRow<'a>>> {
+        let (mut batch, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
+        while byte_count < BATCH_BYTES
+            && let Some(row) = rows.next()
+        {
             self.order.prefetch_row(row + 2);
             let (snapshot, input_row) = self.order.get_origin(row);
             let mut stored = snapshot.read_row(input_row)?;
@@ -80,33 +112,45 @@ impl<'a> RowsWriter<'a> {
                 stored.layout.to_mut().remove_text();
                 stored.text = Cow::Borrowed("");
             }
-            let id = InlineString::new(&stored.id);
-            let row_header =
-                RowHeader::new(stored.version, writer.get_section_length(), partition.index, stored.length, id);
-            self.headers.push(row_header);
-            partition.total_length += u64::from(stored.length);
-            partition.empty_row_count += u32::from(self.counts_empty_rows && stored.length == 0);
-
-            let long_id = if id.get_inline().is_some() { "" } else { &*stored.id };
-            let parts = [stored.metadata.as_json().as_bytes(), stored.text.as_bytes()];
-            let [metadata, text] = [0, 1].map(|part| match &self.compressors {
-                Some(compressors) => Cow::Owned(compressors[part].compress(parts[part])),
-                None => Cow::Borrowed(parts[part]),
-            });
-            let header = RecordHeader { long_id, layout: stored.layout, metadata_length: metadata.len() as u32 };
-            self.record.clear();
-            self.record = postcard::to_extend(&header, std::mem::take(&mut self.record)).map_err(io::Error::other)?;
-            self.record.extend_from_slice(&metadata);
-            self.record.extend_from_slice(&text);
-            writer.write_all(&compute_record_checksum(tenant.name.as_bytes(), &row_header, &self.record))?;
-            writer.write_all(&self.record)?;
-
-            self.columns.push_row(&stored.metadata, snapshot.get_parsed_metadata(input_row));
-            self.column_bytes += estimate_column_bytes(&stored.metadata);
-            let key = HashedKey::new(tenant, &stored.id);
-            let slot_hash = if self.has_mixed_keys { key.mix_hash() } else { key.hash };
-            insert_slot(&mut self.key_slots, slot_hash, tagged_slot::encode(key.hash, row), |&slot| slot == 0);
+            byte_count += stored.metadata.as_json().len() + stored.text.len() + stored.layout.count_heap_bytes();
+            batch.push(stored);
         }
+        Ok(batch)
+    }
+
+    /// Writes the next row, whose parts are stored as `metadata` and `text`.
+    fn write_row(
+        &mut self,
+        tenant: HashedTenant<'_>,
+        partition: &mut Partition,
+        stored: &StoredRow<'_>,
+        [metadata, text]: [&[u8]; 2],
+        writer: &mut BlockFileWriter,
+    ) -> Result<()> {
+        let row = self.headers.len() as u32;
+        let id = InlineString::new(&stored.id);
+        let row_header =
+            RowHeader::new(stored.version, writer.get_section_length(), partition.index, stored.length, id);
+        self.headers.push(row_header);
+        partition.total_length += u64::from(stored.length);
+        partition.empty_row_count += u32::from(self.counts_empty_rows && stored.length == 0);
+
+        let long_id = if id.get_inline().is_some() { "" } else { &*stored.id };
+        let header =
+            RecordHeader { long_id, layout: Cow::Borrowed(&stored.layout), metadata_length: metadata.len() as u32 };
+        self.record.clear();
+        self.record = postcard::to_extend(&header, std::mem::take(&mut self.record)).map_err(io::Error::other)?;
+        self.record.extend_from_slice(metadata);
+        self.record.extend_from_slice(text);
+        writer.write_all(&compute_record_checksum(tenant.name.as_bytes(), &row_header, &self.record))?;
+        writer.write_all(&self.record)?;
+
+        let (snapshot, input_row) = self.order.get_origin(row);
+        self.columns.push_row(&stored.metadata, snapshot.get_parsed_metadata(input_row));
+        self.column_bytes += estimate_column_bytes(&stored.metadata);
+        let key = HashedKey::new(tenant, &stored.id);
+        let slot_hash = if self.has_mixed_keys { key.mix_hash() } else { key.hash };
+        insert_slot(&mut self.key_slots, slot_hash, tagged_slot::encode(key.hash, row), |&slot| slot == 0);
         Ok(())
     }
 
@@ -142,6 +186,11 @@ pub(super) fn write_partitions(
     writer.write_section(section::TENANTS, &slots)
 }
 
+/// Returns the metadata and the text of `row`.
+fn get_parts<'a>(row: &'a StoredRow<'_>) -> [&'a [u8]; 2] {
+    [row.metadata.as_json().as_bytes(), row.text.as_bytes()]
+}
+
 #[inline]
 fn insert_slot<T>(slots: &mut [T], hash: u64, value: T, is_empty: impl Fn(&T) -> bool) {
     let index = probe_slots(hash, slots.len()).find(|&index| is_empty(&slots[index]));
@@ -154,8 +203,8 @@ fn train_compressors(order: &RowOrder<'_>) -> Result<[PartCompressor; 2]> {
     for row in (0..row_count).step_by((row_count as usize).div_ceil(SAMPLE_ROW_COUNT).max(1)) {
         let (snapshot, input_row) = order.get_origin(row);
         let stored = snapshot.read_row(input_row)?;
-        for (samples, part) in samples.iter_mut().zip([stored.metadata.as_json(), &stored.text]) {
-            samples.push(part.bytes().take(SAMPLE_BYTES_PER_ROW).collect());
+        for (samples, part) in samples.iter_mut().zip(get_parts(&stored)) {
+            samples.push(part.iter().copied().take(SAMPLE_BYTES_PER_ROW).collect());
         }
     }
     Ok(samples.map(|samples| PartCompressor::train(&samples)))

@@ -48,6 +48,19 @@ impl SymbolTable {
     }
 }
 
+/// The result of [`PartCompressor::compress_values`].
+pub(crate) struct CompressedValues {
+    codes: Vec<u8>,
+    /// The start of each value's codes, and the end of the last.
+    offsets: Vec<u64>,
+}
+
+impl CompressedValues {
+    pub fn get_codes(&self, index: usize) -> &[u8] {
+        &self.codes[self.offsets[index] as usize..self.offsets[index + 1] as usize]
+    }
+}
+
 /// Compresses one part of a segment's records.
 pub(crate) struct PartCompressor(Compressor);
 
@@ -57,8 +70,11 @@ impl PartCompressor {
         Self(Compressor::train(&samples.iter().map(Vec::as_slice).collect()))
     }
 
-    pub fn compress(&self, text: &[u8]) -> Vec<u8> {
-        self.0.compress(text)
+    /// Compresses each of `values` alone. The compressor interleaves several, which hides the latency of its lookups.
+    pub fn compress_values(&self, values: &[&[u8]]) -> CompressedValues {
+        let mut output = CompressedValues { codes: Vec::new(), offsets: vec![0] };
+        self.0.compress_bulk_into::<{ Compressor::DEFAULT_BULK_LANES }>(values, &mut output.codes, &mut output.offsets);
+        output
     }
 
     pub fn get_symbol_table(&self) -> SymbolTable {
@@ -67,5 +83,28 @@ impl PartCompressor {
             (table.symbols[code], table.lengths[code]) = (symbol.to_u64().to_le_bytes(), length);
         }
         table
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        /// Earlier releases compressed one value at a time, and replicas must write equal files.
+        #[test]
+        fn codes_do_not_depend_on_the_other_values(texts in prop::collection::vec("(the |ab|\\x00|[a-z]|.){0,60}", 0..40)) {
+            let values = Vec::from_iter(texts.iter().map(String::as_bytes));
+            let compressor = PartCompressor::train(&Vec::from_iter(values.iter().step_by(2).map(|value| value.to_vec())));
+            let compressed = compressor.compress_values(&values);
+            for (index, value) in values.iter().enumerate() {
+                prop_assert_eq!(compressed.get_codes(index), compressor.0.compress(value));
+                prop_assert_eq!(&compressor.get_symbol_table().decompress(compressed.get_codes(index)), value);
+            }
+        }
     }
 }
