@@ -62,6 +62,11 @@ pub trait Tasks: Send + Sync {
         0.0
     }
 
+    /// Returns whether the cores have lately been busy, and the process has served few searches.
+    fn is_busy_without_searches(&self) -> bool {
+        false
+    }
+
     /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
     fn expect_bursts(&self) {}
 

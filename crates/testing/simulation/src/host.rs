@@ -22,6 +22,7 @@ pub(crate) struct Conditions {
     /// The probability that a ready task is delayed, and the longest delay.
     pub(crate) task_delay: (f64, Duration),
     pub(crate) wall_clock_offset_ms: i64,
+    pub(crate) is_busy_without_searches: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +51,7 @@ impl Host {
             pool_latencies: [DEFAULT_POOL_LATENCY; _],
             task_delay: (0.0, Duration::ZERO),
             wall_clock_offset_ms: 0,
+            is_busy_without_searches: false,
         });
         let (name, disk) = (name.to_owned(), SimulatedDisk::new(scheduler.clone()));
         Self(Arc::new(State { index, name, scheduler, network, disk, conditions, processes: Mutex::default() }))
@@ -150,6 +152,11 @@ impl Host {
     /// Delays each ready task by up to `max_delay` with `probability`, which must be below 1. It models CPU starvation.
     pub fn set_task_delay(&self, probability: f64, max_delay: Duration) {
         self.lock_conditions().task_delay = (probability, max_delay);
+    }
+
+    /// Sets the result of [`raftsearch_runtime::Tasks::is_busy_without_searches`].
+    pub fn set_busy_without_searches(&self, is_busy: bool) {
+        self.lock_conditions().is_busy_without_searches = is_busy;
     }
 
     /// Sets the difference between the wall clock and the true time.

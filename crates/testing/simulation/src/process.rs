@@ -221,6 +221,10 @@ impl Tasks for Process {
         }
     }
 
+    fn is_busy_without_searches(&self) -> bool {
+        self.host.lock_conditions().is_busy_without_searches
+    }
+
     fn get_parallelism(&self) -> usize {
         PARALLELISM
     }

@@ -57,6 +57,10 @@ const MAX_OVERTAKING_TASKS: usize = 128;
 const YIELDED_TASKS_PER_WORKER: usize = 4;
 /// With one or two workers fewer are a backlog, because the search scheduler admits only a few tasks for each.
 const MIN_BACKLOG_TASKS: usize = 12;
+/// The cores are busy from this load on, which does not count builds.
+const MIN_BUSY_LOAD: f64 = 0.5;
+/// This many searches between two estimates of the cores' use are about 200 per second.
+const MAX_NEGLIGIBLE_SEARCHES: usize = 50;
 
 /// The tasks that one worker has taken and not started. The alignment prevents false sharing between workers.
 #[derive(Default)]
@@ -98,10 +102,11 @@ struct State {
     /// Whether a worker has run out of tasks, and whether one has started a task, since the monitor's last check.
     was_idle: bool,
     was_busy: bool,
-    /// Whether a task has asked to yield since the last estimate of the cores' use.
-    has_searched: bool,
+    /// The tasks that have asked to yield since the last estimate of the cores' use.
+    search_count: usize,
     /// See [`Executor::get_search_load`].
     search_load: f64,
+    is_busy_without_searches: bool,
 }
 
 impl State {
@@ -162,7 +167,7 @@ impl Executor {
                 return Poll::Ready(());
             }
             let mut state = self.state.lock();
-            state.has_searched = true;
+            state.search_count = state.search_count.saturating_add(1);
             if state.waiting_poller.is_some() {
                 // No task is ready and no event is pending.
                 return Poll::Ready(());
@@ -181,6 +186,11 @@ impl Executor {
     /// Returns the recent load of the cores without builds, from 0 to 1, or 0 if no search was part of it.
     pub fn get_search_load(&self) -> f64 {
         self.state.lock().search_load
+    }
+
+    /// Returns whether the cores have lately been busy, and the process has served few searches.
+    pub fn is_busy_without_searches(&self) -> bool {
+        self.state.lock().is_busy_without_searches
     }
 
     /// Trades CPU time for latency until the monitor's second check from now. See `journal/design/time-slots.md`.
@@ -315,8 +325,10 @@ impl Executor {
             });
             if let Some(estimate) = estimate {
                 state.max_awake_count = estimate.thread_count;
-                state.search_load =
-                    if std::mem::take(&mut state.has_searched) { estimate.foreground_load } else { 0.0 };
+                let search_count = std::mem::take(&mut state.search_count);
+                state.search_load = if search_count > 0 { estimate.foreground_load } else { 0.0 };
+                state.is_busy_without_searches =
+                    estimate.foreground_load >= MIN_BUSY_LOAD && search_count <= MAX_NEGLIGIBLE_SEARCHES;
             }
             self.burst_check_count.store(self.burst_check_count.load(Relaxed).saturating_sub(1), Relaxed);
             let (was_idle, was_busy) = (std::mem::take(&mut state.was_idle), std::mem::take(&mut state.was_busy));

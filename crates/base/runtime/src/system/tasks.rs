@@ -169,6 +169,10 @@ impl Tasks for SystemTasks {
         WORKERS.get_search_load()
     }
 
+    fn is_busy_without_searches(&self) -> bool {
+        WORKERS.is_busy_without_searches()
+    }
+
     fn expect_bursts(&self) {
         WORKERS.expect_bursts();
     }

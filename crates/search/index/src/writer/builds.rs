@@ -11,6 +11,7 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
+use super::deferral::Deferral;
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
 use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
@@ -36,6 +37,7 @@ impl State {
             retry_delay: RETRY_DELAY,
             sample_factor: 2,
             waiting_step: None,
+            deferral: Deferral::default(),
             pool: if self.is_delaying_searches() { Pool::Search } else { Pool::Background },
         }
         .spawn(&self.builder.directory.runtime);
@@ -63,6 +65,7 @@ impl State {
                 is_cancelled: Arc::default(),
                 is_settled: false,
                 is_bulk: false,
+                is_deferrable: false,
             };
             self.start_build(&build);
             self.layout.segments[index].build = Some(build);
@@ -177,6 +180,7 @@ struct BuildJob {
     sample_factor: u64,
     /// The step that has not been admitted yet. Planning it has read every patch and memtable row of the inputs.
     waiting_step: Option<Step>,
+    deferral: Deferral,
     pool: Pool,
 }
 
@@ -209,6 +213,9 @@ impl BuildJob {
         let (builder, options, inputs, compresses_text, is_bulk) = {
             let state = state.lock();
             let Some((index, build)) = state.find_build(&self) else { return };
+            if self.deferral.should_wait(&state, build) {
+                return self.spawn_after(&state.builder.directory.runtime, ADMISSION_INTERVAL);
+            }
             let snapshots = state.snapshots[state.get_snapshot_range(index..index + 1)].iter().zip(&build.input_counts);
             let inputs: Vec<_> = snapshots.map(|(snapshot, &counts)| Snapshot { counts, ..snapshot.clone() }).collect();
             let builder =

@@ -2,6 +2,7 @@
 
 mod builds;
 mod checkpoint;
+mod deferral;
 mod limiter;
 mod policy;
 mod space;

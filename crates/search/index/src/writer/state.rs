@@ -40,6 +40,9 @@ pub(super) struct PendingBuild {
     /// Whether bulk writes called for the build, so that they wait if it falls behind.
     #[serde(skip)]
     pub is_bulk: bool,
+    /// Whether only searches gain from the build, so that it may wait for the merge that replaces it.
+    #[serde(skip)]
+    pub is_deferrable: bool,
 }
 
 /// A segment that the log has called for.
@@ -245,6 +248,7 @@ impl State {
             }
         }
         self.layout.previous_memtable = None;
+        self.end_deferrals();
     }
 
     pub fn seal(&mut self) {
@@ -261,6 +265,7 @@ impl State {
             self.seal_memtable(None);
         }
         self.rewrite_segments(|_, size| size.garbage > 0);
+        self.end_deferrals();
     }
 
     pub fn clear(&mut self) {
@@ -386,7 +391,16 @@ impl State {
         });
         let default_mode = if usage.is_bulk() { MergeMode::Bulk } else { MergeMode::Incremental };
         let mode = mode.unwrap_or(default_mode);
-        self.merge_segments(self.select_merge(mode), mode);
+        let segments = self.select_merge(mode);
+        let replaces_urgent_build = self.layout.segments[segments.clone()]
+            .iter()
+            .any(|segment| segment.build.as_ref().is_some_and(|build| !build.is_deferrable));
+        self.merge_segments(segments.clone(), mode);
+        if !matches!(mode, MergeMode::Incremental) || !self.has_capacity_for_deferral() {
+            self.end_deferrals();
+        } else if let Some(LogicalSegment { build: Some(build), .. }) = self.layout.segments.get_mut(segments.start) {
+            build.is_deferrable = !replaces_urgent_build;
+        }
     }
 
     fn select_merge(&self, mode: MergeMode) -> Range<usize> {
@@ -428,6 +442,7 @@ impl State {
             is_cancelled: Arc::default(),
             is_settled: false,
             is_bulk: matches!(mode, MergeMode::Bulk),
+            is_deferrable: false,
         };
         self.start_build(&build);
         self.layout.segments.insert(

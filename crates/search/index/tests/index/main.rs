@@ -3,6 +3,7 @@
 mod combined;
 mod concurrency;
 mod corruption;
+mod deferral;
 mod disk_search;
 mod generator;
 mod histories;
