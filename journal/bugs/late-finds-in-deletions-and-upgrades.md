@@ -28,6 +28,10 @@ of field names checks it (`Condition::infer_field`). Otherwise it is a 400 that 
 | Let `-note:*` spare the documents with the text field | It is a prefix in a `simple` search, and also a metadata key in the `query` syntax, so any choice is a guess |
 | Refuse `AND`, `OR` and `NOT` everywhere | Refuses `DO NOT REPLY` and `Portland OR` |
 
+A second model tester then found more spellings. The worst was `-note="keep"`: the quotation became a required phrase, so the deletion was inverted.
+It, `-priority>2`, `-note==keep`, `-ke?p`, `-(vip keep)` and lists with `;`, `/`, `，` or `、` are now refused. The rule is still a list of known spellings, so
+a third tester may find others. `spam -note:` and `spam - keep` under `and` stay text, because `spam -Re:` and `Invoice - March` have the same form.
+
 A text that is all in capitals, such as `SPAM NOT KEEP`, still requires its three words. A misspelled word still spares nothing.
 
 ## A keyword score just after the version rise

@@ -39,6 +39,18 @@ fn a_negated_word_that_may_be_syntax_is_refused_unless_it_is_quoted() {
         ("note:keep,hold", "alternatives"),
         ("priority:>=3", "comparison"),
         ("created:<now-7d", "comparison"),
+        ("priority>2", "comparison"),
+        ("priority≥2", "comparison"),
+        ("note==keep", "comparison"),
+        ("note!=keep", "comparison"),
+        ("note= keep", "field name"),
+        ("ke?p", "pattern"),
+        ("keep，hold", "alternatives"),
+        ("keep、hold", "alternatives"),
+        ("keep;hold", "alternatives"),
+        ("keep/hold", "alternatives"),
+        ("keep,-hold", "alternatives"),
+        ("keep,2024", "alternatives"),
     ] {
         check_refusal(word, parse_text(&format!("spam -{word}"), Syntax::Simple, Operator::And), reason);
         check_refusal(word, parse_condition(word, true), reason);
@@ -63,6 +75,27 @@ fn an_operator_is_refused_where_a_word_would_delete_more() {
 }
 
 #[test]
+fn a_negated_value_that_is_apart_from_its_name_is_refused() {
+    check_refusal("note=", parse_text("spam -note=\"keep\"", Syntax::Simple, Operator::And), "field name");
+    for text in ["status=\"open\"", "status = open", "status : open", "note :keep"] {
+        check_refusal(text, parse_condition(text, true), "field name");
+    }
+    check_refusal(">", parse_condition("priority > 2", true), "comparison");
+}
+
+#[test]
+fn a_negated_group_and_a_separate_sign_among_alternatives_are_refused() {
+    for operator in [Operator::And, Operator::Or] {
+        for text in ["spam -(vip keep)", "spam -(vip OR keep)", "spam -'legal hold'", "spam -note:(vip keep)"] {
+            check_refusal(text, parse_text(text, Syntax::Simple, operator), "negated group");
+        }
+    }
+    for text in ["spam - keep", "spam --keep"] {
+        check_refusal(text, parse_text(text, Syntax::Simple, Operator::Or), "an operator");
+    }
+}
+
+#[test]
 fn a_field_without_a_word_and_an_empty_quotation_are_refused() {
     for (text, reason) in
         [("note:*", "presence"), ("invoice customer:\"\"", "empty quotation"), ("invoice \"\"", "empty quotation")]
@@ -84,6 +117,9 @@ fn ordinary_texts_are_accepted() {
         "spam -Re: -Fwd:",
         "spam -kee* -note:kee* -***SPAM***",
         "spam -1,000 -keep, -from:<jo@example.com>",
+        "spam -N/A -12/03/2024 -src/main.rs -/var/log -why? -<jo@example.com>",
+        "spam -https://example.com/a/b?c=d,e",
+        "spam -(202) 555-0143",
     ] {
         parse_text(text, Syntax::Simple, Operator::And).unwrap();
     }
