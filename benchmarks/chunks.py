@@ -6,6 +6,7 @@
 
 import argparse
 import statistics
+import string
 from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
@@ -100,13 +101,14 @@ def sample_owners(random: np.random.Generator, ticket_count: int) -> np.ndarray:
 def measure_speed(client: Client, arguments: argparse.Namespace) -> None:
     """A vector is the sum of a common mean, a topic, its ticket's subject and noise."""
     random, nodes = np.random.default_rng(1), list(map(psutil.Process, arguments.node_pids))
+    words = ["".join(random.choice(list(string.ascii_lowercase), 6)) for _ in range(WORD_COUNT)]
 
     def sample_vectors(count: int) -> np.ndarray:
         return random.standard_normal((count, arguments.dimensions), dtype="f4")
 
     def sample_texts(count: int, word_count: int) -> list[str]:
         ranks = (WORD_COUNT ** random.random((count, word_count))).astype(int)
-        return [" ".join(f"w{rank}" for rank in row) for row in ranks.tolist()]
+        return [" ".join(words[rank] for rank in row) for row in ranks.tolist()]
 
     owners, topics = sample_owners(random, arguments.tickets), sample_vectors(TOPIC_COUNT) + sample_vectors(1)
     subjects = topics[random.integers(TOPIC_COUNT, size=arguments.tickets)] + sample_vectors(arguments.tickets)
