@@ -64,7 +64,9 @@ A first version of the benchmark had words like `w123`. The analyzer's path for 
 About half of a hybrid search is in the vector kernels, as without chunks. With the filter, up to 15% translates rows to slots, with two reads of `chunk_starts` per run of rows.
 [The manual](../../docs/chunks.md#performance) has recall and nDCG@10. XQuAD's 48 articles are easy, and BANKING77 is too small to stress the recall.
 
-`verify --chunks --reindex --seed 4101 --faults 12` had no violation.
+`verify --chunks --reindex --seed 4101 --faults 12` had no violation. One of the simulator's seeds 7000 to 7059 with `--chunks` failed, and the oracle was wrong:
+a document had the vectors `[1, 1]` and `[3, 3]`, whose cosines differ only by rounding. The oracle took the second as the nearest, and so demanded an exact tie with another document's `[3, 3]`.
+It now identifies a score by all vectors within rounding of the nearest, which changes nothing for a document with one vector.
 
 ## What remains
 

@@ -1,6 +1,7 @@
 //! Evaluates many searches in two passes over the documents: one for the statistics and one for the rankings.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use raftsearch_analyzer::{Analyzer, Identifier, Scratch};
@@ -8,7 +9,7 @@ use raftsearch_model::{CollectionSettings, Document, FormatVersion, Hit, Metric,
 
 use crate::check::{Evaluation, ExpectedHit, Mismatch, ScoredDocument, is_in_cursor};
 use crate::matches_filter;
-use crate::scoring::{Statistics, compute_vector_score, hash_values, hash_vector_inputs};
+use crate::scoring::{Statistics, are_close, compute_vector_score, hash_values, hash_vector_inputs};
 
 /// A search and the hits that it returned.
 #[derive(Clone, Copy, Debug)]
@@ -232,10 +233,16 @@ impl<'a, 'b> Batch<'a, 'b> {
             }
         }
         let vector_score = request.vector.as_ref().and_then(|query| {
-            let (query, vectors) = (&*query.to_f32(), document.content.iterate_vectors().map(|vector| vector.to_f32()));
-            let scores = vectors.map(|vector| (compute_vector_score(self.oracle.metric, query, &vector), vector));
-            let (score, vector) = scores.max_by(|left, right| left.0.total_cmp(&right.0))?;
-            evaluation.vector.offer(id, score, || hash_vector_inputs(self.oracle.metric, query, &vector));
+            let (query, metric) = (&*query.to_f32(), self.oracle.metric);
+            let iterate_vectors = || document.content.iterate_vectors().map(|vector| vector.to_f32());
+            let compute_score = |vector: &[f32]| compute_vector_score(metric, query, vector);
+            let score = iterate_vectors().map(|vector| compute_score(&vector)).max_by(f64::total_cmp)?;
+            // Rounding decides which of several equally near vectors gives the score, so all of them are its inputs.
+            evaluation.vector.offer(id, score, || {
+                let nearest_vectors = iterate_vectors().filter(|vector| are_close(compute_score(vector), score));
+                let hashes = nearest_vectors.map(|vector| hash_vector_inputs(metric, query, &vector));
+                hash_values(BTreeSet::from_iter(hashes))
+            });
             Some(score)
         });
         if hits.iter().any(|hit| hit.document.key.id == *id) {

@@ -1,7 +1,7 @@
 //! The oracle reproduces scores that were computed from the formulas, and rejects wrong answers.
 
 use raftsearch_model::json::{decode_filter, decode_metadata};
-use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, Hit, Metric, SearchRequest, Text};
+use raftsearch_model::{Chunk, CollectionSettings, Content, Document, DocumentKey, Hit, Metric, SearchRequest, Text};
 use raftsearch_oracle::{Mismatch, Oracle, compute_vector_score, matches_filter};
 
 fn create_oracle() -> Oracle {
@@ -238,6 +238,23 @@ fn a_missed_neighbor_costs_recall_only_if_the_search_is_approximate() {
     let hits = compute_hits(&request, &documents);
     assert!(check_hits(&request, &hits).is_err());
     assert_eq!(check_hits(&SearchRequest { exact: false, ..request }, &hits), Ok(0.5));
+}
+
+#[test]
+fn rounding_orders_documents_only_if_their_nearest_vectors_differ() {
+    let request = create_request(None, Some([3.0, -2.0]));
+    let check_reversed_ids = |chunk_vector: [f32; 2]| {
+        let mut documents = Vec::from_iter(create_documents().into_iter().take(2));
+        documents.iter_mut().for_each(|document| document.content.vector = Some(vec![3.0, 3.0].into()));
+        let mut hits = compute_hits(&request, &documents);
+        hits.reverse();
+        hits[0].score = hits[0].score.next_up();
+        hits[0].vector_score = Some(hits[0].score);
+        documents[1].content.chunks = vec![Chunk::new("1", None, Some(chunk_vector.to_vec().into()))];
+        create_oracle().check(&request, &documents, &hits)
+    };
+    assert_eq!(check_reversed_ids([1.0, 1.0]), Ok(1.0));
+    assert!(check_reversed_ids([3.0, 3.0]).is_err() && check_reversed_ids([-1.0, 1.0]).is_err());
 }
 
 #[test]
