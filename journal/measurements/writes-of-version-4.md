@@ -30,5 +30,5 @@ No request failed, and no answer was wrong. **All three write targets are missed
 - The rest of a write's latency is mostly its tasks' wait behind searches. Waking a worker for any waiting task gave 4.4 ms, for 12% more CPU time.
 - A figure of 10 s overstates the rate of writes. The second 10 s cost 250 to 310 µs per write against 140 to 180 in the first, probably because all large segments are then rewritten.
   In the first 10 s the nodes used only 5.1 to 5.5 of their 8 cores, so 512 writers are bound by latency there. I did not trace that wait.
-- Two of the three loads were 8 to 12% slower than the warm ones before, and one was faster. These runs do not rule out a regression.
+- Two of the three loads were 8 to 12% slower than the warm ones before, and one was faster. A repetition on 5 cores of a shared machine, with 400,000 documents and no LTO, showed no regression: 68, 62, 60 and 79 µs per document before, and 64, 58, 72 and 74 after.
 - The interleaved compression was not timed alone.
