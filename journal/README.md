@@ -20,12 +20,14 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Range facets and date histograms](design/bucket-facets.md)
 - [Stalls and CPU time of a bulk load](design/bulk-load-stalls.md)
 - [The change feed](design/change-feed.md)
+- [Chunks](design/chunks.md)
 - [Clients and import](design/clients-and-import.md)
 - [No cold start](design/cold-start.md)
 - [One index over many small shards](design/combined-index.md)
 - [Congestion and floods](design/congestion.md)
 - [The console's stale state](design/console.md)
 - [The fixed cost of an asked node](design/cost-per-node.md)
+- [The builds of single writes](design/deferred-merges.md)
 - [Deletions and patches beside immutable rows](design/deletions-and-patches.md)
 - [The disk budget](design/disk-budget.md)
 - [Empty, old and damaged disks](design/disk-identity.md)
@@ -53,6 +55,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Links open on demand, and idle groups are dormant](design/links-on-demand.md)
 - [Sharing searches by the speed of the nodes](design/load-balancing.md)
 - [Lossy nodes and distant zones](design/lossy-nodes-and-distant-zones.md)
+- [The manual is ordered by task](design/manual.md)
 - [Membership changes and forced recovery](design/membership.md)
 - [One memory budget per node](design/memory-budget.md)
 - [Metadata columns](design/metadata-columns.md)
@@ -61,6 +64,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Authentication between peers](design/peer-tls.md)
 - [Placement by load](design/placement-by-load.md)
 - [Placement](design/placement.md)
+- [One home for each subject of the process tests](design/process-test-homes.md)
 - [The Raft library and its driver](design/raft-library.md)
 - [The read protocol](design/read-protocol.md)
 - [Online reindexing](design/reindex.md)
@@ -70,8 +74,10 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Seals and merges](design/seals-and-merges.md)
 - [Search from disk: batches that bypass the cache, and re-ranking from 2-bit codes](design/search-from-disk.md)
 - [Stopping searches, and releasing their views](design/search-interruption.md)
+- [The main job's search: CPU time and latency](design/search-latency.md)
 - [Phrases, prefixes, typing errors, weights, sorting and facets](design/search-options.md)
 - [Votes from a shared probe](design/shared-probe.md)
+- [Shared Raft rounds](design/shared-rounds.md)
 - [One search of a tenant and a shared tenant](design/shared-tenant.md)
 - [The simulator](design/simulator.md)
 - [Checkpoints and snapshots](design/snapshots.md)
@@ -98,6 +104,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 Runs of the whole system. The current figures are in the manual.
 
 - [Baseline](measurements/baseline.md)
+- [Both routings on 90 machines](measurements/both-routings-at-full-scale.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
 - [The cost of version 4's fixes](measurements/cost-of-version-4.md)
 - [Measuring failures on one machine](measurements/failure-scenarios.md)
@@ -105,8 +112,10 @@ Runs of the whole system. The current figures are in the manual.
 - [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Measurements of release 0.1.0](measurements/release-0.1.0-measurements.md)
+- [The finders' reproductions against version 4](measurements/reproductions-of-version-4.md)
 - [Faults on separate machines](measurements/separate-machine-faults.md)
 - [A tenth of the cluster on separate machines](measurements/separate-machine-scale.md)
+- [Writes with shared rounds and deferred merges](measurements/writes-of-version-4.md)
 
 ## Bugs
 
@@ -119,6 +128,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Analyzer version 3 lost matches of version 2](bugs/analyzer-version-3-loses-matches.md)
 - [A node answered from metadata that it could not synchronize](bugs/answers-from-outdated-metadata.md)
 - [Appends to one large document indexed it again every few lines](bugs/appends-copy-their-document.md)
+- [Five assertions were lost with new features](bugs/assertions-lost-with-new-features.md)
 - [One tenant's write flood refused the others' writes](bugs/backpressure-ignores-tenant.md)
 - [A backup that passed its check could not be restored](bugs/backup-cannot-be-restored.md)
 - [A slow backup's exports ended each other](bugs/backup-exports-evict-each-other.md)
