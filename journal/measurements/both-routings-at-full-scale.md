@@ -17,3 +17,18 @@ disk reserves, under both routings? The development machine has no such disk to 
 
 The steps ran on 6 local processes with 60,000 documents. The plan has two runs of the drivers on one collection, and the first run's brute force should not hold 90 machines for minutes.
 Suspending the driver of `c9619aab` there made it read back documents that the second run had overwritten, which it reported as 136 lost writes. The driver now reads back and compares the digests first.
+
+## Six machines
+
+One run of `809cabbc`: 26.7M documents in 34 shards × 3 under `tenant`, on 6 machines and one driver. `hash` was not tried there. The load took 160 s, and had settled after 298 s.
+The data fits: a node had 12.2 to 14.4 GiB on disk and 13.0 to 14.8 GiB resident, and never less than 7.5 GiB of free disk or 12.4 GiB of available memory.
+
+| Offered searches/s | Seconds | Failed searches | p50 / p99, ms | Worst second, ms | Write p99, ms | CPU ms per search |
+|---|---:|---:|---:|---:|---:|---:|
+| 10,000, from idle | 45 | 0 | 17 / 88 | 176 | 73 | 1.41 |
+| 10,000 | 10 | 0 | 17 / 48 | 59 | 41 | 1.44 |
+| 15,000 | 10 | 0 | 21 / 85 | 141 | 73 | 1.29 |
+| 20,000 | 10 | 754 with 429 | 38 / 225 | 264 | 138 | 1.20 |
+| 5,000, with a kill, a power loss and the loss of a zone | 175 | 0 | 14 / 194 | 659 | 211 | 1.51 |
+
+The hosts took up to 43% of a machine's CPU time (steal time). No check found a wrong answer in 1.77M responses, 475,000 read-backs, 83 brute-force samples and twice 102 digests.
