@@ -139,7 +139,7 @@ reports, taken apart by second and driver, showed:
 | 24% of the searches ran without slots after a zone's restart | Cold nodes get no calls, so they measured a rate of 0 | Their own clients count |
 | Searches ran twice in a simulated stall, in 12 of 16 seeds | The hedges of a fetch ran out of replicas, and the search gathered again | It waits for the late sources; 0 of 16 seeds |
 
-[The run of `c4b46f1`](../../docs/performance-scale.md#faults) still stalled at its start, for as long. But it had at most 0.13 hedges of forwards, 39 frames and 15.5 ms per search, and in its worst
+[The run of `c4b46f1`](../measurements/both-routings-at-full-scale.md) still stalled at its start, for as long. But it had at most 0.13 hedges of forwards, 39 frames and 15.5 ms per search, and in its worst
 4 s it failed 3% of the requests instead of up to half. **So hedges made the stall worse, and are not its cause.** The retransmissions also returned when a zone restarted, when about
 2,200 pairs of nodes reconnect. Both follow a sudden start of traffic on many connections. Neither a ramp nor other TCP settings were tried.
 

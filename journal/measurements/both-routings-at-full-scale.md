@@ -32,3 +32,31 @@ The data fits: a node had 12.2 to 14.4 GiB on disk and 13.0 to 14.8 GiB resident
 | 5,000, with a kill, a power loss and the loss of a zone | 175 | 0 | 14 / 194 | 659 | 211 | 1.51 |
 
 The hosts took up to 43% of a machine's CPU time (steal time). No check found a wrong answer in 1.77M responses, 475,000 read-backs, 83 brute-force samples and twice 102 digests.
+
+## `hash` on 90 machines
+
+One run of `85d24795` with link-time optimization. [The manual](../../docs/performance-scale.md) has the method and the tables. The first run of the drivers had the sudden start, five minutes and the ramp. The second, 89 s later, had the faults.
+
+| Measure | `46a869b`, on other machines | `85d24795` |
+|---|---:|---:|
+| Load, s | 372 | 302 |
+| Highest rate without a failure / most served, searches/s | 30,000 / 32,352 | 35,000 / 39,084 |
+| CPU ms per search at 25,000 searches/s | 12.4 | 10.4 |
+| Search p50 / p99 there, ms | 46 / 89, after a warm-up | 49 / 161 with the start; p99 by minute 207, 165, 130, 159, 121 |
+| Bare replay, ms | 52–56 / 112–150 | 61 / 303, 55 / 258, 54 / 328 |
+| Frames per search | 15.1 | 16.5 |
+| Refused while a zone is dead / restarts | 15% / 26% | 4.3% of 20 s / 1.0% of 40 s |
+
+The two columns are single runs on different machines, so they do not measure a change's gain. The replay's p99 doubled as ours did. Two to nine machines had over 20% steal time in each period, and the worst 50 to 65%.
+
+- **The stall at a sudden start is smaller, but not gone.** `c4b46f1` failed 5,718 searches in 16 s, had its usual latency after 40 s, and had 5,000 to 8,000 retransmissions a second.
+  Now the first start, 35 s after the replay, failed 474 searches and 74 writes, with the usual latency from its third second. The second failed 3,913 searches and 902 writes, with 3,781 retransmissions a second for 10 s and 1,226 for the next 10.
+  Of the searches, 17 and 10 missed their deadline, all in the first second, and the others got 429. I did not find why the two starts differ.
+- **The kill came too early**, at second 21, while the start still refused about 40 searches a second. These ended at second 25, so the kill's own count is not known exactly.
+- **The power loss** hit only the WAL, which was moved to the one volume that can drop unsynced writes. The page cache was dropped before the restart. TCP retransmissions and latency had begun to rise 6 s before it.
+- **The zone.** 9 searches lost their connection at the kill, and 31,468 got 429. One node, whose machine was 82 to 84% busy beside a median of 52 to 55%, made 29,175 of the 76,157 refusals that the nodes counted.
+  Sharing by speed did not relieve it. The same node was among the first to refuse in the ramp. The time until green is not known, because the replacement began 65 s after the restart.
+- **Overload does not collapse.** Offering 40,000, 45,000 and 50,000 searches/s served 36,890, 38,525 and 39,084.
+- No node crashed or logged an error, and there was no election in the first run.
+
+The first attempt at the bare replay failed: copying files delayed it past its start time. It was repeated after the load, beside the idle nodes.
