@@ -56,6 +56,12 @@ export class Client {
     await this.#sendChange("POST", `${formatCollectionPath(name)}/reindex/cancel`);
   }
 
+  /** Splits a shard online, and returns the two shards that replace it. Repeating it returns the same ones. */
+  async splitShard(name: string, shard: number): Promise<number[]> {
+    const path = `${formatCollectionPath(name)}/shards/${shard}/split`;
+    return (await this.#sendChange<Schemas["SplitResult"]>("POST", path)).shards;
+  }
+
   /** Returns the names of all collections. */
   async listCollections(): Promise<string[]> {
     return (await this.#readResource<Schemas["CollectionList"]>("/v1/collections")).collections;

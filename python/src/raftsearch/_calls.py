@@ -123,6 +123,7 @@ class ClusterCalls:
         multi_tenant: bool = False,
         routing: Literal["hash", "tenant"] = "hash",
         tenant_sizes: Mapping[str, int] | None = None,
+        max_shard_documents: int | None = None,
         analyzer: str = "standard",
         field_weights: Mapping[str, float] | None = None,
     ) -> Call[CollectionInfo]:
@@ -134,6 +135,7 @@ class ClusterCalls:
         settings: Json = {"dimensions": dimensions, "metric": metric, "shards": shards, "replicas": replicas}
         # Nodes of release 0.3.0 refuse these fields.
         settings |= {} if vector_type == "f32" else {"vector_type": vector_type}
+        settings |= {} if max_shard_documents is None else {"max_shard_documents": max_shard_documents}
         if routing != "hash" or tenant_sizes:
             settings |= {"routing": routing, "tenant_sizes": dict(tenant_sizes or {})}
         body = encode_json(
@@ -190,7 +192,11 @@ class ClusterCalls:
                 raise OutcomeUnknownError("outcome_unknown", message) from error
             if info.reindex and (info.reindex.shards, info.reindex.analyzer, info.reindex.vector_type) == expected:
                 continue
-            if (info.shards, info.analyzer, info.vector_type) != expected or status.analyzer_version not in (
+            shard_count = info.shards
+            # The new shards may have been split already.
+            if shard_count > status.shards and pin and (yield from self._fetch_pin(path)) != pin:
+                shard_count = status.shards
+            if (shard_count, info.analyzer, info.vector_type) != expected or status.analyzer_version not in (
                 None,
                 info.analyzer_version,
             ):
@@ -223,11 +229,24 @@ class ClusterCalls:
         """Cancel a reindex that has not switched yet, and discard its copy."""
         yield from self._send("POST", f"{_format_collection_path(name)}/reindex/cancel")
 
+    def _split_shard(self, name: str, shard: int) -> Call[list[int]]:
+        """Split `shard` online, and return the two shards that replace it. Repeating it returns the same ones."""
+        return list(
+            (yield from self._send("POST", f"{_format_collection_path(name)}/shards/{shard:d}/split"))["shards"]
+        )
+
     def _update_settings(
-        self, name: str, *, replicas: int | None = None, field_weights: Mapping[str, float] | None = None
+        self,
+        name: str,
+        *,
+        replicas: int | None = None,
+        field_weights: Mapping[str, float] | None = None,
+        max_shard_documents: int | None = None,
     ) -> Call[CollectionInfo]:
-        """Change the replica count, or replace the default field weights, in place."""
-        body = encode_json({"replicas": replicas, "field_weights": field_weights})
+        """Change the replica count, the default field weights or the size at which shards split, in place."""
+        # Nodes of release 0.3.0 refuse this field.
+        limit = {} if max_shard_documents is None else {"max_shard_documents": max_shard_documents}
+        body = encode_json({"replicas": replicas, "field_weights": field_weights, **limit})
         return _parse_collection((yield from self._send("PATCH", _format_collection_path(name), body)))
 
     def _list_collections(self) -> Call[list[str]]:

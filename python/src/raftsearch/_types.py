@@ -176,6 +176,7 @@ class CollectionInfo:
     analyzer_version: int = 1
     vector_type: str = "f32"
     routing: Literal["hash", "tenant"] = "hash"
+    max_shard_documents: int | None = None
     document_count: int | None = None
     reindex: ReindexStatus | None = None
     reindex_error: str | None = None

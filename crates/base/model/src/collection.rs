@@ -49,6 +49,9 @@ pub struct CollectionRequest {
     /// In place of `tenant_sizes`, the first routing key of each shard but shard 0, in ascending order. A restore sets it.
     #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Vec::is_empty")]
     pub boundaries: Vec<RoutingKey>,
+    /// A shard with more documents is split. By default the cluster chooses under `tenant` routing, and splits none under `hash`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_shard_documents: Option<u32>,
     /// The analyzer's name; by default `standard`.
     #[serde(default = "get_default_analyzer", deserialize_with = "deserialize_analyzer")]
     pub analyzer: String,
@@ -102,6 +105,7 @@ impl CollectionRequest {
             routing: Routing::Hash,
             tenant_sizes: BTreeMap::new(),
             boundaries: Vec::new(),
+            max_shard_documents: None,
             analyzer: get_default_analyzer(),
             field_weights: FieldWeights::new(),
             first_epoch: 0,
@@ -144,6 +148,9 @@ pub struct CollectionSettings {
     /// How documents are assigned to shards.
     #[serde(default, with = "crate::tagged")]
     pub routing: Routing,
+    /// A shard with more documents is split. It is absent if the default applies.
+    #[serde(default, with = "crate::tagged", skip_serializing_if = "Option::is_none")]
+    pub max_shard_documents: Option<u32>,
     /// The analyzer's name.
     pub analyzer: String,
     /// The analyzer's version when the collection was created, or last reindexed with an analyzer.

@@ -73,6 +73,9 @@ pub struct SettingsUpdate {
     /// Replaces all weights of named text fields, for searches that give none.
     #[schema(value_type = Option<BTreeMap<String, f64>>)]
     pub field_weights: Option<FieldWeights>,
+    /// A shard with more documents is split.
+    #[serde(default, with = "crate::tagged", skip_serializing_if = "Option::is_none")]
+    pub max_shard_documents: Option<u32>,
 }
 
 /// Fails if one of the named `counts` is 0.
@@ -100,16 +103,19 @@ impl SettingsUpdate {
         CollectionSettings {
             replicas: self.replicas.unwrap_or(settings.replicas),
             field_weights: self.field_weights.as_ref().unwrap_or(&settings.field_weights).clone(),
+            max_shard_documents: self.max_shard_documents.or(settings.max_shard_documents),
             ..settings.clone()
         }
     }
 
     /// Checks everything that does not depend on the cluster's size.
     pub fn check(&self) -> Result<()> {
-        if self.replicas.is_none() && self.field_weights.is_none() {
-            return Err(Error::invalid_request("an update of the settings needs `replicas` or `field_weights`"));
+        if *self == Self::default() {
+            return Err(Error::invalid_request(
+                "an update of the settings needs `max_shard_documents`, `replicas` or `field_weights`",
+            ));
         }
-        check_positive_counts(&[("replicas", self.replicas)])?;
+        check_positive_counts(&[("replicas", self.replicas), ("max_shard_documents", self.max_shard_documents)])?;
         self.field_weights.iter().try_for_each(check_field_weights)
     }
 }

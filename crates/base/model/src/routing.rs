@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Error, FormatVersion, Result};
+use crate::{CollectionSettings, Error, FormatVersion, Result};
 
 /// How a collection assigns documents to shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -31,6 +31,22 @@ impl Routing {
             Self::Tenant if multi_tenant => cluster_version.check_feature(FormatVersion::V4, "`routing` \"tenant\""),
             Self::Tenant => Err(Error::invalid_request("`routing` is \"tenant\", but `multi_tenant` is false")),
         }
+    }
+}
+
+impl CollectionSettings {
+    /// The default of `max_shard_documents` under [`Routing::Tenant`].
+    pub const DEFAULT_MAX_SHARD_DOCUMENTS: u32 = 1_100_000;
+
+    /// Returns the document count above which a shard is split, if there is one.
+    pub fn resolve_max_shard_documents(&self) -> Option<u32> {
+        self.max_shard_documents.or((self.routing == Routing::Tenant).then_some(Self::DEFAULT_MAX_SHARD_DOCUMENTS))
+    }
+
+    /// Checks that a cluster at `cluster_version` can store `max_shard_documents`.
+    pub fn check_max_shard_documents(&self, cluster_version: FormatVersion) -> Result<()> {
+        self.max_shard_documents
+            .map_or(Ok(()), |_| cluster_version.check_feature(FormatVersion::V4, "`max_shard_documents`"))
     }
 }
 
@@ -111,9 +127,36 @@ impl KeyRange {
         Self { first: RoutingKey::new(prefix, 0), last: RoutingKey::new(prefix, u64::MAX) }
     }
 
+    /// Returns whether `key` is in the range.
+    pub fn contains(self, key: RoutingKey) -> bool {
+        (self.first..=self.last).contains(&key)
+    }
+
     /// Returns the keys that are also in `other`, if there are any.
     pub fn intersect(self, other: Self) -> Option<Self> {
         let (first, last) = (self.first.max(other.first), self.last.min(other.last));
         (first <= last).then_some(Self { first, last })
+    }
+}
+
+/// The result of the split of a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SplitResult {
+    /// The two new shards. The first has the lower routing keys.
+    pub shards: Vec<u32>,
+}
+
+impl SplitResult {
+    /// Precedes the children in the message of [`Self::create_export_error`].
+    const CHILDREN_PREFIX: &str = "has been split into the shards ";
+
+    /// Returns the error for the export of `parent`, which has been split into `children`.
+    pub fn create_export_error(parent: u32, children: [u32; 2]) -> Error {
+        Error::invalid_request(format!("`shard` is {parent}, which {}{children:?}", Self::CHILDREN_PREFIX))
+    }
+
+    /// Returns the children if `message` contains that of [`Self::create_export_error`].
+    pub fn parse_export_error(message: &str) -> Option<[u32; 2]> {
+        serde_json::from_str(message.split_once(Self::CHILDREN_PREFIX)?.1.split_inclusive(']').next()?).ok()
     }
 }

@@ -40,7 +40,12 @@ impl DocumentKey {
 impl CollectionRequest {
     /// Checks the settings that depend on neither the cluster's size nor the available analyzers.
     pub fn check(&self) -> Result<()> {
-        let counts = [("dimensions", Some(self.dimensions)), ("shards", self.shards), ("replicas", self.replicas)];
+        let counts = [
+            ("dimensions", Some(self.dimensions)),
+            ("shards", self.shards),
+            ("replicas", self.replicas),
+            ("max_shard_documents", self.max_shard_documents),
+        ];
         check_positive_counts(&counts)?;
         check_field_weights(&self.field_weights)?;
         if let Some(restore) = &self.restore {

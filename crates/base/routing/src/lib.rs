@@ -14,6 +14,7 @@ mod layout;
 mod lineage;
 mod shard_map;
 mod span;
+mod split;
 mod stale_route;
 
 pub use boundaries::TenantSizes;
@@ -21,4 +22,5 @@ pub use layout::KeyLayout;
 pub use lineage::{Lineage, ReplacedGeneration, TokenTranslator};
 pub use shard_map::{InvalidShardMap, ShardEntry, ShardMap, TenantRouter};
 pub use span::Span;
+pub use split::choose_cut;
 pub use stale_route::StaleRoute;

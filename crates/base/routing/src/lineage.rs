@@ -46,10 +46,13 @@ impl<'de> Deserialize<'de> for ReplacedGeneration {
 impl ReplacedGeneration {
     /// Returns whether the last state of these shards included `token`, which must be from them.
     pub fn has_token(&self, token: &Token) -> bool {
-        self.epochs.get(token.shard as usize).is_some_and(|epoch| {
-            let (position, last_index) = (token.get_position(self.id), ((epoch + 1) << EPOCH_SHIFT) - 1);
-            self.histories.get(&token.shard).unwrap_or(&History::default()).contains(position, last_index)
-        })
+        let has_position = |shard: ShardId| {
+            self.epochs.get(shard as usize).is_some_and(|epoch| {
+                let (position, last_index) = (token.get_position(self.id), ((epoch + 1) << EPOCH_SHIFT) - 1);
+                self.histories.get(&shard).unwrap_or(&History::default()).contains(position, last_index)
+            })
+        };
+        self.shard_map.is_known_shard(token.shard) && self.shard_map.iter_successors(token.shard).all(has_position)
     }
 }
 
@@ -114,7 +117,9 @@ impl<'a> TokenTranslator<'a> {
         for token in tokens {
             match self.check_issuer(token)? {
                 Some(ancestor) => drop(sources.insert((ancestor.id, token.shard), &ancestor.shard_map)),
-                None => translated.push(*token),
+                // A child's log continues its parent's, so the position holds there unchanged.
+                None => translated
+                    .extend(self.shard_map.iter_successors(token.shard).map(|shard| Token { shard, ..*token })),
             }
         }
         let mut shards = BTreeSet::new();
@@ -148,19 +153,17 @@ impl<'a> TokenTranslator<'a> {
     fn create_span_filter(self, request: &SearchRequest) -> impl FnMut(&Token) -> bool {
         let mut spans = BTreeMap::new();
         move |token| {
-            self.find_issuer(token).filter(|issuer| issuer.has_shard(token.shard)).is_some_and(|issuer| {
-                !spans
-                    .entry(token.get_collection_tag())
-                    .or_insert_with(|| issuer.find_search_span(request))
-                    .has_shard(token.shard)
+            self.find_issuer(token).filter(|issuer| issuer.is_known_shard(token.shard)).is_some_and(|issuer| {
+                let span = spans.entry(token.get_collection_tag()).or_insert_with(|| issuer.find_search_span(request));
+                !issuer.iter_successors(token.shard).any(|shard| span.has_shard(shard))
             })
         }
     }
 
-    /// Returns `None` for a token of a live shard, which knows its own history. Any other must be in the history that the
+    /// Returns `None` for a token of this generation, whose shards know their history. Any other must be in the history that the
     /// shards have inherited from the returned generation.
     fn check_issuer(self, token: &Token) -> Result<Option<&'a ReplacedGeneration>> {
-        if token.is_from(self.id) && self.shard_map.has_shard(token.shard) {
+        if token.is_from(self.id) && self.shard_map.is_known_shard(token.shard) {
             return Ok(None);
         }
         let ancestor = self.find_ancestor(token).ok_or_else(|| self.create_foreign_token_error(token))?;

@@ -41,7 +41,7 @@ pub enum InvalidShardMap {
 pub struct ShardMap {
     layout: KeyLayout,
     /// By shard.
-    entries: Vec<ShardEntry>,
+    pub(crate) entries: Vec<ShardEntry>,
     /// The live shards, by ascending id.
     #[serde(skip)]
     pub(crate) live_shards: Arc<[ShardId]>,

@@ -36,6 +36,13 @@ impl ShardMap {
         Span { ranges: smallvec![self.get_layout().get_full_range()], shards: self.live_shards.clone() }
     }
 
+    /// Returns the span of the keys of `shard`: that shard if it is live, else its live descendants.
+    pub fn find_shard_span(&self, shard: ShardId) -> Span {
+        let mut shards = Vec::from_iter(self.iter_successors(shard));
+        shards.sort_unstable();
+        Span { ranges: smallvec![self.get_range(shard)], shards: shards.into() }
+    }
+
     /// Returns the span of `tenants`. An empty list stands for all tenants.
     pub fn find_span<'a>(&self, tenants: impl IntoIterator<Item = &'a str>) -> Span {
         let layout = self.get_layout();

@@ -16,7 +16,9 @@ use raftsearch_shard::{DescriptorExtension, ShardDescriptor, ShardReader};
 
 /// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
 pub fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> Bytes {
-    let initial_version = state.get_initial_version(collection);
+    // Only a descriptor of version 4 has the range that the child of a split needs.
+    let is_child = collection.shard_map.get_parent(shard).is_some();
+    let initial_version = if is_child { FormatVersion::V4 } else { state.get_initial_version(collection) };
     let settings = state.get_founding_settings(collection).clone();
     let descriptor = ShardDescriptor { collection: collection.id, shard, settings, initial_version };
     let (name, range) = (collection.name.clone(), Some(collection.shard_map.get_range(shard)));

@@ -1,4 +1,4 @@
-//! Moves the cluster toward what its metadata asks for: placement, node replacement, drops and reindexes.
+//! Moves the cluster toward what its metadata asks for: placement, node replacement, drops, reindexes and splits.
 //!
 //! Each task compares two states and acts on the difference, so none keeps anything that a crash could lose.
 
@@ -7,20 +7,35 @@ mod load_survey;
 mod move_pace;
 mod placement;
 mod reindex;
+mod split;
+mod split_policy;
 
 use std::convert::Infallible;
 
 use raftsearch_context::MemberContext;
 use raftsearch_replica::Service;
+use tokio::sync::Notify;
 
-/// Runs the tasks of the metadata leader, and this node's part of each reindex.
+/// Runs the tasks of the metadata leader, and this node's part of each reindex and split.
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {
     let history = parking_lot::Mutex::default();
+    // Splits have no timer of their own, so a node without any does not wake for them.
+    let (split_signal, size_signal) = (Notify::new(), Notify::new());
+    let check_splits = || {
+        if split::list_parents(member).next().is_some() {
+            split_signal.notify_one();
+        }
+        if !split_policy::plan_splits(member).is_empty() {
+            size_signal.notify_one();
+        }
+    };
     futures::join!(
         placement::control_cluster(member, &history),
         load_survey::survey_loads(member, &history),
-        load_survey::update_local_rates(member),
+        load_survey::update_local_rates(member, check_splits),
         reindex::run_reindexes(member, service),
+        split::run_splits(member, service, &split_signal),
+        split_policy::split_large_shards(member, &size_signal),
         expiry::expire_records(member),
     )
     .0

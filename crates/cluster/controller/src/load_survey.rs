@@ -18,7 +18,8 @@ const STEPS_PER_INTERVAL: u32 = 10;
 /// The leader calls at most this many nodes in a step, so the survey of a larger cluster takes longer than an interval.
 const CALLS_PER_STEP: usize = 32;
 
-pub(super) async fn update_local_rates(member: &MemberContext) -> Infallible {
+/// Calls `on_update` after each step.
+pub(super) async fn update_local_rates(member: &MemberContext, on_update: impl Fn()) -> Infallible {
     let interval = member.config.tuning.load_interval;
     loop {
         member.runtime.sleep(interval / STEPS_PER_INTERVAL).await;
@@ -32,6 +33,7 @@ pub(super) async fn update_local_rates(member: &MemberContext) -> Infallible {
                 }
             }
         }
+        on_update();
     }
 }
 

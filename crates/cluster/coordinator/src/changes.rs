@@ -310,13 +310,24 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
         let (actual, expected) = (describe(&request.tenant), describe(&cursor.tenant));
         return Err(Error::invalid_request(format!("`tenant` is {actual}, but it was {expected} for `cursor`")));
     }
-    if (cursor.collection, cursor.first_group, cursor.positions.len())
-        != (collection, first_group, shard_count as usize)
-        || cursor.next_shard >= shard_count
+    let create_error = || create_expiry_error("it belongs to another collection, or to this one before a reindex");
+    if (cursor.collection, cursor.first_group) != (collection, first_group)
+        || !(cursor.next_shard as usize + 1..=shard_count as usize).contains(&cursor.positions.len())
     {
-        return Err(create_expiry_error("it belongs to another collection, or to this one before a reindex"));
+        return Err(create_error());
     }
-    Ok(cursor.clone())
+    let mut cursor = cursor.clone();
+    // Both children of a split continue at their parent's position.
+    for shard in cursor.positions.len() as ShardId..shard_count {
+        let parent = routes.shard_map.get_parent(shard).ok_or_else(create_error)? as usize;
+        cursor.version_3_hashes.extend(cursor.version_3_hashes.get(parent).copied());
+        cursor.positions.push(cursor.positions[parent]);
+        cursor.last_entries.extend(cursor.last_entries.get(parent).copied());
+    }
+    for (_, position) in (0..).zip(&mut cursor.positions).filter(|&(shard, _)| !routes.shard_map.has_shard(shard)) {
+        *position = FeedPosition::default();
+    }
+    Ok(cursor)
 }
 
 /// Returns a query that reads no change.

@@ -25,7 +25,7 @@ impl Coordinator {
         let mut cursor = open_cursor(routes, request)?;
         let span = routes.shard_map.find_span(request.tenant.as_deref());
         let read_indexes = self.get_span_read_indexes(routes, &span, deadline).await?;
-        // Every shard has the records without an owner, and this one exports them.
+        // Every shard has the records without an owner, and this one exports them. A child also has its sibling's.
         let first_shard = routes.shard_map.iter_shards_by_key().find(|&shard| span.has_shard(shard));
         let (previous_positions, now) = (cursor.positions.clone(), self.runtime.now());
         let last_call_time = now + (deadline - now) / 2;
@@ -38,7 +38,7 @@ impl Coordinator {
                 let (page, last_index) = self.call_any_replica(routes, shard, call, select, deadline).await?;
                 versions.extend(page.into_iter().filter(|version| {
                     let owner = routes.shard_map.find_record_shard(version.tenant_digest, version.key_hash);
-                    version.may_belong_to(request.tenant.as_deref()) && (owner.is_some() || Some(shard) == first_shard)
+                    version.may_belong_to(request.tenant.as_deref()) && owner.or(first_shard) == Some(shard)
                 }));
                 position.version = last_index;
                 is_full = versions.len() >= MAX_IMPORTED_VERSIONS || self.runtime.now() > last_call_time;

@@ -2,7 +2,8 @@
 
 use raftsearch_index::RowAddress;
 use raftsearch_model::{
-    Error, ErrorCode, ExportPage, FormatVersion, LogIndex, NO_LEADERSHIP, NodeId, Position, Result, ShardId, Token,
+    Error, ErrorCode, ExportPage, FormatVersion, LogIndex, NO_LEADERSHIP, NodeId, Position, Result, ShardId,
+    SplitResult, Token,
 };
 use raftsearch_runtime::Instant;
 
@@ -22,13 +23,18 @@ impl Coordinator {
         cursor: Option<&str>,
         deadline: Instant,
     ) -> Result<ExportPage> {
+        if let Some(children) = routes.shard_map.find_children(shard) {
+            return Err(SplitResult::create_export_error(shard, children));
+        }
         if !routes.shard_map.has_shard(shard) {
             let message =
                 format!("`shard` is {shard}, but the collection has {} shards", routes.shard_map.count_shards());
             return Err(Error::invalid_request(message));
         }
         let create_unreachable_error = || routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard]);
-        let earlier = since.filter(|token| token.is_from(routes.id) && token.shard == shard);
+        let earlier = since.filter(|token| {
+            token.is_from(routes.id) && routes.shard_map.iter_successors(token.shard).any(|it| it == shard)
+        });
         let earlier = earlier.map(|token| token.get_position(routes.id)).unwrap_or_default();
         let (start, nodes, since_index, position) = match cursor {
             Some(cursor) => {

@@ -102,8 +102,13 @@ impl Coordinator {
     /// Returns whether a shard of `routes` refuses reads as replaced, or `None` if that is unknown.
     pub async fn has_retired_shard(&self, routes: &CollectionRoutes, deadline: Instant) -> Option<bool> {
         let action = LeaderAction::Get(DocumentKey::new("", ""));
-        let results =
-            join_all(routes.shards.iter().map(|route| self.call_leader(&route.group, action.clone(), deadline))).await;
+        let results = join_all(
+            routes
+                .shard_map
+                .iter_shards()
+                .map(|shard| self.call_leader(routes.get_group(shard), action.clone(), deadline)),
+        )
+        .await;
         let is_retired = results.iter().any(|result| matches!(result, Err(LeaderFailure::Dropped)));
         (is_retired || results.iter().all(Result::is_ok)).then_some(is_retired)
     }
@@ -122,7 +127,12 @@ impl Coordinator {
         for change in changes {
             batches.entry(shard_map.find_shard(change.get_key())).or_default().changes.push(change);
         }
-        for version in deleted_versions {
+        // A child also has the records that its sibling has inherited, and may have replaced since.
+        let is_inherited = |version: &DeletedVersion| {
+            source_map.get_parent(source).is_some()
+                && find_version_shard(source_map, version).is_some_and(|it| it != source)
+        };
+        for version in deleted_versions.into_iter().filter(|version| !is_inherited(version)) {
             let mut add_version = |shard| batches.entry(shard).or_default().deleted_versions.push(version);
             match find_version_shard(shard_map, &version) {
                 Some(shard) => add_version(shard),

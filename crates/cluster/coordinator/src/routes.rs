@@ -55,7 +55,7 @@ pub struct CollectionRoutes {
     pub generation: Generation,
     pub(crate) analyzer: Analyzer,
     pub(crate) synonyms: CollectionSynonyms,
-    pub(crate) shards: Arc<[ShardRoute]>,
+    pub(crate) shards: Arc<[Arc<ShardRoute>]>,
     pub(crate) cover: CoverCache,
     pub(crate) shares: Shares,
     pub(crate) probes: ProbeQueue,
@@ -72,10 +72,12 @@ impl CollectionRoutes {
         let analyzer = Analyzer::new(&settings.analyzer, settings.analyzer_version)?;
         let shards = shard_map
             .iter_groups()
-            .map(|group| ShardRoute {
-                group: GroupRoute::new(group),
-                pending_writes: PendingWrites::default(),
-                last_entry: Mutex::default(),
+            .map(|group| {
+                Arc::new(ShardRoute {
+                    group: GroupRoute::new(group),
+                    pending_writes: PendingWrites::default(),
+                    last_entry: Mutex::default(),
+                })
             })
             .collect();
         Ok(Self {
@@ -99,8 +101,17 @@ impl CollectionRoutes {
 
     /// Returns routes to the same shards that share the numbering of writes. They need [`Self::set_placements`].
     pub fn derive_routes(&self, settings: CollectionSettings) -> Result<Self> {
-        let routes = Self::new(self.id, self.name.clone(), self.shard_map.clone(), settings)?;
-        Ok(Self { shards: self.shards.clone(), last_feed_read: Mutex::new(self.get_last_feed_read()), ..routes })
+        self.derive_split_routes(self.shard_map.clone(), settings)
+    }
+
+    /// Like [`Self::derive_routes`], for a `shard_map` that splits may have extended.
+    pub fn derive_split_routes(&self, shard_map: Arc<ShardMap>, settings: CollectionSettings) -> Result<Self> {
+        let routes = Self::new(self.id, self.name.clone(), shard_map, settings)?;
+        let select_route = |(group, new_route)| {
+            self.shard_map.find_group_shard(group).map_or(new_route, |it| &self.shards[it as usize])
+        };
+        let shards = routes.shard_map.iter_groups().zip(routes.shards.iter()).map(select_route).cloned().collect();
+        Ok(Self { shards, last_feed_read: Mutex::new(self.get_last_feed_read()), ..routes })
     }
 
     /// Returns the shards that can hold the tenants of `request`.

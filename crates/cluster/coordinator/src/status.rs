@@ -77,6 +77,11 @@ impl Coordinator {
             if read_indexes.contains(&None) || self.runtime.now() + APPLY_POLL_INTERVAL >= deadline {
                 return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, unreachable_shards));
             }
+            // No replica reports a shard that has been split meanwhile, and its read index fails as fenced.
+            unreachable_shards.retain(|&shard| reports[shard as usize].is_empty());
+            if !unreachable_shards.is_empty() {
+                self.get_read_indexes(routes, &unreachable_shards, deadline).await?;
+            }
             self.runtime.sleep(APPLY_POLL_INTERVAL).await;
         }
     }

@@ -9,16 +9,19 @@ use raftsearch_model::{CollectionId, EPOCH_SHIFT, NodeId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_routing::{KeyLayout, ShardMap};
 
+use super::splits::has_child_replica;
 use super::{Inventory, Progress};
 
-/// Returns whether a replica of `collection` is retired or dropped, and no metadata has a reindex or a drop that explains it.
+/// Returns whether a replica of `collection` is retired or dropped, and no metadata has a reindex, a split or a drop that explains it.
 pub(super) fn has_lost_replacement(
     state: &ClusterState,
     collection: &Collection,
     progresses: &BTreeMap<NodeId, Progress>,
 ) -> bool {
     let has_dropped_replica = |progress: &Progress| {
-        collection.iter_groups().any(|(group, _)| progress.replicas.get(&group).is_some_and(|it| it.is_dropped))
+        collection.iter_live_groups().any(|(group, _)| {
+            !state.splits.contains_key(&group.0) && progress.replicas.get(&group).is_some_and(|it| it.is_dropped)
+        })
     };
     state.find_live_collection(&collection.name).is_some_and(|live| live.id == collection.id)
         && progresses.values().all(|progress| !progress.reindex_sources.contains(&collection.id))
@@ -36,21 +39,22 @@ pub(super) fn find_successor(
     replaced_ids: &BTreeSet<CollectionId>,
 ) -> Option<Collection> {
     let list_replicas = |(group, _)| progresses.values().filter_map(move |progress| progress.replicas.get(&group));
-    source.iter_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
+    source.iter_live_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
     let (mut candidates, mut dropped_ids) = (BTreeMap::new(), BTreeSet::new());
     for (group, replica) in progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..)) {
         let Some((descriptor, extension)) = decode_descriptor(&replica.descriptor) else { continue };
-        if replica.is_dropped {
+        // `restore_splits` adds the children of a split, which also explain why its parent is retired.
+        if replica.is_dropped && !has_child_replica(progresses, &descriptor, extension.range) {
             dropped_ids.insert(descriptor.collection);
         } else if extension.name == source.name && extension.first_epoch > source.first_epoch {
-            let shard = descriptor.shard;
+            let (shard, is_founding) = (descriptor.shard, descriptor.shard < descriptor.settings.shards);
             let (.., counts, survivors) = candidates.entry(descriptor.collection).or_insert((
                 descriptor,
                 extension.first_epoch,
                 BTreeMap::new(),
                 BTreeMap::new(),
             ));
-            survivors.insert(shard, (group.0, extension.range));
+            survivors.extend(is_founding.then_some((shard, (group.0, extension.range))));
             let count = counts.entry(group).or_insert(0);
             *count = replica.document_count.max(*count);
         }

@@ -9,6 +9,7 @@ mod inventory;
 mod last_copy;
 mod plan;
 mod record;
+mod splits;
 mod superseded;
 
 use std::collections::{BTreeMap, BTreeSet};

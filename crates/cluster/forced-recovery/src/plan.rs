@@ -13,6 +13,7 @@ use raftsearch_protocol::recovery::{Participant, ReplicaProgress, StoredPlan};
 
 use super::continuation::{continue_stored_plan, find_current_epoch, is_leaving};
 use super::generations::{find_successor, has_lost_replacement, list_unknown_generations};
+use super::splits::{list_parent_holders, restore_splits};
 use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
 
 /// The recovery of one group.
@@ -100,6 +101,9 @@ pub(super) fn plan_recovery(
     let mut plan = Plan { metadata_step, is_unfinished, recording_nodes, ..Plan::default() };
     let state = plan.metadata_step.as_ref().map_or(state, |step| &inventories[&step.description.node].state);
     let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |step| step.description.epoch);
+    let mut split_state = ClusterState::clone(state);
+    plan.commands = restore_splits(&mut split_state, progresses)?;
+    let state = &split_state;
     let is_replaced = |state: &ClusterState, collection: &Collection| {
         get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
     };
@@ -119,6 +123,8 @@ pub(super) fn plan_recovery(
     for command in &plan.commands {
         restored_state.apply_command(state.index, command.clone())?;
     }
+    // A restored generation may have splits too.
+    plan.commands.extend(restore_splits(&mut restored_state, progresses)?);
     if plan.metadata_step.is_some() || is_unfinished {
         plan.report.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
     }
@@ -151,7 +157,7 @@ pub(super) fn plan_recovery(
     Ok(plan)
 }
 
-/// Changes the recovery `call` of a shard that a reindex has replaced, because its log may have lost the retirement.
+/// Changes the recovery `call` of a shard that a reindex or a split has replaced, because its log may have lost the retirement.
 fn preserve_retirement(state: &ClusterState, call: &mut Call) {
     let (group, epoch, new_replica) = match call.clone() {
         Call::Recover { group, epoch } => (group, epoch, None),
@@ -161,7 +167,11 @@ fn preserve_retirement(state: &ClusterState, call: &mut Call) {
     let generations = state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
     let generations =
         generations.chain(state.collections.values().map(AsRef::as_ref).filter(|it| state.is_retained(it)));
-    if generations.flat_map(Collection::iter_groups).any(|(retired_group, _)| retired_group == group) {
+    let is_parent =
+        |it: &Collection| it.shard_map.find_group_shard(group.0).is_some_and(|shard| !it.shard_map.has_shard(shard));
+    if state.collections.values().any(|it| is_parent(it))
+        || generations.flat_map(Collection::iter_groups).any(|(retired_group, _)| retired_group == group)
+    {
         *call = Call::RecoverRetired { group, epoch, new_replica };
     }
 }
@@ -298,6 +308,14 @@ impl Planner<'_> {
                     "no running node has a replica of the metadata group; restore a backup into a new cluster",
                 )
             })?;
+            let holders = list_parent_holders(collection, shard, self.progresses);
+            if !holders.iter().all(may_give_up) {
+                return Err(Error::invalid_request(format!(
+                    "{} has no replica, and cannot be recovered from the shard that it was split from, which has older \
+                     documents on the nodes {holders:?}; give those up by listing these nodes in `damaged_nodes`",
+                    format_group(&describe(RecoveryCause::AllReplicasLost, 0, 0))
+                )));
+            }
             let initial = Configuration::create_initial(&placement.initial_members, None);
             let is_being_created = !has_replicas
                 && is_unreported

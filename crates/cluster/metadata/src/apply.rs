@@ -37,7 +37,11 @@ impl ClusterState {
                 }
             }
             Command::RecordFeedReader(id) => self.read_feeds.extend(self.find_generation(id).map(|_| id)),
-            Command::BeginDrop(id) => self.drop_alias_target(id, index),
+            Command::BeginDrop(id) => {
+                self.drop_alias_target(id, index);
+                self.remove_obsolete_splits();
+            }
+            Command::Split(command) => return Ok(self.apply_split_command(index, command)),
             Command::FinishDrop(id) => self.finish_drop(id, index),
             Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),
             Command::Restore(command) => return self.apply_restore_command(index, command),
@@ -231,6 +235,7 @@ impl ClusterState {
 
     fn apply_move(&mut self, change: Move) {
         if self.are_members(&change.voters)
+            && !self.splits.contains_key(&change.group.0)
             && let Some(placement) = self.find_placement_mut(change.group)
             && placement.target.version == change.base_version
         {

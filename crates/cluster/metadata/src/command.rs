@@ -165,6 +165,8 @@ pub enum Command {
         /// The disk with which the node was removed.
         disk: DiskId,
     },
+    /// Begins or advances the split of a shard. It needs version 4.
+    Split(crate::SplitCommand),
 }
 
 /// The output of a command that was not an error.
@@ -201,7 +203,7 @@ impl Command {
             }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
-            Self::Restore(_) => FormatVersion::V4,
+            Self::Restore(_) | Self::Split(_) => FormatVersion::V4,
             Self::ConfirmKey(_) | Self::ReadmitNode { .. } => FormatVersion::V4,
             _ => FormatVersion::V1,
         }

@@ -36,6 +36,7 @@ pub fn plan_collection(
         routing,
         tenant_sizes,
         boundaries,
+        max_shard_documents,
         ..
     } = request;
     if state.aliases.contains_key(name) {
@@ -62,10 +63,12 @@ pub fn plan_collection(
         multi_tenant,
         routing,
         analyzer,
+        max_shard_documents,
         analyzer_version,
         field_weights,
     };
     settings.check_vector_type(state.version)?;
+    settings.check_max_shard_documents(state.version)?;
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     Ok(Collection {
@@ -101,11 +104,19 @@ pub fn compute_index_offset(id: CollectionId, first_epoch: u64) -> LogIndex {
 pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) -> Result<()> {
     let settings = &existing.settings;
     let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
+    // Each split adds two ids and one shard. The request that created the collection still matches it afterwards.
+    let founding_count = (2 * settings.shards).saturating_sub(existing.shards.len() as u32);
+    let requested_shards = request.get_shard_count().filter(|&count| count != founding_count);
     let fields = [
         ("dimensions", describe(&settings.dimensions), describe(&request.dimensions)),
         ("vector_type", describe(&settings.vector_type), describe(&request.vector_type)),
         ("metric", describe(&settings.metric), describe(&request.metric)),
-        ("shards", describe(&settings.shards), describe(&request.get_shard_count().unwrap_or(settings.shards))),
+        ("shards", describe(&settings.shards), describe(&requested_shards.unwrap_or(settings.shards))),
+        (
+            "max_shard_documents",
+            describe(&settings.max_shard_documents.unwrap_or(0)),
+            describe(&request.max_shard_documents.or(settings.max_shard_documents).unwrap_or(0)),
+        ),
         ("replicas", describe(&settings.replicas), describe(&request.replicas.unwrap_or(settings.replicas))),
         ("multi_tenant", describe(&settings.multi_tenant), describe(&request.multi_tenant)),
         ("routing", describe(&settings.routing), describe(&request.routing)),

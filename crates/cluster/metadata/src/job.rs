@@ -79,6 +79,7 @@ impl ClusterState {
         if let Some(source) = self.collections.insert(target.name.clone(), target.clone()) {
             self.redirect_restores(&source, &target);
             self.collections.insert(format_hidden_key(&source), source);
+            self.remove_obsolete_splits();
         }
     }
 }

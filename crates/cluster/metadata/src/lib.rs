@@ -30,6 +30,7 @@ mod request_log;
 mod requests;
 mod restore;
 mod settings;
+mod split;
 mod state;
 mod state_machine;
 mod synonyms;
@@ -47,6 +48,7 @@ pub use reindex::{
 pub use request_log::RequestLog;
 pub use requests::{CollectionDescription, RequestCommand, RequestId, RequestRecords};
 pub use restore::{RestoreCommand, RestoreJob, RestoreTarget, create_invalidation_error, plan_restore};
+pub use split::{Split, SplitCommand};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};

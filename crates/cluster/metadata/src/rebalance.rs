@@ -58,6 +58,7 @@ struct Shard<'a> {
 }
 
 struct Planner<'a> {
+    state: &'a ClusterState,
     liveness: &'a Liveness,
     topology: Topology,
     /// The replica counts of the hashed collections.
@@ -85,6 +86,7 @@ pub fn plan_moves(
     let topology = Topology::new(state, |node| liveness.dead_nodes.contains(&node));
     let hashed_collections = state.collections.values().filter(|it| it.settings.routing == Routing::Hash);
     let mut planner = Planner {
+        state,
         liveness,
         load_table: LoadTable::new(state, liveness, &topology, history),
         topology,
@@ -164,6 +166,10 @@ impl Planner<'_> {
         let replica_count = collection.settings.replicas as usize;
         let domain_limit = self.topology.compute_domain_limit(replica_count);
         for (group, placement) in collection.iter_groups() {
+            // Its replicas are the source of its children's.
+            if self.state.splits.contains_key(&group.0) {
+                continue;
+            }
             let shard = Shard { group, placement, domain_limit, is_placed_by_load: is_placed_by_load(collection) };
             let mut voters = placement.target.voters.clone();
             if self.remaining_count > 0

@@ -75,13 +75,22 @@ pub struct Reindex {
     /// The history of each shard of the source that has been frozen.
     #[serde(default, with = "raftsearch_model::tagged")]
     pub source_histories: BTreeMap<ShardId, History>,
+    /// The shards of the source that have been split, and so have nothing to copy, in ascending order.
+    #[serde(default, with = "raftsearch_model::tagged")]
+    pub split_shards: Vec<ShardId>,
 }
 
 impl Reindex {
     /// Returns whether every shard of the source has finished the work of the current phase.
     pub fn is_phase_finished(&self) -> bool {
         !self.needs_restart
-            && self.shards.iter().all(|shard| shard.as_ref().is_some_and(|it| it.finished_phase == Some(self.phase)))
+            && self.iter_live_progress().all(|shard| shard.is_some_and(|it| it.finished_phase == Some(self.phase)))
+    }
+
+    /// Returns the progress of each live shard of the source.
+    pub fn iter_live_progress(&self) -> impl Iterator<Item = Option<&ShardProgress>> {
+        let live = (0..).zip(&self.shards).filter(|(shard, _)| self.split_shards.binary_search(shard).is_err());
+        live.map(|(_, progress)| progress.as_ref())
     }
 }
 
@@ -230,7 +239,9 @@ impl ClusterState {
         let sum = |get_count: fn(&ShardProgress) -> u64| reindex.shards.iter().flatten().map(get_count).sum();
         let (copied_documents, total_documents) = (sum(|shard| shard.copied_count), sum(|shard| shard.total_count));
         let phase = match reindex.phase {
-            Phase::Copying { .. } if copied_documents < total_documents || reindex.shards.contains(&None) => {
+            Phase::Copying { .. }
+                if copied_documents < total_documents || reindex.iter_live_progress().any(|it| it.is_none()) =>
+            {
                 ReindexPhase::Copying
             }
             Phase::Copying { .. } => ReindexPhase::Following,
@@ -390,7 +401,7 @@ impl ClusterState {
         else {
             return Outcome::Outdated;
         };
-        if running.is_some_and(|it| !it.needs_restart) {
+        if running.is_some_and(|it| !it.needs_restart) || self.iter_splits(source.id).next().is_some() {
             return Outcome::Outdated;
         }
         let reindex = Reindex {
@@ -404,6 +415,7 @@ impl ClusterState {
             aborted_count: 0,
             needs_restart: false,
             source_histories: BTreeMap::new(),
+            split_shards: (0..source.shards.len() as ShardId).filter(|&it| !source.shard_map.has_shard(it)).collect(),
         };
         let (name, failed_target) = (target.name.clone(), running.map(|reindex| reindex.target));
         if !self.begin_job(vec![target], base_index, index) {

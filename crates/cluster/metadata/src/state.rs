@@ -112,6 +112,13 @@ impl Collection {
         self.shard_map.iter_groups().map(GroupId).zip(&self.shards)
     }
 
+    /// Like [`Self::iter_groups`], without the shards that have been split.
+    pub fn iter_live_groups(&self) -> impl Iterator<Item = (GroupId, &ShardPlacement)> {
+        self.shard_map
+            .iter_shards()
+            .map(|shard| (GroupId(self.shard_map.get_group(shard)), &self.shards[shard as usize]))
+    }
+
     fn get_shard_index(&self, group: GroupId) -> Option<usize> {
         self.shard_map.find_group_shard(group.0).map(|shard| shard as usize)
     }
@@ -201,6 +208,8 @@ pub struct ClusterState {
     pub earlier_removed_nodes: BTreeSet<(NodeId, DiskId)>,
     /// Why the cluster has cancelled the last reindex, by the collection's name.
     pub reindex_errors: BTreeMap<String, String>,
+    /// The splits whose parents have not been released, by the parent's group.
+    pub splits: BTreeMap<u64, crate::Split>,
 }
 
 impl ClusterState {
@@ -260,7 +269,10 @@ impl ClusterState {
 
     /// Returns whether `group` belonged to a collection that is gone.
     pub fn is_group_dropped(&self, group: GroupId) -> bool {
-        group != GroupId::METADATA && group.0 < self.next_group && self.find_placement(group).is_none()
+        group != GroupId::METADATA
+            && group.0 < self.next_group
+            && self.find_placement(group).is_none()
+            && !self.is_reserved_for_split(group)
     }
 
     /// Returns whether `node` has, or is about to receive, a shard's replica or a vote in the metadata group.

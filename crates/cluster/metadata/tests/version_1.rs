@@ -33,6 +33,7 @@ fn create_collection() -> Collection {
         routing: Default::default(),
         analyzer: "english".into(),
         analyzer_version: 1,
+        max_shard_documents: None,
         field_weights: [("title".into(), 2.5)].into(),
     };
     let shards = vec![ShardPlacement {

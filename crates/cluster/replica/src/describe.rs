@@ -19,7 +19,7 @@ impl Service {
         let reports = (0..)
             .zip(&replicas.by_shard)
             .filter_map(|(shard, replica)| Some(self.describe_replica(shard, replica.as_ref()?, with_digest)));
-        Ok(Response::Describe(try_join_all(reports).await?))
+        Ok(Response::Describe(try_join_all(reports).await?.into_iter().flatten().collect()))
     }
 
     /// Returns whether a majority still follows `replica`, which a deposed leader cannot know by itself. It also lets
@@ -31,16 +31,19 @@ impl Service {
         true
     }
 
+    /// Returns `None` for a shard that has been split.
     async fn describe_replica(
         &self,
         shard: ShardId,
         replica: &LocalReplica,
         with_digest: bool,
-    ) -> Result<ReplicaReport, DroppedError> {
+    ) -> Result<Option<ReplicaReport>, DroppedError> {
         let is_leader = replica.handle.is_leader() && self.confirm_leadership(replica).await;
         let view = replica.reader.get_view();
         if replica.reader.is_dropped() {
-            return Err(DroppedError);
+            // A forced recovery may have retired a parent that had lost its split.
+            let is_split = replica.reader.get_split().is_some() || self.is_split_in_catalog(replica);
+            return if is_split && !replica.reader.has_drop_entry() { Ok(None) } else { Err(DroppedError) };
         }
         let mut report = ReplicaReport {
             shard,
@@ -58,6 +61,11 @@ impl Service {
             self.multiraft.verify_checkpoint(&replica.handle, verified_files).await;
             report.is_ready &= !replica.handle.is_damaged();
         }
-        Ok(report)
+        Ok(Some(report))
+    }
+
+    fn is_split_in_catalog(&self, replica: &LocalReplica) -> bool {
+        let (state, descriptor) = (self.catalog.get_state(), replica.reader.get_descriptor());
+        state.find_generation(descriptor.collection).is_some_and(|it| !it.shard_map.has_shard(descriptor.shard))
     }
 }

@@ -47,16 +47,29 @@ impl Service {
                     Some(answer) => confirm_answer(handle, answer).await,
                     None => Ok(Err(Refusal::NotLeader(None))),
                 },
+                LeaderAction::ReadIndex if self.may_be_split(&handle) => {
+                    Ok(reach_unsplit_read_index(handle).await?.map(|(_, index)| create_reply(index)))
+                }
                 LeaderAction::ReadIndex => Ok(get_read_index(&handle).await.map(create_reply)),
-                LeaderAction::ReadHistory(first_index) => Ok(reach_read_index(handle).await.map(|(replica, index)| {
-                    let history = postcard::to_stdvec(&replica.reader.copy_history(first_index.min(index)));
-                    LeaderReply { output: history.expect("a history has a known length").into(), ..create_reply(index) }
-                })),
+                LeaderAction::ReadHistory(first_index) => {
+                    Ok(reach_unsplit_read_index(handle).await?.map(|(replica, index)| {
+                        let history = postcard::to_stdvec(&replica.reader.copy_history(first_index.min(index)));
+                        LeaderReply {
+                            output: history.expect("a history has a known length").into(),
+                            ..create_reply(index)
+                        }
+                    }))
+                }
+                LeaderAction::Get(_) if is_split(&handle) => Err(DroppedError),
                 LeaderAction::Get(key) => self.get_document(handle, key, deadline).await,
             }
         };
         let result = self.runtime.timeout_at(deadline, response).await.unwrap_or(Ok(Err(Refusal::Unknown)));
         result.map(Response::Leader)
+    }
+
+    fn may_be_split(&self, handle: &ReplicaHandle) -> bool {
+        is_split(handle) || self.catalog.snapshot.load().state.splits.contains_key(&handle.get_group().0)
     }
 
     /// Leaves out the groups that take half of the remaining time, so that the caller still gets the others.
@@ -195,6 +208,18 @@ async fn reach_read_index(handle: Arc<ReplicaHandle>) -> Result<(LocalReplica, L
     let index = get_read_index(&handle).await?;
     let is_applied = handle.wait_until_applied(index).await.is_ok();
     Ok((LocalReplica::new(handle).filter(|_| is_applied).ok_or(Refusal::NotLeader(None))?, index))
+}
+
+fn is_split(handle: &ReplicaHandle) -> bool {
+    get_shard_reader(handle).is_some_and(|reader| reader.get_split().is_some())
+}
+
+/// Like [`reach_read_index`], but fails in a shard that has been split, whose later indexes its children use for other entries.
+async fn reach_unsplit_read_index(
+    handle: Arc<ReplicaHandle>,
+) -> Result<Result<(LocalReplica, LogIndex), Refusal>, DroppedError> {
+    let result = reach_read_index(handle.clone()).await;
+    if is_split(&handle) { Err(DroppedError) } else { Ok(result) }
 }
 
 fn create_reply(index: LogIndex) -> LeaderReply {

@@ -37,7 +37,7 @@ impl Service {
     ) -> Response {
         let mut awaited = String::new();
         let start = self.runtime.now();
-        let entry = match self.find_purged_entry(first_group, deadline).await {
+        let entry = match self.find_purged_entry(first_group, indexes.len(), deadline).await {
             Ok(entry) => entry,
             Err(error) => return Response::Purge(Err(format!("{error:#}"))),
         };
@@ -124,14 +124,15 @@ impl Service {
         Response::Purge(result.map_err(|error| format!("{error:#}")))
     }
 
-    /// Returns the generation that `first_group` names, or `None` if the current metadata lacks it.
+    /// Returns the generation that `first_group` names, with at least `id_limit` shard ids, or `None` if the current metadata lacks it.
     async fn find_purged_entry(
         &self,
         first_group: u64,
+        id_limit: usize,
         deadline: Instant,
     ) -> anyhow::Result<Option<Arc<CollectionEntry>>> {
         let find_entry = || self.catalog.snapshot.load().entries.get(&first_group).cloned();
-        if find_entry().is_none() {
+        if find_entry().is_none_or(|entry| entry.routes.shard_map.get_id_limit() < id_limit) {
             let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
             ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
         }

@@ -15,7 +15,7 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{DeletedVersion, Fence, Import, VersionOrigin, WriteOrigin};
+use crate::{DeletedVersion, Fence, Import, SplitPlan, VersionOrigin, WriteOrigin};
 
 const STAMP_OFFSET: usize = 2;
 const HEADER_BYTES: usize = 22;
@@ -31,6 +31,8 @@ const RAISE_VERSIONS_KIND: u8 = 34;
 const ERASE_KEYS_KIND: u8 = 6;
 const TRIM_DELETIONS_KIND: u8 = 7;
 const SEAL_KIND: u8 = 8;
+const SPLIT_KIND: u8 = 35;
+const RELEASE_KIND: u8 = 36;
 
 /// Identifies all attempts of one write, so that a coordinator may always retry it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +136,10 @@ pub enum Command {
         /// The log index of the last deletion whose key is erased.
         last_version: LogIndex,
     },
+    /// Retires the shard in favor of two children, unless it is fenced or dropped. It needs version 4.
+    Split(Box<SplitPlan>),
+    /// Removes the documents of a shard that has been split. It needs version 4.
+    Release,
 }
 
 impl Command {
@@ -155,6 +161,8 @@ impl Command {
                 encode_import(RAISE_VERSIONS_KIND, &Import { deleted_versions: versions.clone(), ..Import::default() })
             }
             Self::SetFence(fence) => encode_entry(FormatVersion::V2, SET_FENCE_KIND, Vec::new(), fence),
+            Self::Split(plan) => encode_entry(FormatVersion::V4, SPLIT_KIND, Vec::new(), plan),
+            Self::Release => encode_header(FormatVersion::V4, RELEASE_KIND, &[], 0).into(),
             Self::TrimDeletions => encode_header(FormatVersion::V2, TRIM_DELETIONS_KIND, &[], 0).into(),
             Self::EraseKeys { last_version } => {
                 let mut entry = encode_header(FormatVersion::V2, ERASE_KEYS_KIND, &[], size_of::<LogIndex>());
@@ -285,7 +293,7 @@ pub(crate) fn get_stamp_bytes(entry: &[u8]) -> &[u8] {
 }
 
 /// Returns whether `entry` may change the document whose [`raftsearch_model::DocumentKey::compute_hash`] is `key_hash`.
-/// This is true of a drop, of a retirement, and of any entry that this release cannot parse.
+/// This is true of a drop, of a retirement, of a split, and of any entry that this release cannot parse.
 pub fn may_write_key(entry: &[u8], key_hash: u64) -> bool {
     list_written_keys(entry)
         .is_none_or(|hashes| hashes.binary_search_by_key(&key_hash, |hash| u64::from_le_bytes(*hash)).is_ok())
@@ -298,6 +306,7 @@ pub fn list_written_keys(entry: &[u8]) -> Option<&[[u8; 8]]> {
         Some(
             Entry::Compact
             | Entry::Seal
+            | Entry::Release
             | Entry::Purge
             | Entry::SwitchFormat
             | Entry::RewriteSegment
@@ -306,7 +315,7 @@ pub fn list_written_keys(entry: &[u8]) -> Option<&[[u8; 8]]> {
             | Entry::TrimDeletions,
         ) => Some(&[]),
         Some(Entry::SetFence(fence)) => (fence != Fence::Retired).then_some(&[]),
-        Some(Entry::Drop) | None => None,
+        Some(Entry::Drop | Entry::Split(_)) | None => None,
     }
 }
 
@@ -324,6 +333,8 @@ pub(crate) enum Entry<'a> {
     Import(EncodedWrite<'a>),
     RaiseVersions(EncodedWrite<'a>),
     SetFence(Fence),
+    Split(Box<SplitPlan>),
+    Release,
 }
 
 pub(crate) struct EncodedWrite<'a> {
@@ -367,6 +378,8 @@ impl<'a> Entry<'a> {
             IMPORT_KIND => Self::Import(parse_write()?),
             RAISE_VERSIONS_KIND if version >= FormatVersion::V3 => Self::RaiseVersions(parse_write()?),
             SEAL_KIND if version >= FormatVersion::V4 => Self::Seal,
+            SPLIT_KIND if version >= FormatVersion::V4 => Self::Split(postcard::from_bytes(rest).ok()?),
+            RELEASE_KIND if version >= FormatVersion::V4 => Self::Release,
             SET_FENCE_KIND => Self::SetFence(postcard::from_bytes(rest).ok()?),
             TRIM_DELETIONS_KIND => Self::TrimDeletions,
             ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),

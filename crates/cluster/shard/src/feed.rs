@@ -11,6 +11,7 @@ use raftsearch_model::{
 
 use crate::chunk::convert_load_error;
 use crate::deletions::{DeletedKey, DeletionLog, iterate_records};
+use crate::split::OwnedKeys;
 
 enum Candidate {
     Row(RowAddress),
@@ -30,6 +31,7 @@ fn get_start(position: FeedPosition, view: &View) -> LogIndex {
 pub(crate) fn read_changes(
     view: &View,
     deletions: &DeletionLog,
+    owned_keys: OwnedKeys,
     query: &ChangeQuery,
 ) -> Result<Result<ShardChanges, FeedExpiry>> {
     let (after, applied_index) = (query.after, view.get_log_index());
@@ -38,7 +40,7 @@ pub(crate) fn read_changes(
     }
     let mut candidates = Vec::new();
     if query.include_deletions
-        && let Err(expiry) = collect_deletions(view, deletions, query, &mut candidates)?
+        && let Err(expiry) = collect_deletions(view, deletions, owned_keys, query, &mut candidates)?
     {
         return Ok(Err(expiry));
     }
@@ -96,6 +98,7 @@ pub(crate) fn read_changes(
 fn collect_deletions(
     view: &View,
     deletions: &DeletionLog,
+    owned_keys: OwnedKeys,
     query: &ChangeQuery,
     candidates: &mut Vec<(ChangeOrder, Candidate)>,
 ) -> Result<Result<(), FeedExpiry>> {
@@ -125,7 +128,11 @@ fn collect_deletions(
                 DeletedKey::Known { tenant, id } if query.tenant.as_ref().is_none_or(|expected| expected == tenant) => {
                     let (order, key) = ((version, DocumentKey::hash_parts(tenant, id)), DocumentKey::new(tenant, id));
                     // One entry may delete a document several times, and a row that follows the deletion stands for both.
-                    if order > start && version_keys.insert(key.clone()) && view.get_version(&key)? != Some(version) {
+                    if order > start
+                        && owned_keys.has_key(tenant, id)
+                        && version_keys.insert(key.clone())
+                        && view.get_version(&key)? != Some(version)
+                    {
                         candidates.push((order, Candidate::Deletion(key)));
                     }
                 }

@@ -30,6 +30,7 @@ mod reindex;
 mod retries;
 mod running_hash;
 mod shared_history;
+mod split;
 mod state_machine;
 mod version_3_history;
 
@@ -46,6 +47,7 @@ pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};
 pub use reindex::{Fence, Import};
 pub use retries::WriteOrigin;
+pub use split::{SplitPlan, SplitRecord};
 pub use state_machine::{
-    MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, retire_checkpoint,
+    MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, is_split_checkpoint, retire_checkpoint,
 };

@@ -14,6 +14,7 @@ use raftsearch_model::{
     HistoryHash, LogIndex, Operation, Position, ShardChanges, Token, decode_with_extensions, encode_with_extensions,
 };
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
+use raftsearch_routing::KeyLayout;
 use raftsearch_runtime::{BoxFuture, CpuMeter, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -32,8 +33,9 @@ use crate::recent_writes::RecentWrites;
 use crate::reindex::{Fence, ReindexState};
 use crate::running_hash::RunningHash;
 use crate::shared_history::SharedHistory;
+use crate::split::{OwnedKeys, SplitPlan, SplitRecord};
 use crate::version_3_history::Version3History;
-use crate::{ShardDescriptor, feed};
+use crate::{DescriptorExtension, ShardDescriptor, feed};
 
 /// A replica whose memtables and patches are smaller than this is neither sealed nor refused writes for lack of memory.
 pub const MIN_RECLAIMED_BYTES: u64 = 128 << 10;
@@ -68,6 +70,9 @@ pub struct ShardReader {
     version_3_history: Mutex<Version3History>,
     /// It is never ahead of the published view.
     fence: Mutex<Fence>,
+    /// It is set before `is_dropped`, and may be ahead of the published view.
+    split: Mutex<Option<Arc<SplitRecord>>>,
+    owned_keys: OwnedKeys,
     /// They may be ahead of the published view.
     pub(crate) tables: Mutex<DeduplicationTables>,
     has_key_memory: AtomicBool,
@@ -101,6 +106,11 @@ impl ShardReader {
         *self.fence.lock()
     }
 
+    /// Returns the shard's split, if it has applied one.
+    pub fn get_split(&self) -> Option<Arc<SplitRecord>> {
+        self.is_dropped().then(|| self.split.lock().clone())?
+    }
+
     /// Returns false only if no published write after `position` has a document whose key hash is in `key_hashes`.
     pub fn may_have_written(&self, position: LogIndex, key_hashes: &[u64]) -> bool {
         self.recent_writes.lock().may_have_write(position, |hash| key_hashes.contains(&hash))
@@ -122,7 +132,7 @@ impl ShardReader {
             return Ok(None);
         }
         let deletions = self.deletions.lock().copy_suffix(feed::get_deletion_start(query.after, &view).0);
-        match feed::read_changes(&view, &deletions, query) {
+        match feed::read_changes(&view, &deletions, self.owned_keys, query) {
             Err(_) if !self.deletions.lock().retains_chunks(&deletions) => Ok(None),
             result => result.map(Some),
         }
@@ -267,6 +277,9 @@ struct StoredHistories {
     /// It is present from version 4 on.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
     current: Option<History>,
+    /// It is present in a shard that has been split, which has `current` too.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    split: Option<SplitRecord>,
 }
 
 pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
@@ -286,6 +299,13 @@ pub fn retire_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
     extension.reindex.advance_fence(Fence::Retired);
     let data = encode_with_extensions(version.max(FormatVersion::V2), &manifest, &extension, &histories);
     Checkpoint { data: data.into(), files }
+}
+
+/// Returns whether `checkpoint` has the state of its shard at a split, so that a child can open it.
+pub fn is_split_checkpoint(checkpoint: &Checkpoint) -> bool {
+    decode_with_extensions::<Manifest, ManifestExtension, StoredHistories>(&checkpoint.data).is_ok_and(
+        |(_, manifest, _, histories)| !manifest.is_dropped && histories.split.is_some_and(|it| !it.is_released),
+    )
 }
 
 /// The state of one replica of a shard.
@@ -319,7 +339,9 @@ impl ShardStateMachine {
         options: IndexOptions,
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
-        let descriptor = ShardDescriptor::decode(descriptor)?;
+        let (descriptor, DescriptorExtension { range, .. }) =
+            ShardDescriptor::decode_extended(descriptor).context("cannot decode the shard descriptor")?;
+        let owned_keys = OwnedKeys { layout: KeyLayout::from_settings(&descriptor.settings), range };
         let (format_version, manifest, extension, histories) = match checkpoint {
             Some(checkpoint) => {
                 decode_with_extensions(&checkpoint.data).context("cannot decode the shard checkpoint")?
@@ -331,10 +353,20 @@ impl ShardStateMachine {
                 StoredHistories::default(),
             ),
         };
-        let ManifestExtension { running_hash, deletions, deleted_versions, reindex, front_offset } = extension;
+        let ManifestExtension { running_hash, deletions, deleted_versions, mut reindex, front_offset } = extension;
+        let mut split = histories.split;
+        let parent_split = split.take_if(|split| split.parent != descriptor.shard);
         let cpu_meter = Arc::<CpuMeter>::default();
         let options = IndexOptions { initial_version: format_version, cpu_meter: cpu_meter.clone(), ..options };
-        let index = Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
+        let mut index =
+            Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
+        if let Some(parent_split) = parent_split {
+            // A child keeps its parent's history and tables, so positions and idempotency keys stay valid in it.
+            reindex.fence = Fence::default();
+            index.retain_range(owned_keys.layout, range.context("the descriptor of a child has no range")?)?;
+            index.finish_entry(parent_split.index);
+            index.get_checkpoint_request().store(true, Ordering::Relaxed);
+        }
         let replica_memory = runtime
             .memory
             .charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings, manifest.is_dropped));
@@ -356,6 +388,8 @@ impl ShardStateMachine {
             history: SharedHistory::new(histories.current.unwrap_or_default()),
             version_3_history: Mutex::new(histories.version_3),
             fence: Mutex::new(reindex.fence),
+            split: Mutex::new(split.map(Arc::new)),
+            owned_keys,
             tables: Mutex::new(DeduplicationTables {
                 attempts: manifest.attempts,
                 idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
@@ -504,6 +538,36 @@ impl ShardStateMachine {
         Ok(Output::Done)
     }
 
+    fn apply_split(&mut self, index: LogIndex, plan: SplitPlan) -> Output {
+        let is_accepted = match &*self.reader.split.lock() {
+            Some(record) => record.is_superseded_by(plan.children[0].0),
+            None => matches!(self.reindex.fence, Fence::Lifted(_)),
+        };
+        if self.is_dropped || !is_accepted {
+            return Output::Dropped;
+        }
+        let record = SplitRecord { parent: self.reader.descriptor.shard, index, plan, is_released: false };
+        *self.reader.split.lock() = Some(Arc::new(record));
+        self.reindex.advance_fence(Fence::Retired);
+        Output::Done
+    }
+
+    fn apply_release(&mut self) -> anyhow::Result<Output> {
+        if self.reindex.fence != Fence::Retired {
+            return Ok(Output::Malformed);
+        }
+        if let Some(record) = &mut *self.reader.split.lock() {
+            Arc::make_mut(record).is_released = true;
+        }
+        self.clear_retired_shard()?;
+        Ok(Output::Done)
+    }
+
+    /// Returns whether replicas may still derive children from this state, so that no entry may change it.
+    fn awaits_release(&self) -> bool {
+        !self.is_dropped && self.reader.split.lock().as_ref().is_some_and(|record| !record.is_released)
+    }
+
     /// Removes the documents of a retired or dropped shard, and the keys of its deletions.
     fn clear_retired_shard(&mut self) -> anyhow::Result<()> {
         // A finished build publishes a view too, and no reader may take the empty one for current.
@@ -646,6 +710,13 @@ impl StateMachine for ShardStateMachine {
                 self.reindex.advance_fence(fence);
                 Output::Done.encode()
             }
+            Entry::Split(plan) => self.apply_split(log_index, *plan).encode(),
+            Entry::Release => self.apply_release()?.encode(),
+            Entry::Compact | Entry::Seal | Entry::Purge | Entry::RewriteSegment | Entry::EraseKeys(_)
+                if self.awaits_release() =>
+            {
+                Output::Dropped.encode()
+            }
             Entry::Purge | Entry::EraseKeys(_) if self.reindex.fence == Fence::Retired => {
                 self.clear_retired_shard()?;
                 Output::Done.encode()
@@ -749,6 +820,7 @@ impl StateMachine for ShardStateMachine {
         let histories = StoredHistories {
             version_3: self.reader.version_3_history.lock().clone(),
             current: (format_version >= FormatVersion::V4).then(|| self.reader.copy_history(0)),
+            split: self.reader.split.lock().as_deref().cloned(),
         };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,

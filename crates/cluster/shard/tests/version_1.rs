@@ -39,6 +39,7 @@ fn create_descriptor(metric: Metric) -> ShardDescriptor {
         routing: Default::default(),
         analyzer: "standard".into(),
         analyzer_version: 1,
+        max_shard_documents: None,
         field_weights: [("title".into(), 2.5)].into(),
     };
     ShardDescriptor { collection: 900, shard: 3, settings, initial_version: raftsearch_model::FormatVersion::V1 }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
-use raftsearch_client::model::{CollectionId, ErrorCode, RestoreTargetState, get_epoch};
+use raftsearch_client::model::{
+    CollectionId, CollectionSettings, ErrorCode, ExportPage, RestoreTargetState, ShardId, SplitResult, Token, get_epoch,
+};
 
 use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::{ShardBackup, build_shard_map};
@@ -132,7 +134,16 @@ async fn continues_backup(
     // Earlier releases lack `is_since_unrelated`, but a collection in epoch 0 has replaced none.
     Ok(position.issuer == earlier.issuer
         || (get_epoch(position.index) > 0
-            && !client.open_collection(name).export_shard(0, Some(earlier), None).await?.is_since_unrelated))
+            && !export_first_page(client, name, position.shard, earlier).await?.is_since_unrelated))
+}
+
+/// Returns the first page of `shard` after `since`, or that of a descendant if `shard` has been split.
+async fn export_first_page(client: &Client, name: &str, mut shard: ShardId, since: Token) -> Result<ExportPage> {
+    loop {
+        let result = client.open_collection(name).export_shard(shard, Some(since), None).await.map_err(Into::into);
+        let Some([child, _]) = find_children(&result) else { return result };
+        shard = child;
+    }
 }
 
 /// Returns whether a readable backup of the collection `name`, whose newest one is `base`, is of the collection `source`.
@@ -175,6 +186,57 @@ async fn find_bases(
     Ok(bases)
 }
 
+/// Returns the children of the shard whose export has failed with `result`, if a split is the cause.
+fn find_children<T>(result: &Result<T>) -> Option<[ShardId; 2]> {
+    let error = result.as_ref().err().filter(|error| get_error_code(error) == Some(ErrorCode::InvalidRequest))?;
+    SplitResult::parse_export_error(&format!("{error:#}"))
+}
+
+/// Adds the first `shard_count` shards to `backups`, unless they are there. A shard that has been split gets `None`, and
+/// its children are added.
+async fn back_up_shards(
+    writer: &Writer<'_>,
+    name: &str,
+    shard_count: u32,
+    base: Option<&CollectionBackup>,
+    concurrency: usize,
+    backups: &mut BTreeMap<ShardId, Option<ShardBackup>>,
+) -> Result<()> {
+    let back_up = |shard| async move {
+        let earlier = base.and_then(|base| base.shards.iter().find(|earlier| earlier.position.shard == shard));
+        let result = writer.back_up_shard(name, shard, earlier).await;
+        match find_children(&result) {
+            Some(children) => Ok((shard, None, children.to_vec())),
+            None => result.map(|backup| (shard, Some(backup), Vec::new())),
+        }
+    };
+    let mut pending = Vec::from_iter(0..shard_count);
+    while !pending.is_empty() {
+        pending.retain(|shard| !backups.contains_key(shard));
+        let results = stream::iter(std::mem::take(&mut pending)).map(back_up).buffered(concurrency);
+        for (shard, backup, children) in results.try_collect::<Vec<_>>().await? {
+            backups.insert(shard, backup);
+            pending.extend(children);
+        }
+    }
+    Ok(())
+}
+
+/// Leaves out the descendants of each shard that was split after its export.
+fn select_disjoint_shards(backups: BTreeMap<ShardId, Option<ShardBackup>>) -> Vec<ShardBackup> {
+    let mut shards = Vec::<ShardBackup>::new();
+    for backup in backups.into_values().flatten() {
+        let is_ancestor = |other: &ShardBackup| {
+            other.position.issuer == backup.position.issuer
+                && other.range.zip(backup.range).is_some_and(|(other, range)| other.contains(range.first))
+        };
+        if !shards.iter().any(is_ancestor) {
+            shards.push(backup);
+        }
+    }
+    shards
+}
+
 /// Returns `None` if the cluster records an unfinished restore of the collection.
 async fn back_up_collection(
     writer: &Writer<'_>,
@@ -189,18 +251,29 @@ async fn back_up_collection(
         if info.restore.as_ref().is_some_and(|restore| !restore.is_finished) {
             return Ok(None);
         }
-        let back_up = |shard| writer.back_up_shard(name, shard, base.and_then(|base| base.shards.get(shard as usize)));
-        let result = stream::iter(0..info.settings.shards).map(back_up).buffered(concurrency).try_collect().await;
-        let expected = std::mem::replace(&mut info, client.get_collection(name).await?);
-        if (&info.settings, &info.restore) != (&expected.settings, &expected.restore) {
+        let mut backups = BTreeMap::new();
+        let (result, has_changed) = loop {
+            let result = back_up_shards(writer, name, info.settings.shards, base, concurrency, &mut backups).await;
+            let expected = std::mem::replace(&mut info, client.get_collection(name).await?);
+            // A split keeps the finished exports valid. A reindex to more shards shows in the issuers.
+            let has_grown = result.is_ok() && info.settings.shards > expected.settings.shards;
+            let shards = if has_grown { info.settings.shards } else { expected.settings.shards };
+            let has_changed =
+                info.settings != CollectionSettings { shards, ..expected.settings } || info.restore != expected.restore;
+            if has_changed || !has_grown {
+                break (result, has_changed);
+            }
+        };
+        if has_changed {
             continue;
         }
-        let shards: Vec<ShardBackup> = result?;
+        let shards = result.map(|()| select_disjoint_shards(backups))?;
+        let settings = CollectionSettings { shards: shards.len() as u32, ..info.settings.clone() };
         if shards.iter().any(|shard| shard.position.issuer != shards[0].position.issuer) {
             continue;
         }
         // Two reindexes may have restored the settings, so that the shards are those of the generation in between.
-        let Ok(shard_map) = build_shard_map(&info.settings, &shards) else { continue };
+        let Ok(shard_map) = build_shard_map(&settings, &shards) else { continue };
         let synonyms = match export_synonyms(client, name).await? {
             Some(object) => Some(writer.write_object(object).await?),
             None => None,
@@ -209,10 +282,10 @@ async fn back_up_collection(
             Err(error) if get_error_code(&error) == Some(ErrorCode::CursorExpired) => continue,
             result => result?,
         };
-        let current = client.open_collection(name).export_shard(0, Some(shards[0].position), None).await?.position;
+        let current = export_first_page(client, name, shards[0].position.shard, shards[0].position).await?.position;
         if shards[0].position.issuer == current.issuer {
             return Ok(Some(CollectionBackup {
-                settings: info.settings,
+                settings,
                 aliases: Vec::new(),
                 synonyms,
                 deleted_versions,

@@ -64,7 +64,15 @@ impl ShardBackup {
 /// Returns the map of `shards`, or fails if their ranges omit or repeat a key.
 pub(crate) fn build_shard_map(settings: &CollectionSettings, shards: &[ShardBackup]) -> Result<ShardMap> {
     let ranges = (0..).zip(shards).map(|(number, shard)| shard.range.unwrap_or(KeyRange::from_prefix(number)));
-    Ok(ShardMap::from_ranges(KeyLayout::from_settings(settings), ranges)?)
+    anyhow::ensure!(shards.len() == settings.shards as usize, raftsearch_routing::InvalidShardMap::Ranges);
+    let layout = match KeyLayout::from_settings(settings) {
+        // A split adds a shard, but no prefix.
+        KeyLayout::Hash(_) => {
+            KeyLayout::Hash(ranges.clone().filter(|range| range.first.get_halves().1 == 0).count() as u32)
+        }
+        layout => layout,
+    };
+    Ok(ShardMap::from_ranges(layout, ranges)?)
 }
 
 /// One collection in a backup.

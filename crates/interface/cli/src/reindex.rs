@@ -86,7 +86,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         Some(_) if no_wait => return Ok(print_line(format_args!("The reindex of {name} has begun."))?),
         Some(status) => {
             let old_token = initial_token.filter(|_| status.phase != ReindexPhase::Switching);
-            let settings = show_progress(&client, &own_name, status).await?;
+            let settings = show_progress(&client, &own_name, status, old_token.is_some()).await?;
             // New ranges change no setting, so only the shards' identity shows whether they have taken over.
             let tokens = old_token.zip(fetch_initial_token(&client, &own_name).await?);
             ensure!(tokens.is_none_or(|(old, new)| old.issuer != new.issuer), "the reindex was cancelled");
@@ -98,8 +98,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     Ok(print_line(format_args!("{name} has {shards} shards{ranges} and the analyzer {analyzer}."))?)
 }
 
-/// Returns the settings after the switch.
-async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -> Result<CollectionSettings> {
+/// Returns the settings after the switch. If the caller `checks_identity` of the shards, they may have been split since.
+async fn show_progress(
+    client: &Client,
+    name: &str,
+    mut status: ReindexStatus,
+    checks_identity: bool,
+) -> Result<CollectionSettings> {
     let template = "{wide_bar} {human_pos}/{human_len} documents, {elapsed}, {msg}";
     let progress_bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
     loop {
@@ -120,7 +125,8 @@ async fn show_progress(client: &Client, name: &str, mut status: ReindexStatus) -
             progress_bar.finish_and_clear();
             let settings = collection.settings;
             ensure!(
-                (settings.shards, &settings.analyzer) == (status.shards, &status.analyzer)
+                (settings.shards == status.shards || checks_identity && settings.shards > status.shards)
+                    && settings.analyzer == status.analyzer
                     && settings.vector_type == status.vector_type
                     && status.analyzer_version.is_none_or(|version| version == settings.analyzer_version),
                 "the reindex was cancelled{}",

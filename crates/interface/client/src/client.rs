@@ -159,6 +159,12 @@ impl Client {
         Ok(self.call::<CollectionJson>(Method::POST, target, json::encode(request)).await?.reindex)
     }
 
+    /// Splits `shard` online, and returns the two shards that replace it. Repeating it returns the same ones.
+    pub async fn split_shard(&self, name: &str, shard: u32) -> Result<Vec<u32>> {
+        let target = format!("{}/shards/{shard}/split", format_collection_path(name));
+        Ok(self.call::<raftsearch_model::SplitResult>(Method::POST, target, Vec::new()).await?.shards)
+    }
+
     /// Cancels a reindex. It fails with `not_found` if there is none, or it has switched.
     pub async fn cancel_reindex(&self, name: &str) -> Result<()> {
         let target = format!("{}/reindex/cancel", format_collection_path(name));

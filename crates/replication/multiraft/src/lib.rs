@@ -53,7 +53,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub use configuration::{Configuration, GroupMember, Target};
-pub use driver::NodeProblems;
+pub use driver::{Derivation, NodeProblems};
 pub use error::{ClosedError, ForcedRecoveryError, ProposeError, ReadError};
 pub use handle::{Applied, ReplicaHandle, TailSummary};
 pub use multi_raft::{MultiRaft, MultiRaftConfig, Startup};

@@ -236,6 +236,12 @@ impl MultiRaft {
         self.shared.send(Command::CreateGroup { group, descriptor, configuration });
     }
 
+    /// Makes one attempt to create the local replica of `derivation.group`. It may be repeated at any time, and does nothing
+    /// unless this disk is a founding voter that never had the replica, and has an intact replica of the parent.
+    pub async fn derive_group(&self, derivation: crate::Derivation) {
+        let _ = self.call_driver(|sender| Command::DeriveGroup(Box::new(derivation), sender)).await;
+    }
+
     /// Enqueues the removal of the local replica and its files. This disk never holds a replica of `group` again.
     pub fn destroy_group(&self, group: GroupId) {
         self.shared.send(Command::DestroyGroup(group));

@@ -38,6 +38,7 @@ mod memory;
 mod memtable;
 mod posting;
 mod retention;
+mod routing_keys;
 mod search;
 mod segment;
 mod selector;

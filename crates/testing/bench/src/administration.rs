@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use hyper::Method;
 use raftsearch_model::json::{self, CollectionJson, ShardListJson};
-use raftsearch_model::{ErrorCode, FormatVersion, ReplicaState, ShardStatus};
+use raftsearch_model::{CollectionSettings, ErrorCode, FormatVersion, ReplicaState, ShardStatus};
 use serde::de::DeserializeOwned;
 
 use crate::driver::Driver;
@@ -52,6 +52,10 @@ impl Driver {
             let describe_tenant = |tenant| (self.corpus.get_tenant_name(tenant), self.corpus.get_tenant_size(tenant));
             request["routing"] = self.options.collection.routing.to_string().into();
             request["tenant_sizes"] = (0..self.corpus.get_spec().tenant_count).map(describe_tenant).collect();
+            // The checks of tokens and spans assume that the shards do not change.
+            if self.corpus.get_spec().document_count > u64::from(CollectionSettings::DEFAULT_MAX_SHARD_DOCUMENTS) / 2 {
+                request["max_shard_documents"] = u32::MAX.into();
+            }
         }
         self.send_administrative::<CollectionJson>(Method::PUT, "", json::encode(&request)).await.map(drop)
     }

@@ -81,6 +81,7 @@ impl Builder {
             routing: Default::default(),
             analyzer: "standard".to_owned(),
             analyzer_version: Analyzer::CURRENT_VERSION,
+            max_shard_documents: None,
             field_weights: Default::default(),
         };
         Self(History::new(settings)).write(create_put("a", 1), succeed(1, Created))
@@ -509,4 +510,58 @@ fn a_feed_neither_omits_nor_repeats_a_change_nor_returns_a_400() {
     history.assert_rejected(ViolationKind::StaleRead);
     assert!(reader.apply_response(first_page, &keys).is_err());
     assert!(reader.apply_response(fail(ErrorCode::InvalidRequest), &keys).is_err());
+}
+
+/// Returns the history of [`Builder::new`] with a later split, and the ids of a document in each of the shards 1 and 2.
+fn create_split_history() -> (Builder, [&'static str; 2]) {
+    let mut ids = ["b", "c"];
+    ids.sort_by_key(|id| create_key(id).compute_hash());
+    let shard_map = ShardMap::create_hashed(1);
+    let cut = shard_map.get_layout().compute_key(None, create_key(ids[1]).compute_hash()).unwrap();
+    let shard_map = shard_map.split_at(cut, 10).unwrap();
+    let mut history = Builder::new();
+    history.0.splits.insert(0, [(0, [1, 2].map(|child| (child, shard_map.get_range(child))))].into());
+    (history, ids)
+}
+
+fn succeed_in_shard(shard: u32, index: LogIndex) -> Result<WriteResult> {
+    Ok(WriteResult { token: Token { shard, ..create_token(index) }, effect: Created })
+}
+
+#[test]
+fn a_parent_orders_the_writes_that_its_split_later_separates() {
+    let (history, [lower, upper]) = create_split_history();
+    let history = history.write(create_put(lower, 2), succeed(3, Created));
+    let write_upper = |index| history.clone().write(create_put(upper, 3), succeed(index, Created));
+    write_upper(4).assert_accepted();
+    write_upper(2).overlap().assert_accepted();
+    write_upper(2).assert_rejected(ViolationKind::WriteOrder);
+    write_upper(3).overlap().assert_rejected(ViolationKind::WriteOrder);
+}
+
+#[test]
+fn lines_of_one_request_take_effect_together_in_a_parent() {
+    let (history, [lower, upper]) = create_split_history();
+    let send = |results: [_; 2]| {
+        history.clone().send(None, [create_put(lower, 2), create_put(upper, 3)].into_iter().zip(results).collect())
+    };
+    send([succeed(2, Created), succeed(2, Created)]).assert_accepted();
+    send([succeed(2, Created), succeed(3, Created)]).assert_rejected(ViolationKind::WriteOrder);
+    let unknown =
+        send([fail(ErrorCode::OutcomeUnknown), fail(ErrorCode::OutcomeUnknown)]).get(create_document(lower, 2, 2));
+    let unknown = unknown.write(create_put("a", 4), succeed(3, Updated));
+    unknown.clone().get(create_document(upper, 3, 2)).assert_accepted();
+    unknown.get_absent(upper).assert_rejected(ViolationKind::StaleRead);
+}
+
+#[test]
+fn children_have_separate_logs_that_follow_their_parents() {
+    let (history, [lower, upper]) = create_split_history();
+    let history = history.write(create_put(lower, 2), succeed_in_shard(1, 5));
+    history.clone().write(create_put(upper, 3), succeed_in_shard(2, 4)).assert_accepted();
+    history
+        .clone()
+        .write(create_put(upper, 3), succeed_in_shard(1, 6))
+        .assert_rejected(ViolationKind::UnexpectedResponse);
+    history.write(create_put(upper, 3), succeed(6, Created)).assert_rejected(ViolationKind::UnexpectedResponse);
 }

@@ -17,6 +17,7 @@ fn create_oracle() -> Oracle {
         routing: Default::default(),
         analyzer,
         analyzer_version: 1,
+        max_shard_documents: None,
         field_weights: Default::default(),
     };
     Oracle::new(&settings).unwrap()

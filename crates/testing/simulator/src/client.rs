@@ -34,6 +34,8 @@ pub struct Client<'a> {
     pub(crate) replica_count: Cell<u32>,
     /// Whether searches ask for all chunks of their hits.
     pub(crate) has_chunks: Cell<bool>,
+    /// The shard whose split has been requested, and is not yet in `history`.
+    pub(crate) splitting_shard: Cell<Option<ShardId>>,
     digests: RefCell<BTreeMap<(ShardId, LogIndex), String>>,
 }
 
@@ -47,7 +49,7 @@ impl<'a> Client<'a> {
         };
         let settings = cluster.wait_until(PROGRESS_TIMEOUT, create).await?;
         let history = RefCell::new(History::new(settings.clone()));
-        let (cancel_probability, has_chunks, digests) = Default::default();
+        let (cancel_probability, has_chunks, splitting_shard, digests) = Default::default();
         let client = Self {
             cluster,
             replica_count: settings.replicas.into(),
@@ -55,6 +57,7 @@ impl<'a> Client<'a> {
             cancel_probability,
             has_chunks,
             history,
+            splitting_shard,
             digests,
         };
         client.record_ranges().await.map(|()| client)
@@ -160,7 +163,7 @@ impl<'a> Client<'a> {
             Ok(node.get_documents(COLLECTION_NAME, sent, |_| true, timeout).await?.into_iter().flatten().collect())
         };
         let error = self.send(member, timeout, request, |result| create_reads(keys.clone(), result)).await?.err()?;
-        if !is_read_outage(&error, |shard| keys.iter().any(|key| self.history.borrow().is_key_in_shard(key, shard))) {
+        if !is_read_outage(&error, |shard| keys.iter().any(|key| self.may_own_key(shard, key))) {
             self.cluster.report_violation("read", format!("node {} answered {keys:?} with {error:?}", member.id));
         }
         Some(error)
@@ -181,11 +184,12 @@ impl<'a> Client<'a> {
         };
         let create_calls = |result: Option<Result<(_, LogIndex)>>| {
             let Some(Ok((documents, position))) = result else { return Vec::new() };
-            keys.retain(|key| self.history.borrow().find_shard(key, position) == Some(shard));
+            keys.retain(|key| self.history.borrow().list_shards(key, position).contains(&shard));
             create_reads(keys, Some(Ok(documents)))
         };
         let Some(Err(error)) = self.send(member, PROGRESS_TIMEOUT, request, create_calls).await else { return };
-        let may_lack_shard = self.history.borrow().iterate_settings().any(|settings| shard >= settings.shards);
+        let may_lack_shard = self.history.borrow().iterate_settings().any(|settings| shard >= settings.shards)
+            || raftsearch_model::SplitResult::parse_export_error(&error.message).is_some();
         let is_expected = match error.code {
             ErrorCode::InvalidRequest => may_lack_shard,
             ErrorCode::NotFound => error.message.contains("cursor"),

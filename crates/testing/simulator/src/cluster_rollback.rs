@@ -33,7 +33,7 @@ impl Workload<'_> {
             Vec::from_iter(cluster.list_hosts().iter().map(|host| host.get_disk().create_image()))
         };
         let member = cluster.choose_member();
-        let (images, _) = futures::join!(copy_disks, self.write_to_shard(&member, 0));
+        let (images, _) = futures::join!(copy_disks, self.write_to_shard(&member, self.client.get_first_shard()));
         // Without a restart, the lost writes continue leaderships that the copy has.
         if cluster.sample_event(0.5) {
             cluster.list_hosts().iter().for_each(Host::kill);
@@ -54,7 +54,10 @@ impl Workload<'_> {
         }
         let settings = client.get_settings();
         if cluster.sample_event(0.5) && settings.replicas as usize <= cluster.list_members().len() {
-            let request = ReindexRequest { shards: Some(settings.shards % 4 + 1), ..ReindexRequest::default() };
+            let request = ReindexRequest {
+                shards: Some(self.client.list_shards().len() as u32 % 4 + 1),
+                ..ReindexRequest::default()
+            };
             client.begin_reindex(&request).await?;
             client.finish_reindex(&request, PROGRESS_TIMEOUT).await?;
             for (Positions { tokens, .. }, is_valid) in &expectations {

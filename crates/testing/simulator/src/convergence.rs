@@ -110,7 +110,7 @@ impl Workload<'_> {
     /// Returns the token of a new write to each shard.
     pub async fn write_to_every_shard(&self, member: &SimulatedNode) -> Result<Vec<Token>, String> {
         let mut tokens = Vec::new();
-        for shard in 0..self.client.get_settings().shards {
+        for shard in self.client.list_shards() {
             tokens.push(self.write_until_acknowledged(member, shard).await?);
         }
         Ok(tokens)

@@ -13,6 +13,7 @@ use raftsearch_node::Node;
 use crate::SimulatedNode;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
 use crate::convergence::PROGRESS_TIMEOUT;
+use crate::scenario::choose;
 use crate::workload::Workload;
 
 /// It outlasts the clients and the faults, and leaves a waiting request half of its [`PROGRESS_TIMEOUT`].
@@ -31,6 +32,7 @@ impl Workload<'_> {
         if cluster.has_damaged_member() {
             return Ok(());
         }
+        let parent = self.begin_split().await;
         let intact_members = self.destroy_nodes(survivor.id);
         let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || self.request_recovery(&survivor, false).await).await?;
         if cluster.sample_event(0.7) {
@@ -38,6 +40,14 @@ impl Workload<'_> {
         }
         let recover = async || self.request_recovery(&cluster.choose_member(), true).await;
         let report = cluster.wait_until(PROGRESS_TIMEOUT, recover).await?;
+        if let Some(parent) = parent {
+            // The survivors have the metadata's part of the split, but not the parent's, so the operator has to decide.
+            if report.skipped.iter().any(|message| message.contains("the shard that it was split from")) {
+                metrics::counter!("simulator_skipped_children_total").increment(1);
+                return Ok(());
+            }
+            client.split_shard(parent, PROGRESS_TIMEOUT).await?;
+        }
         client.wait_until_converged().await?;
 
         let mut groups = [report.previous_groups, report.groups].concat();
@@ -45,11 +55,9 @@ impl Workload<'_> {
         let emptied_groups = groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
         let emptied_shards = BTreeSet::from_iter(emptied_groups.filter_map(|group| group.shard));
         let is_kept = |document: &Document| {
-            client
-                .history
-                .borrow()
-                .find_shard(&document.key, u64::MAX)
-                .is_none_or(|shard| !emptied_shards.contains(&shard))
+            let shards = client.history.borrow().list_shards(&document.key, u64::MAX);
+            let mut holders = shards.iter().filter(|&shard| Some(shard) == shards.last() || Some(*shard) == parent);
+            holders.all(|shard| !emptied_shards.contains(shard))
         };
         let expected: Vec<_> = documents.into_iter().filter(is_kept).collect();
         let actual = self.read_documents().await?;
@@ -57,7 +65,7 @@ impl Workload<'_> {
             cluster.report_violation("recovery", format!("the documents are {actual:?}, expected {expected:?}"));
         }
         let new_tokens = self.write_to_every_shard(&cluster.choose_member()).await?;
-        for (old_token, new_token) in tokens.into_iter().zip(new_tokens) {
+        for (old_token, new_token) in tokens.into_iter().filter(|token| Some(token.shard) != parent).zip(new_tokens) {
             let epoch = get_epoch(new_token.index);
             let is_reported = groups.iter().any(|group| (group.shard, group.epoch) == (Some(new_token.shard), epoch));
             if epoch != get_epoch(old_token.index) && !is_reported {
@@ -67,6 +75,19 @@ impl Workload<'_> {
         }
         metrics::counter!("simulator_forced_recoveries_total").increment(1);
         Ok(())
+    }
+
+    /// In some runs with splits, requests one more, and returns its shard at a random step of it.
+    async fn begin_split(&self) -> Option<ShardId> {
+        let cluster = self.client.cluster;
+        (self.has_splits && cluster.has_latest_version() && cluster.sample_event(0.7)).then_some(())?;
+        let shard = choose(&mut cluster.get_generator(), &self.client.list_shards());
+        let split = move |node: Node| async move { node.split_shard(COLLECTION_NAME, shard).await };
+        let (member, max_millis) = (cluster.choose_member(), choose(&mut cluster.get_generator(), &[5, 30, 200]));
+        let request = std::pin::pin!(member.call(ADMINISTRATION_TIMEOUT, split));
+        futures::future::select(request, std::pin::pin!(cluster.sleep_millis(0..=max_millis))).await;
+        metrics::counter!("simulator_interrupted_splits_total").increment(1);
+        Some(shard)
     }
 
     /// Recovers pairs of voters whenever they have stopped for [`STOPPED_PAIR_SECONDS`], and checks that no other group

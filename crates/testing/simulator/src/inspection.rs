@@ -252,7 +252,7 @@ impl Cluster {
 }
 
 impl crate::Client<'_> {
-    /// Tells the history the ranges of a reindex that has stopped with the cluster, from the newest metadata of any node.
+    /// Tells the history the ranges of a reindex or a split that has stopped with the cluster, from the newest metadata of any node.
     pub(crate) fn inspect_ranges(&self) {
         let history = &mut *self.history.borrow_mut();
         let read_member = |member: Rc<SimulatedNode>| {
@@ -261,10 +261,18 @@ impl crate::Client<'_> {
         let newest = self.cluster.list_members().into_iter().filter_map(read_member).max_by_key(|state| state.index);
         let generations = newest.iter().flat_map(|state| state.collections.values());
         for generation in generations.filter(|it| it.name == COLLECTION_NAME && !it.is_dropping) {
-            let map = &generation.shard_map;
-            let list_boundaries = || map.iter_shards().skip(1).map(|shard| map.get_range(shard).first).collect();
+            let (map, id_limit) = (&generation.shard_map, generation.shards.len() as u32);
+            let list_boundaries = || {
+                (1..id_limit)
+                    .filter(|&it| map.get_parent(it).is_none())
+                    .map(|shard| map.get_range(shard).first)
+                    .collect()
+            };
             if generation.first_epoch as usize == history.reindexes.len() {
                 history.boundaries.entry(history.reindexes.len()).or_insert_with(list_boundaries);
+                let describe_split =
+                    |parent| Some((parent, map.find_children(parent)?.map(|it| (it, map.get_range(it)))));
+                history.splits.insert(history.reindexes.len(), (0..id_limit).filter_map(describe_split).collect());
             }
         }
     }

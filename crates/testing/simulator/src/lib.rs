@@ -31,6 +31,7 @@ mod restoring;
 mod run;
 mod scenario;
 mod sequences;
+mod splitting;
 mod upgrade;
 mod votes;
 mod workload;

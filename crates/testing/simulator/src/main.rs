@@ -48,6 +48,9 @@ struct Arguments {
     /// Reindexes the collection again and again during the faults; with --upgrade, once the version has risen.
     #[arg(long)]
     reindex: bool,
+    /// Splits shards during the faults; with --reindex, one before each reindex.
+    #[arg(long)]
+    split: bool,
     /// The collection's routing, `hash` or `tenant`. With `tenant`, --reindex converts between the two.
     // `tenant` adds tenant ranges to the simulated code. It is off because `hash` is a collection's default. Turn it on
     // after a change to routing or reindexing. See journal/design/tenant-ranges.md.
@@ -76,6 +79,7 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Report {
         has_chunks: arguments.chunks,
         has_upgrade: arguments.upgrade,
         has_reindexes: arguments.reindex,
+        has_splits: arguments.split,
         routing: arguments.routing,
     };
     let run_seed = |seed| run_seed_with(seed, options);

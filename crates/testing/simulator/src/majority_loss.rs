@@ -128,7 +128,9 @@ impl Workload<'_> {
             SearchRequest { consistency: Consistency::Linearizable, tokens: Vec::new(), ..self.create_search() };
         let span = {
             let history = self.client.history.borrow();
-            history.find_span(&request.tenant, history.reindexes.len()).expect("the last reindex has finished")
+            history
+                .find_split_span(&request.tenant, history.reindexes.len(), |_| true)
+                .expect("the last reindex has finished")
         };
         let is_searched = |shard: &ShardId| self.client.get_settings().routing.is_hash() || span.contains(shard);
         let lost_shards = &Vec::from_iter(lost_shards.iter().copied().filter(is_searched));
@@ -155,7 +157,7 @@ impl Workload<'_> {
         client.inspect_ranges();
         for member in &cluster.list_members() {
             if client.history.borrow().has_current_ranges() {
-                join_all((0..client.get_settings().shards).map(|shard| self.write_to_shard(member, shard))).await;
+                join_all(client.list_shards().into_iter().map(|shard| self.write_to_shard(member, shard))).await;
             } else {
                 // Without the ranges, no key can be chosen by its shard. These cover the tenants of the clients.
                 join_all(self.keys.iter().map(|key| {
@@ -205,7 +207,7 @@ impl Workload<'_> {
         cluster.simulation.sleep(REPAIR_DURATION).await;
         let read =
             async |shard| client.get_document(&cluster.choose_member(), self.find_key(shard), REQUEST_TIMEOUT).await;
-        join_all((0..client.get_settings().shards).map(read)).await;
+        join_all(client.list_shards().into_iter().map(read)).await;
         client.check_history();
         metrics::counter!("simulator_wipes_with_rollback_total").increment(1);
         Ok(())

@@ -51,7 +51,14 @@ impl Workload<'_> {
             }
             result
         };
-        cluster.wait_until(PROGRESS_TIMEOUT, purge).await?;
+        let split = async {
+            if !self.has_splits {
+                return Ok(());
+            }
+            cluster.sleep_millis(0..=if cluster.sample_event(0.5) { 5 } else { 200 }).await;
+            self.client.split_random_shard(cluster.simulation.get_elapsed()).await
+        };
+        futures::try_join!(cluster.wait_until(PROGRESS_TIMEOUT, purge), split)?;
         for member in cluster.list_members() {
             for (number, path) in scan_disk(member.host.get_disk()) {
                 live_numbers.remove(&number);

@@ -69,10 +69,18 @@ impl Client<'_> {
     }
 
     /// Runs one reindex after another until `end`, and cancels some of them on the way.
-    pub(crate) async fn run_reindexes(&self, end: Duration, changes_routing: bool) -> Result<(), String> {
+    pub(crate) async fn run_reindexes(
+        &self,
+        end: Duration,
+        changes_routing: bool,
+        has_splits: bool,
+    ) -> Result<(), String> {
         let (cluster, mut generator) = (self.cluster, self.cluster.simulation.create_generator());
         cluster.sleep_millis(0..=1500).await;
         while cluster.simulation.get_elapsed() < end {
+            if has_splits {
+                self.split_random_shard(end).await?;
+            }
             let settings = self.get_settings();
             let shards = choose(&mut generator, &[1, 2, 3, 4, 6]);
             let analyzer = if settings.analyzer == "standard" { "english" } else { "standard" };
@@ -82,7 +90,8 @@ impl Client<'_> {
                 vector_type: cluster.has_latest_version().then_some(VectorType::ALL[shards as usize % 3]),
                 routing: (changes_routing && cluster.has_latest_version())
                     .then(|| choose(&mut generator, &[Routing::Hash, Routing::Tenant, Routing::Tenant])),
-                analyzer: (shards == settings.shards || cluster.sample_event(0.3)).then(|| analyzer.to_owned()),
+                analyzer: (shards as usize == self.list_shards().len() || cluster.sample_event(0.3))
+                    .then(|| analyzer.to_owned()),
                 max_documents_per_second: choose(&mut generator, &[None, None, Some(20)]),
             };
             // A raise of the cluster version during the request would leave the analyzer's version unknown.

@@ -59,6 +59,8 @@ pub struct RunOptions {
     pub has_upgrade: bool,
     /// See [`run_reindex_seed`].
     pub has_reindexes: bool,
+    /// Whether shards are split during the faults; with `has_reindexes`, one before each reindex.
+    pub has_splits: bool,
     /// Under tenant routing, reindexes convert between both routings, and a run with an upgrade begins with hash routing.
     pub routing: Routing,
     /// Whether documents have chunks. It excludes an upgrade.
@@ -67,10 +69,11 @@ pub struct RunOptions {
 
 /// Like [`run_seed`], with `options`.
 pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
-    let RunOptions { has_upgrade, has_reindexes, routing, has_chunks } = options;
+    let RunOptions { has_upgrade, has_reindexes, has_splits, routing, has_chunks } = options;
     let held_version = has_upgrade.then_some(FormatVersion::OLDEST_SERVED);
     let simulation = Simulation::new(seed);
-    let mut scenario = Scenario { has_reindexes, has_chunks, ..Scenario::sample(&mut simulation.create_generator()) };
+    let mut scenario =
+        Scenario { has_reindexes, has_splits, has_chunks, ..Scenario::sample(&mut simulation.create_generator()) };
     if routing == Routing::Tenant {
         scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade);
     }
@@ -175,7 +178,13 @@ async fn run_workload(
     workload.client.cancel_probability.set(CANCEL_PROBABILITY);
     let clients = join_all((0..scenario.client_count).map(run_client));
     let run_reindexes = async {
-        if scenario.has_reindexes { workload.client.run_reindexes(end, scenario.changes_routing).await } else { Ok(()) }
+        if scenario.has_reindexes {
+            workload.client.run_reindexes(end, scenario.changes_routing, scenario.has_splits).await
+        } else if scenario.has_splits {
+            workload.client.run_splits(end).await
+        } else {
+            Ok(())
+        }
     };
     let (_, churn_result, fault_result, (), reindex_result) =
         futures::join!(clients, run_churn, injector.run_until(end), run_upgrade, run_reindexes);

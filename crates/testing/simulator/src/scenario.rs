@@ -61,6 +61,8 @@ pub struct Scenario {
     pub(crate) has_overlapping_losses: bool,
     /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
     pub(crate) has_reindexes: bool,
+    /// The same for splits of its shards.
+    pub(crate) has_splits: bool,
     /// Whether reindexes choose between both routings.
     pub(crate) changes_routing: bool,
     /// Whether documents have chunks. It excludes an upgrade.
@@ -120,6 +122,7 @@ impl Scenario {
             has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
             has_cluster_rollback: generator.random_bool(0.2),
             has_reindexes: false,
+            has_splits: false,
             changes_routing: false,
             has_chunks: false,
         }

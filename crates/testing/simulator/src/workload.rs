@@ -31,6 +31,8 @@ type KeyedWrite = (Vec<Operation>, WriteOptions, bool);
 pub(crate) struct Workload<'a> {
     pub client: &'a Client<'a>,
     pub keys: Vec<DocumentKey>,
+    /// Whether the final checks split shards too.
+    pub has_splits: bool,
     expects_availability: bool,
     has_chunks: bool,
     /// Whether slow or full disks, or a tiny limit on unapplied entries, let a few writes be a backlog that a leader refuses.
@@ -45,7 +47,8 @@ pub(crate) struct Workload<'a> {
     tokens: RefCell<Vec<Token>>,
     /// The readers of the change feed that have no request in progress.
     feed_readers: RefCell<VecDeque<FeedReader>>,
-    /// The writes that have an idempotency key, with whether they are bulk writes. Only a run with reindexes keeps them.
+    /// The writes that have an idempotency key, with whether they are bulk writes. Only a run with reindexes or splits
+    /// keeps them.
     keyed_writes: Option<RefCell<Vec<KeyedWrite>>>,
 }
 
@@ -100,9 +103,12 @@ impl<'a> Workload<'a> {
         let generator = RefCell::new(client.cluster.simulation.create_generator());
         let (write_count, versions, tokens) = Default::default();
         let feed_tenants = [None, client.settings.multi_tenant.then(|| tenants[0].to_owned())];
-        let feed_readers = feed_tenants.map(|tenant| FeedReader::new(tenant, scenario.faults.contains(&Fault::Purge)));
+        let mut feed_readers =
+            feed_tenants.map(|tenant| FeedReader::new(tenant, scenario.faults.contains(&Fault::Purge)));
+        feed_readers.iter_mut().for_each(|reader| reader.has_splits = scenario.has_splits);
         Self {
-            keyed_writes: scenario.has_reindexes.then(RefCell::default),
+            keyed_writes: (scenario.has_reindexes || scenario.has_splits).then(RefCell::default),
+            has_splits: scenario.has_splits,
             feed_readers: RefCell::new(feed_readers.into()),
             client,
             keys: keys.collect(),
@@ -288,7 +294,8 @@ impl<'a> Workload<'a> {
                 self.client.get_documents(member, keys, timeout).await
             }
             50 => {
-                let shard = self.generator.borrow_mut().random_range(0..self.client.get_settings().shards);
+                let shards = self.client.list_shards();
+                let shard = shards[self.generator.borrow_mut().random_range(0..shards.len() as u32) as usize];
                 self.client.export_shard(member, shard, self.keys.clone()).await;
                 None
             }

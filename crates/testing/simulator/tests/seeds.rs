@@ -50,7 +50,24 @@ fn seeds_140_to_159_keep_every_promise_under_tenant_routing() {
                 has_upgrade: seed >= 157,
                 has_reindexes: seed >= 150,
                 routing: Routing::Tenant,
-                has_chunks: false,
+                ..RunOptions::default()
+            },
+        )
+    });
+}
+
+#[test]
+fn seeds_160_to_175_keep_every_promise_during_splits() {
+    check_seeds(160..176, |seed| {
+        let routing = if seed % 2 == 0 { Routing::Hash } else { Routing::Tenant };
+        run_seed_with(
+            seed,
+            RunOptions {
+                has_upgrade: seed >= 174,
+                has_reindexes: seed >= 170,
+                has_splits: true,
+                routing,
+                has_chunks: seed % 4 == 1,
             },
         )
     });

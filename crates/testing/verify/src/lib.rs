@@ -28,6 +28,7 @@ mod nemesis;
 mod recorder;
 mod reindexing;
 mod round;
+mod splitting;
 mod workload;
 
 use std::io::Write;

@@ -82,6 +82,21 @@ impl Recorder {
         Ok(())
     }
 
+    /// Tells the history that `parent` was split into `children`.
+    pub async fn record_split(&self, url: &str, parent: u32, children: &[u32]) -> anyhow::Result<()> {
+        let shards = self.cluster.http.get::<json::ShardListJson>(url, &format!("{}/shards", self.path)).await?.shards;
+        anyhow::ensure!(
+            self.history.lock().record_split(parent, children.try_into()?, &shards),
+            "{url} does not list the shards {children:?}"
+        );
+        Ok(())
+    }
+
+    /// See [`History::list_live_shards`].
+    pub fn list_live_shards(&self) -> Vec<u32> {
+        self.history.lock().list_live_shards()
+    }
+
     /// See [`History::find_shard_key`].
     pub fn find_shard_key(&self, shard: u32, tenants: &[&str]) -> DocumentKey {
         self.history.lock().find_shard_key(shard, tenants, "final-")

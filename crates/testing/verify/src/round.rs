@@ -28,6 +28,7 @@ use crate::http::Request;
 use crate::nemesis::{Nemesis, remove_subdirectories};
 use crate::recorder::Recorder;
 use crate::reindexing::{finish_reindex, run_reindexes};
+use crate::splitting::{run_splits, split_shard};
 use crate::workload::Workload;
 
 const WORKER_COUNT: usize = 3;
@@ -119,7 +120,15 @@ impl Round<'_> {
 
         let has_purges = generator.0.random();
         let mut readers = [None, Some("tenant0".to_owned())].map(|tenant| FeedReader::new(tenant, has_purges));
+        readers.iter_mut().for_each(|reader| reader.has_splits = self.arguments.split);
+        let mut unfinished_split = None;
         let result = thread::scope(|scope| {
+            if self.arguments.split {
+                scope.spawn(|| {
+                    unfinished_split =
+                        self.runtime.block_on(run_splits(&workload.recorder, Generator::new(self.seed, 8)))
+                });
+            }
             for (reader, stream) in readers.iter_mut().zip(5..) {
                 let follow = workload.follow_changes(reader, Generator::new(self.seed, stream));
                 scope.spawn(|| self.runtime.block_on(follow));
@@ -165,8 +174,13 @@ impl Round<'_> {
                 if let Some(request) = last_reindex {
                     finish_reindex(&workload.recorder, &request).await?;
                 }
+                if let Some(shard) = unfinished_split {
+                    cluster
+                        .wait_until(async || split_shard(&workload.recorder, &cluster.list_urls()[0], shard).await)
+                        .await?;
+                }
                 cluster.wait_until(async || cluster.check_health(true).await).await?;
-                workload.read_back(generator, workload.recorder.get_last_settings().shards, &mut readers).await
+                workload.read_back(generator, &mut readers).await
             })
         });
         let result = result.and_then(|()| backup_client.check_restores());

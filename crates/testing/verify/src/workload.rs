@@ -90,18 +90,13 @@ impl Workload {
     }
 
     /// Writes to every shard, reads every key, also from the copies of `readers`, and searches all of each tenant through every node.
-    pub async fn read_back(
-        &self,
-        mut generator: Generator,
-        shard_count: u32,
-        readers: &mut [FeedReader],
-    ) -> Result<()> {
+    pub async fn read_back(&self, mut generator: Generator, readers: &mut [FeedReader]) -> Result<()> {
         let (recorder, cluster) = (&self.recorder, &self.recorder.cluster);
         let urls = cluster.list_urls();
         let tenants = Vec::from_iter(
             ["final".to_owned()].into_iter().chain((0..=self.get_newest_tenant().max(8)).map(format_tenant)),
         );
-        for (shard, url) in (0..shard_count).zip(urls.iter().cycle()) {
+        for (shard, url) in recorder.list_live_shards().into_iter().zip(urls.iter().cycle()) {
             let key = recorder.find_shard_key(shard, &Vec::from_iter(tenants.iter().map(String::as_str)));
             let operations = [Operation { key, change: Change::Delete, if_version: None }];
             let write = async || match recorder.write(url, &operations, false, &WriteOptions::default(), None).await {

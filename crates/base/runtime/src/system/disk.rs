@@ -70,6 +70,10 @@ impl File for SystemFile {
         Ok(self.0.metadata()?.len())
     }
 
+    fn has_remaining_links(&self) -> io::Result<bool> {
+        Ok(self.0.metadata()?.nlink() > 0)
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.0.set_len(length).map_err(convert_quota_error)
     }
@@ -122,6 +126,16 @@ impl Disk for SystemDisk {
 
     fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
         fs::rename(source, target).map_err(add_path(source))
+    }
+
+    fn link_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        match fs::hard_link(source, target) {
+            // These are the errors of a file system without hard links.
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => {
+                crate::disk::copy_file(&*self.open_file(source)?, &*self.create_file(target)?)
+            }
+            result => result.map_err(add_path(source)),
+        }
     }
 
     fn get_file_identity(&self, path: &Path) -> io::Result<FileIdentity> {

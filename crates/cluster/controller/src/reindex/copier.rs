@@ -72,7 +72,9 @@ enum PageOutcome {
 
 /// Returns the limit of each shard of the source, in documents per second.
 fn get_shard_rate(reindex: &Reindex) -> Option<f64> {
-    reindex.max_documents_per_second.map(|rate| f64::from(rate) / reindex.shards.len() as f64)
+    reindex
+        .max_documents_per_second
+        .map(|rate| f64::from(rate) / (reindex.shards.len() - reindex.split_shards.len()) as f64)
 }
 
 /// Converts the vectors of `changes` to the type of `settings`. The error names no document and no value, because
@@ -336,7 +338,9 @@ impl<'a> Copier<'a> {
     /// Returns whether this copier's share of the shards of `target` each have an intact leader with a majority, in the
     /// epoch of their imports. An import may be minutes old, and a switch to a lost shard would lose its documents.
     async fn confirm_majorities(&self, reindex: &Reindex, target: &CollectionEntry) -> bool {
-        let shards = target.routes.shard_map.iter_shards().skip(self.shard as usize).step_by(reindex.shards.len());
+        let rank = self.shard as usize - reindex.split_shards.partition_point(|&shard| shard < self.shard);
+        let shards =
+            target.routes.shard_map.iter_shards().skip(rank).step_by(reindex.shards.len() - reindex.split_shards.len());
         let deadline = self.context.member.runtime.now() + CONFIRMATION_TIMEOUT;
         let probe = |shard| {
             self.context.member.coordinator.call_leader(

@@ -86,6 +86,7 @@ async fn lead_shards(member: &MemberContext, service: &Service, reports: &Report
             let target = reindex.filter(|it| it.source == routes.id && !it.needs_restart).map(|reindex| reindex.target);
             for replica in entry.replicas.load().by_shard.iter().flatten().filter(|it| it.handle.is_leader()) {
                 let cleanup = plan_cleanup(&snapshot.state, routes, replica);
+                let target = target.filter(|_| routes.shard_map.has_shard(replica.reader.get_descriptor().shard));
                 for task in target.map(ReindexTask::Copy).into_iter().chain(cleanup) {
                     let (key, replica) = (task.get_key(replica.handle.get_group()), replica.clone());
                     if running_tasks.insert(key) {
@@ -140,7 +141,12 @@ fn plan_cleanup(state: &ClusterState, routes: &CollectionRoutes, replica: &Local
 }
 
 /// Returns whether the local leader has applied `command`.
-async fn commit_command(member: &MemberContext, service: &Service, replica: &LocalReplica, command: Command) -> bool {
+pub(crate) async fn commit_command(
+    member: &MemberContext,
+    service: &Service,
+    replica: &LocalReplica,
+    command: Command,
+) -> bool {
     let proposal = async {
         let reply = service.propose_entry(&replica.handle, command.encode()).await.ok()?;
         replica.handle.wait_until_applied(reply.index).await.ok()

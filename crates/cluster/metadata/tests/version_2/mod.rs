@@ -18,7 +18,11 @@ pub fn create_version_2_log() -> Log {
         Arc::new(SynonymSet { rules: vec![SynonymRule { terms: vec!["a".into()], also_finds: vec!["b".into()] }] });
     let extension =
         GrantExtension { hidden_fields: HiddenFields(vec!["text.note".into()]), shared_tenants: vec!["kb".into()] };
-    let update = SettingsUpdate { replicas: Some(2), field_weights: Some([("body".into(), 0.5)].into()) };
+    let update = SettingsUpdate {
+        replicas: Some(2),
+        max_shard_documents: None,
+        field_weights: Some([("body".into(), 0.5)].into()),
+    };
     let begin = |id| {
         let target = Collection { id, ..create_collection() };
         Command::Reindex(ReindexCommand::Begin { source: 900, target, max_documents_per_second: Some(7), base_index })

@@ -93,6 +93,12 @@ impl Node {
         let request = &request;
         let read = |entry: Arc<CollectionEntry>| async move {
             request.tenant.as_deref().map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
+            if let FeedStart::Cursor(cursor) = &request.start
+                && cursor.collection == entry.routes.id
+                && cursor.positions.len() > entry.routes.shard_map.get_id_limit()
+            {
+                context.confirm_shard_map(&entry.routes).await?;
+            }
             let page = member.coordinator.read_changes(&entry.routes, request, deadline).await?;
             let (state, id) = (member.catalog.get_state(), entry.routes.id);
             if !state.read_feeds.contains(&id) {
@@ -125,10 +131,15 @@ impl Node {
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
+                context.wait_for_releases(routes.id).await?;
+                context.check_shard_map(routes)?;
                 let nodes = list_nodes();
                 member.coordinator.purge(routes, &nodes, deadline).await?;
                 context.sync_catalog().await?;
-                if list_nodes().iter().all(|node| nodes.contains(node)) {
+                // The children of a split that has begun meanwhile may have linked old files.
+                let is_splitting = member.catalog.get_state().iter_splits(routes.id).next().is_some();
+                context.check_shard_map(routes)?;
+                if !is_splitting && list_nodes().iter().all(|node| nodes.contains(node)) {
                     return Ok(());
                 }
             }

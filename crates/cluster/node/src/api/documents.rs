@@ -12,6 +12,7 @@ use raftsearch_model::{
 };
 use raftsearch_shard::WriteOrigin;
 
+use super::splits::{has_unknown_shard, iter_expected_tokens};
 use super::{Access, Context, depends_on_collection};
 use crate::Node;
 
@@ -31,6 +32,9 @@ impl Node {
         let (operation, origin) = (&operation, &WriteOrigin::new(collection));
         let key = options.idempotency_key.as_deref().map(|text| RequestKey { text, origin });
         let write = |entry: Entry| async move {
+            if has_unknown_shard(&entry.routes, iter_expected_tokens(std::slice::from_ref(operation))) {
+                Box::pin(context.confirm_shard_map(&entry.routes)).await?;
+            }
             let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
             let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
             let result = member.coordinator.write(&routes, operation.clone(), key, deadline).await;
@@ -76,6 +80,9 @@ impl Node {
         // A shard's own refusals hold whatever the state of the catalog.
         let has_local_refusal = &AtomicBool::new(false);
         let write = |entry: Entry| async move {
+            if has_unknown_shard(&entry.routes, iter_expected_tokens(operations)) {
+                Box::pin(context.confirm_shard_map(&entry.routes)).await?;
+            }
             let (id, mut results) = progress.lock().clone().unwrap_or((entry.routes.id, Vec::new()));
             if id != entry.routes.id && entry.routes.generation.lineage.ancestors.iter().all(|it| it.id != id) {
                 return Ok(fail_fenced_lines(results, &create_replacement_error(collection, &entry.routes)));
@@ -159,6 +166,9 @@ impl Node {
         let mut permit = context.admit_request(collection, &request.tenant).await?;
         let request = &request;
         let search = |entry: Entry| async move {
+            if has_unknown_shard(&entry.routes, &request.tokens) {
+                Box::pin(context.confirm_shard_map(&entry.routes)).await?;
+            }
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;

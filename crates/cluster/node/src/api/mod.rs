@@ -14,6 +14,7 @@ mod reindex;
 mod requests;
 mod restores;
 mod shard_loads;
+mod splits;
 mod synonyms;
 mod text_settings;
 mod timeouts;
@@ -174,8 +175,12 @@ impl<'a> Context<'a> {
             if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
                 return result;
             }
+            let id_limit = entry.routes.shard_map.get_id_limit();
             if is_fenced(&result) {
-                entry = Box::pin(self.wait_for_successor(name, id)).await?;
+                entry = match Box::pin(self.wait_for_split(name, &entry.routes)).await? {
+                    Some(entry) => entry,
+                    None => Box::pin(self.wait_for_successor(name, id)).await?,
+                };
                 continue;
             }
             if !self.try_sync_catalog().await {
@@ -192,7 +197,7 @@ impl<'a> Context<'a> {
             }
             entry = catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
             let was_refused_by_version = result.is_err() && version < catalog.get_cluster_version();
-            if entry.routes.id == id && !was_refused_by_version {
+            if (entry.routes.id, entry.routes.shard_map.get_id_limit()) == (id, id_limit) && !was_refused_by_version {
                 return result;
             }
         }

@@ -59,6 +59,11 @@ impl Node {
                 Some((reindex, _)) if reindex.max_documents_per_second == max_documents_per_second => return Ok(None),
                 Some((reindex, _)) => ReindexCommand::SetRate(reindex.target, max_documents_per_second),
                 None if settings == source.settings && request.routing != Some(Routing::Tenant) => return Ok(None),
+                None if state.iter_splits(source.id).next().is_some() => {
+                    let message =
+                        format!("a shard of collection \"{name}\" is being split; repeat the request after that");
+                    return Err(Error::new(ErrorCode::Overloaded, message));
+                }
                 None => {
                     let shard_map = match (settings.routing, &sizes) {
                         (Routing::Hash, _) => ShardMap::create_hashed(settings.shards),
@@ -116,6 +121,7 @@ impl Node {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let plan = |state: &ClusterState, current: &Collection| {
             let settings = update.apply_to(&current.settings);
+            settings.check_max_shard_documents(state.version)?;
             if settings.replicas > current.settings.replicas {
                 let resized =
                     plan_reindex(state, current, current.id, settings.clone(), current.shard_map.clone(), |_| true)?;
@@ -169,6 +175,9 @@ impl Node {
     pub async fn check_token(&self, name: &str, token: Token, timeout: Duration) -> Result<()> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
         let check = |entry: Arc<CollectionEntry>| async move {
+            if super::splits::has_unknown_shard(&entry.routes, [&token]) {
+                Box::pin(context.confirm_shard_map(&entry.routes)).await?;
+            }
             member.coordinator.resolve_tokens(&entry.routes, &[token], deadline).await.map(drop)
         };
         context.run_on_collection(name, |_| false, check).await
@@ -195,10 +204,13 @@ impl Node {
         let find_map = |entry: Arc<CollectionEntry>| entry.routes.get_translator().find_issuer(&token).cloned();
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let find_current = || context.member.catalog.find_by_name_or_alias(name).and_then(find_map);
-        if find_current().is_none() {
+        if find_current().is_none_or(|shard_map| shard_map.get_id_limit() < cursor.positions.len()) {
             context.sync_catalog().await?;
         }
-        Ok(find_current().filter(|shard_map| shard_map.get_id_limit() == cursor.positions.len()))
+        Ok(find_current().and_then(|shard_map| match shard_map.get_id_limit() == cursor.positions.len() {
+            true => Some(shard_map),
+            false => shard_map.revert_splits(cursor.positions.len()).map(Arc::new),
+        }))
     }
 
     async fn find_current_entry(&self, name: &str) -> Result<Arc<CollectionEntry>> {

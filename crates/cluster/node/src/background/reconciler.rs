@@ -77,7 +77,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     for (key, collection) in collections {
         let old_entry = previous.entries.get(&collection.first_group);
         let generation = describe_generation(&state, collection, &entries);
-        let Some(entry) = update_entry(member, collection, generation, old_entry) else { continue };
+        let Some(entry) = update_entry(member, &state, collection, generation, old_entry) else { continue };
         let old_collection =
             previous.state.collections.get(key).filter(|_| old_entry.is_some_and(|old| Arc::ptr_eq(old, &entry)));
         if have_nodes_changed || !old_collection.is_some_and(|old| Arc::ptr_eq(old, collection)) {
@@ -177,29 +177,36 @@ fn describe_generation(
 /// Returns `old_entry` if it is current.
 fn update_entry(
     member: &Member,
+    state: &ClusterState,
     collection: &Collection,
     generation: Generation,
     old_entry: Option<&Arc<CollectionEntry>>,
 ) -> Option<Arc<CollectionEntry>> {
     let Collection { id, name, shard_map, settings, .. } = collection;
     let routes = match old_entry {
-        Some(old) if old.routes.settings == *settings && old.routes.generation == generation => {
+        Some(old)
+            if old.routes.settings == *settings
+                && old.routes.shard_map == *shard_map
+                && old.routes.generation == generation =>
+        {
             return Some(old.clone());
         }
-        Some(old) => old.routes.derive_routes(settings.clone()),
+        Some(old) => old.routes.derive_split_routes(shard_map.clone(), settings.clone()),
         None => CollectionRoutes::new(*id, name.clone(), shard_map.clone(), settings.clone()),
     };
     let mut routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
     routes.generation = generation;
-    let create_combined = || {
-        Arc::new(CombinedIndex::new(
-            settings.clone(),
+    let combined = match old_entry {
+        Some(old) if old.routes.shard_map == *shard_map => old.combined.clone(),
+        // A combined index caches the shard of each row.
+        Some(old) => Arc::new(old.combined.create_successor(shard_map.clone())),
+        None => Arc::new(CombinedIndex::new(
+            state.get_founding_settings(collection).clone(),
             shard_map.clone(),
             member.config.tuning.index.clone(),
             member.multiraft.get_scratch_directory(),
-        ))
+        )),
     };
-    let combined = old_entry.map_or_else(create_combined, |old| old.combined.clone());
     Some(Arc::new(CollectionEntry { routes: Arc::new(routes), replicas: ArcSwap::default(), combined }))
 }
 

@@ -95,7 +95,7 @@ pub(super) async fn maintain_replicas(member: &MemberContext, service: &Service)
                 activities.insert(group, Activity { applied_index, last_bulk_index, interval_count });
                 let is_idle = previous.applied_index == applied_index && !has_bulk_builds;
                 let has_ended = is_idle || interval_count >= SINGLE_WRITE_INTERVALS;
-                if has_ended && view.needs_compaction() {
+                if has_ended && view.needs_compaction() && replica.reader.get_split().is_none() {
                     handles.push(replica.handle.clone());
                 }
             }

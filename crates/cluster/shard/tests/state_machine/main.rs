@@ -6,6 +6,7 @@ mod external_versions;
 mod feed;
 mod reopening;
 mod repetitions;
+mod splits;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ fn open_machine(
         routing: Default::default(),
         analyzer: "standard".into(),
         analyzer_version: 1,
+        max_shard_documents: None,
         field_weights: Default::default(),
     };
     let descriptor = ShardDescriptor { collection: 9, shard: 3, settings, initial_version }.encode();

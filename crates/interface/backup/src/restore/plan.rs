@@ -224,6 +224,7 @@ fn create_collection_request(
         field_weights,
         first_epoch: backup.shards.iter().map(|shard| get_epoch(shard.position.index)).max().unwrap_or(0) + 1,
         routing: options.routing.unwrap_or(backup.settings.routing),
+        max_shard_documents: backup.settings.max_shard_documents,
         ..CollectionRequest::new(dimensions)
     }
 }

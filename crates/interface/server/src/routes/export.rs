@@ -17,10 +17,14 @@ use crate::state::SharedState;
 #[into_params(parameter_in = Path)]
 pub(super) struct ShardPath {
     /// The collection's name.
-    collection: String,
+    pub collection: String,
     /// The shard's number, from 0.
     #[param(value_type = u32)]
-    shard: String,
+    pub shard: String,
+}
+
+pub(super) fn parse_shard(text: &str) -> raftsearch_model::Result<raftsearch_model::ShardId> {
+    text.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{text:.20}\", not a number")))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -75,8 +79,7 @@ pub(super) async fn export_shard(
     client: ClientKind,
 ) -> ApiResult {
     authorize_export(&caller, &collection)?;
-    let shard =
-        shard.parse().map_err(|_| Error::invalid_request(format!("`shard` is \"{shard:.20}\", not a number")))?;
+    let shard = parse_shard(&shard)?;
     let since = query.since.map(|token| token.parse()).transpose()?;
     let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
     // A proxy may add headers, and the loss of chunks from a backup would be permanent.

@@ -19,6 +19,7 @@ mod reindex;
 mod resource_header;
 mod restores;
 mod search;
+mod splits;
 mod synonyms;
 mod system;
 mod upgrade;
@@ -81,6 +82,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))
+        .routes(routes!(splits::split_shard))
         .routes(routes!(export::export_synonyms))
         .routes(routes!(deleted_versions::export_deleted_versions))
         .routes(routes!(deleted_versions::import_deleted_versions))

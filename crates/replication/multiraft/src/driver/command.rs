@@ -59,6 +59,15 @@ pub(crate) enum Command {
         descriptor: Bytes,
         configuration: Arc<Configuration>,
     },
+    /// The sender is dropped once the attempt has ended.
+    DeriveGroup(Box<super::Derivation>, oneshot::Sender<()>),
+    /// `snapshot` is `None` if its files could not be linked.
+    FinishDerivation {
+        group: GroupId,
+        replica: ReplicaId,
+        snapshot: Option<Snapshot>,
+        _sender: oneshot::Sender<()>,
+    },
     DestroyGroup(GroupId),
     ListDestroyedGroups(oneshot::Sender<Vec<GroupId>>),
     HaltSupersededReplica(GroupId, ReplicaId),

@@ -42,7 +42,7 @@ pub(super) struct Fetches {
     /// The lowest group is served first, which is the metadata group.
     requests: BTreeMap<GroupId, Request>,
     /// The groups whose incoming directory is in use, each with the flag that cancels its fetch.
-    running: BTreeMap<GroupId, Arc<AtomicBool>>,
+    pub running: BTreeMap<GroupId, Arc<AtomicBool>>,
     /// The groups whose unused files are removed as soon as no fetch runs.
     discards: Vec<(GroupId, oneshot::Sender<io::Result<()>>)>,
     /// A snapshot below its group's index may hold purged data.
@@ -65,6 +65,12 @@ impl Fetches {
             reopenings: BTreeMap::new(),
             installations: metrics::counter!("raftsearch_raft_snapshots_installed_total"),
         }
+    }
+
+    /// Starts no fetch of `id` until shortly after `tick`.
+    pub fn postpone_fetch(&mut self, id: GroupId, tick: u64) {
+        self.requests.remove(&id);
+        self.failure_ticks.insert(id, tick);
     }
 
     /// Returns whether the damaged replica of `id` may try its own checkpoint now, and if so schedules the next attempt.

@@ -1,6 +1,7 @@
 //! The task that owns all groups of a node.
 
 mod command;
+mod derivation;
 mod disk_monitor;
 mod fetches;
 mod forced_recovery;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub use derivation::Derivation;
 use raftsearch_identity::NodeIdentity;
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{HashMap, Instant};
@@ -239,6 +241,10 @@ impl Driver {
             }
             Command::CreateGroup { group, descriptor, configuration } => {
                 self.create_group(group, descriptor, configuration);
+            }
+            Command::DeriveGroup(derivation, sender) => self.begin_derivation(*derivation, sender),
+            Command::FinishDerivation { group, replica, snapshot, _sender } => {
+                self.finish_derivation(group, replica, snapshot)
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
             Command::ListDestroyedGroups(sender) => _ = sender.send(self.tombstones.list_destroyed_groups()),

@@ -115,6 +115,13 @@ impl Group {
         self.schedule_campaign(context, delay + self.get_turn_delay(context));
     }
 
+    /// Lets the preferred leader of a group that has just been derived campaign at once.
+    pub fn campaign_if_preferred(&mut self, context: &mut Context) {
+        if self.get_target().preferred_leader == Some(context.shared.node) {
+            self.schedule_campaign(context, self.get_turn_delay(context));
+        }
+    }
+
     pub(super) fn update_campaign_time(&mut self, context: &mut Context) {
         let election = &mut self.election;
         let vote = (self.raft.term, self.raft.vote);

@@ -46,6 +46,17 @@ pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files:
     Ok(needed)
 }
 
+/// Makes `files` of `source` the only, durable content of the incoming directory of `target`.
+pub(crate) fn link_files(shared: &Shared, source: GroupId, target: GroupId, files: &[String]) -> io::Result<()> {
+    prepare_incoming_directory(shared, target, &[])?;
+    let (disk, source, target) =
+        (&shared.runtime.disk, shared.get_group_directory(source), shared.get_incoming_directory(target));
+    std::collections::BTreeSet::from_iter(files)
+        .into_iter()
+        .try_for_each(|name| disk.link_file(&source.join(name), &target.join(name)))?;
+    disk.sync_directory(&target)
+}
+
 /// Opens or creates a partly received file, and returns it with its length. Its last `unsynced_bytes` are written again,
 /// because a failed sync leaves pages readable that no later sync would store.
 pub(super) fn open_partial_file(disk: &dyn Disk, path: &Path, unsynced_bytes: u64) -> io::Result<(Box<dyn File>, u64)> {
@@ -96,7 +107,12 @@ pub(crate) fn move_received_files(shared: &Shared, group: GroupId, files: &[Stri
 pub(super) fn discard_files(disk: &dyn Disk, directory: &Path, retained_names: &[String]) -> io::Result<()> {
     for name in disk.list_directory(directory)?.iter().filter(|name| !retained_names.contains(name)) {
         let path = directory.join(name);
-        match disk.open_file(&path).and_then(|file| disk.remove_file(&path).and_then(|()| file.set_length(0))) {
+        let discard = |file: Box<dyn File>| {
+            disk.remove_file(&path)?;
+            // A derived group may share the file.
+            if file.has_remaining_links()? { Ok(()) } else { file.set_length(0) }
+        };
+        match disk.open_file(&path).and_then(discard) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }

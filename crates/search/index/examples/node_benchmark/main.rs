@@ -152,6 +152,7 @@ impl Benchmark {
     fn get_settings(&self) -> CollectionSettings {
         CollectionSettings {
             vector_type: Default::default(),
+            max_shard_documents: None,
             field_weights: Default::default(),
             dimensions: self.arguments.dimensions as u32,
             metric: Metric::Cosine,

@@ -78,7 +78,9 @@ impl CombinedIndex {
         let published = self.published.load();
         let is_missing =
             |&shard: &ShardId| published.as_ref().is_none_or(|view| view.revisions[shard as usize].is_none());
-        let is_warm = shards.filter(is_missing).count() < self.options.min_combined_shards as usize
+        let is_warm = self.settings.shards < self.options.min_combined_shards
+            || shards.filter(|&shard| self.shard_map.has_shard(shard)).filter(is_missing).count()
+                < self.options.min_combined_shards as usize
             || self.suspension_count.load(Ordering::SeqCst) > 0
             || self.has_failed.load(Ordering::Relaxed)
             || std::mem::take(&mut self.schedule.lock().is_oversized);
@@ -94,7 +96,9 @@ impl CombinedIndex {
         if self.settings.shards < self.options.min_combined_shards || schedule.is_running || is_suspended {
             return;
         }
-        let views = list_views();
+        let mut views = list_views();
+        // A lagging replica of a shard that has been split still has the documents of its children.
+        views.retain(|&(shard, _)| self.shard_map.has_shard(shard));
         schedule.is_running = views.len() >= self.options.min_combined_shards.max(1) as usize;
         if !schedule.is_running {
             return self.discard(&mut self.follower.lock());

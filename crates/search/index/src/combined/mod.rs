@@ -52,8 +52,8 @@ pub struct CombinedIndex {
     follower: Mutex<Option<Follower>>,
     schedule: Mutex<Schedule>,
     vector_copy: Arc<VectorCopy>,
-    /// The directories of this and earlier followers, as long as they have files.
-    directories: Mutex<Vec<Weak<Directory>>>,
+    /// The directories of this and earlier followers, also a predecessor's, as long as they have files.
+    directories: Arc<Mutex<Vec<Weak<Directory>>>>,
     /// The searches since the last maintenance.
     search_count: AtomicU64,
     suspension_count: AtomicUsize,
@@ -66,6 +66,7 @@ pub struct CombinedIndex {
 impl CombinedIndex {
     /// Creates an index that has no rows until [`CombinedIndex::start_maintenance`] finds that they pay off. Its files
     /// go to `directory_path`, which other combined indexes may share, and which the caller removes after a crash.
+    /// `settings` must have the shard count that the shards are opened with, which decides whether they count revisions.
     pub fn new(
         settings: CollectionSettings,
         shard_map: Arc<ShardMap>,
@@ -81,12 +82,23 @@ impl CombinedIndex {
             published: ArcSwapOption::empty(),
             follower: Mutex::new(None),
             schedule: Mutex::default(),
-            directories: Mutex::default(),
+            directories: Arc::default(),
             search_count: AtomicU64::new(0),
             suspension_count: AtomicUsize::new(0),
             has_failed: AtomicBool::new(false),
             search_counters: ["all", "some"]
                 .map(|shards| counter!("raftsearch_index_combined_searches_total", "shards" => shards)),
+        }
+    }
+
+    /// Discards the index for good, and returns the one for the `shard_map` that a split has extended.
+    pub fn create_successor(&self, shard_map: Arc<ShardMap>) -> Self {
+        self.suspension_count.fetch_add(1, Ordering::SeqCst);
+        self.discard(&mut self.follower.lock());
+        Self {
+            vector_copy: self.vector_copy.clone(),
+            directories: self.directories.clone(),
+            ..Self::new(self.settings.clone(), shard_map, self.options.clone(), self.directory_path.clone())
         }
     }
 

@@ -18,8 +18,10 @@ use parking_lot::{Mutex, MutexGuard};
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::limits::MAX_TEXT_BYTES;
-use raftsearch_model::{CollectionSettings, Content, Document, DocumentKey, FormatVersion, LogIndex, Metadata};
-use raftsearch_routing::ShardMap;
+use raftsearch_model::{
+    CollectionSettings, Content, Document, DocumentKey, FormatVersion, KeyRange, LogIndex, Metadata,
+};
+use raftsearch_routing::{KeyLayout, ShardMap};
 use raftsearch_runtime::{MemoryUse, Runtime};
 use raftsearch_vector::{MAX_DIMENSIONS, VectorSpace};
 
@@ -136,6 +138,20 @@ impl Index {
     /// Deletes the documents of the shards that are true in `is_deleted`, which has a flag for each of the collection's.
     pub(crate) fn delete_shards(&mut self, shard_map: &ShardMap, is_deleted: &[bool]) -> Result<()> {
         Ok(self.lock_intact_state()?.delete_shards(shard_map, is_deleted)?)
+    }
+
+    /// Deletes the documents whose routing keys are outside `range`. It does not record the deletions in the history, so no
+    /// combined index may have followed this index before.
+    pub fn retain_range(&mut self, layout: KeyLayout, range: KeyRange) -> Result<()> {
+        let mut state = self.lock_intact_state()?;
+        for index in 0..state.snapshots.len() {
+            for (row, key) in state.snapshots[index].list_routing_keys(layout, 1)? {
+                if !range.contains(key) {
+                    state.delete_row(index, row)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Replaces the metadata of the document with `key`, if it exists, and sets its version to 0.

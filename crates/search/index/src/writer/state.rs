@@ -167,7 +167,7 @@ impl State {
         Ok(())
     }
 
-    fn delete_row(&mut self, snapshot_index: usize, row: u32) -> Result<(), Corruption> {
+    pub fn delete_row(&mut self, snapshot_index: usize, row: u32) -> Result<(), Corruption> {
         let slot_count = self.snapshots[snapshot_index].count_row_slots(row)?;
         let length = self.snapshots[snapshot_index].delete_row(row)?;
         self.get_size(snapshot_index).record_deletion(length, slot_count);

@@ -26,6 +26,7 @@ pub fn create_settings() -> CollectionSettings {
         routing: Default::default(),
         analyzer: "standard".into(),
         analyzer_version: 1,
+        max_shard_documents: None,
         field_weights: Default::default(),
     }
 }

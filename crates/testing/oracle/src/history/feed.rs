@@ -20,6 +20,8 @@ pub struct FeedReader {
     pub has_purges: bool,
     /// Whether a forced recovery may expire the cursor.
     pub has_forced_recovery: bool,
+    /// Whether shards may be split, so that an error may name one that the cursor lacks.
+    pub has_splits: bool,
     cursor: Option<FeedCursor>,
     /// The cursor that has expired since the last page.
     expired_cursor: Option<FeedCursor>,
@@ -41,7 +43,9 @@ impl FeedReader {
     /// Applies a response, and returns the linearizable reads that it amounts to: one of each written document and,
     /// after the last page, one of each of `keys` from the copy. It fails with the description of a broken promise.
     pub fn apply_response(&mut self, result: Result<ChangesPage>, keys: &[DocumentKey]) -> Result<Vec<Call>, String> {
-        let has_shard = |shard| self.cursor.as_ref().is_none_or(|cursor| (shard as usize) < cursor.positions.len());
+        let has_shard = |shard| {
+            self.cursor.as_ref().is_none_or(|cursor| (shard as usize) < cursor.positions.len()) || self.has_splits
+        };
         let page = match result {
             Ok(page) => page,
             Err(error) if error.code == ErrorCode::CursorExpired && self.cursor.is_some() => {
@@ -93,8 +97,10 @@ pub(super) fn check_expiries(history: &History, writes: &[Write], verdict: &mut 
         let last_index = cursor.positions.iter().map(|position| position.get_minimum_index()).max().unwrap_or(0);
         let has_unread_deletion = |write: &Write| {
             write.operations.iter().enumerate().any(|(line, operation)| {
-                let shard = history.find_shard(&operation.key, last_index);
-                let Some(position) = shard.and_then(|shard| cursor.positions.get(shard as usize)) else { return false };
+                let mut shards = history.list_shards(&operation.key, last_index).into_iter().rev();
+                let Some(position) = shards.find_map(|shard| cursor.positions.get(shard as usize)) else {
+                    return false;
+                };
                 let read_order = position.get_order().max((position.start, u64::MAX));
                 let may_have_deleted = match &write.outcome {
                     Outcome::Refused => false,

@@ -15,6 +15,7 @@ mod outages;
 mod reads;
 mod register;
 mod searches;
+mod splits;
 mod timeline;
 mod writes;
 
@@ -45,6 +46,8 @@ pub struct History {
     pub reindexes: Vec<CollectionSettings>,
     /// By the number of earlier reindexes, the first key of each tenant range but the first. See [`Self::record_ranges`].
     pub boundaries: BTreeMap<usize, Vec<RoutingKey>>,
+    /// By the number of earlier reindexes and the parent, the children of each split. See [`Self::record_split`].
+    pub splits: BTreeMap<usize, BTreeMap<raftsearch_model::ShardId, splits::Children>>,
     /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
     /// A request that began earlier may get the response of the previous version.
     pub upgrade_end: Duration,
@@ -59,6 +62,7 @@ impl History {
             settings,
             reindexes: Vec::new(),
             boundaries: BTreeMap::new(),
+            splits: BTreeMap::new(),
             upgrade_end: Duration::ZERO,
             events: Vec::new(),
         }
@@ -206,6 +210,7 @@ pub fn check_history(history: &History) -> Verdict {
     let searches = searches::check_envelopes(classes, &mut verdict);
     let mut reads = reads::collect_reads(classes, &searches, &mut verdict);
     reads::locate_unknown_writes(&mut writes, &mut reads, &mut verdict);
+    splits::join_writes(classes, &mut writes, &mut verdict);
     feed::check_expiries(history, &writes, &mut verdict);
     let orders = order::build_orders(classes, &writes, &reads, &searches, &mut verdict);
     let timelines = timeline::replay_documents(classes, &writes, &reads, &orders, &mut verdict);

@@ -1,5 +1,6 @@
 //! The relation between real time and each shard's log indexes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raftsearch_model::LogIndex;
@@ -78,6 +79,8 @@ pub(super) fn build_orders(
     let create_commit = |event: usize, index| Evidence { time: history.events[event].end, index, event };
     let mut located: Vec<_> = writes.iter().filter_map(|write| Some((write.index?, write))).collect();
     located.sort_by_key(|&(index, write)| (write.shard, index));
+    // By class and index, the writes that the log has there.
+    let mut entries = BTreeMap::<_, Vec<&Write>>::new();
     for &(index, write) in &located {
         for &class in classes.get_log_classes(write.shard, index) {
             orders[class].proposals.push(Evidence { time: write.start, index, event: write.event });
@@ -85,11 +88,11 @@ pub(super) fn build_orders(
                 orders[class].commits.push(Evidence { time: write.end, index, event: write.event });
             }
         }
-        let order = &mut orders[write.shard as usize];
-        if order.used_indexes.last() != Some(&index) {
-            order.used_indexes.push(index);
+        for class in classes.list_unsplit_classes(write.shard, index) {
+            entries.entry((class, index)).or_default().push(write);
         }
     }
+    entries.keys().for_each(|&(class, index)| orders[class as usize].used_indexes.push(index));
     for read in reads.iter().filter(|read| read.position.is_none()) {
         let Some(document) = read.document else { continue };
         for &class in classes.get_log_classes(classes.get_class(read.key), document.version) {
@@ -103,12 +106,14 @@ pub(super) fn build_orders(
     }
     orders.iter_mut().for_each(ShardOrder::sort_evidence);
 
-    for (number, &(index, write)) in located.iter().enumerate() {
+    for &(index, write) in &located {
         let floor = orders[write.shard as usize].get_floor(write.start);
-        let cause = match located[..number].last() {
-            Some(&(other_index, other)) if (other.shard, other_index) == (write.shard, index) => {
-                format!("so has event {}", other.event)
-            }
+        // One request has a write for each of the classes that a later split separates.
+        let mut earlier = entries[&(write.shard, index)].iter().take_while(|other| !std::ptr::eq(**other, write));
+        let cause = match earlier
+            .find(|other| other.shard == write.shard || !history.is_same_request(other.event, write.event))
+        {
+            Some(other) => format!("so has event {}", other.event),
             _ if index <= floor.index => format!("event {} saw index {} before it began", floor.event, floor.index),
             _ => continue,
         };

@@ -1,11 +1,10 @@
 //! Checks searches: coverage, tokens, freshness, and the hits against the brute-force answer.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use raftsearch_model::{
-    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, ShardId, get_epoch,
+    Consistency, Document, DocumentKey, ErrorCode, LogIndex, SearchRequest, SearchResponse, ShardId, Token, get_epoch,
     hash_hit_id,
 };
 
@@ -43,10 +42,12 @@ pub(super) fn check_envelopes<'a>(classes: &KeyClasses<'a>, verdict: &mut Verdic
                 Err((kind, message)) => verdict.report(kind, event, message),
             },
             Err(error) => {
-                let is_shard = |shard| iterate_spans(history, request).any(|(_, span)| span.contains(&shard));
+                let is_shard = |shard| iterate_spans(history, request, &[shard]).any(|(_, span)| span.contains(&shard));
                 // A token from before a reindex names other shards.
-                let has_token =
-                    |shard| request.tokens.iter().any(|token| token.shard == shard || !history.reindexes.is_empty());
+                let has_token = |shard| {
+                    let is_inherited = |token: &Token| history.is_descendant(shard, token.shard);
+                    request.tokens.iter().any(|token| is_inherited(token) || !history.reindexes.is_empty())
+                };
                 let is_lagging = error.code == ErrorCode::TokenNotReached
                     && has_shard_list(error, |shard| is_shard(shard) && has_token(shard));
                 if !is_lagging && !is_read_outage(error, is_shard) {
@@ -58,10 +59,15 @@ pub(super) fn check_envelopes<'a>(classes: &KeyClasses<'a>, verdict: &mut Verdic
     searches
 }
 
-/// Returns each generation, with its shards that can hold the tenant of `request`.
-fn iterate_spans(history: &History, request: &SearchRequest) -> impl Iterator<Item = (usize, RangeInclusive<ShardId>)> {
-    (0..=history.reindexes.len())
-        .filter_map(|generation| Some((generation, history.find_span(&request.tenant, generation)?)))
+/// Returns each generation, with its shards that can hold the tenant of `request` while `unsplit_shards` are live.
+fn iterate_spans(
+    history: &History,
+    request: &SearchRequest,
+    unsplit_shards: &[ShardId],
+) -> impl Iterator<Item = (usize, Vec<ShardId>)> {
+    (0..=history.reindexes.len()).filter_map(|generation| {
+        Some((generation, history.find_split_span(&request.tenant, generation, |it| !unsplit_shards.contains(&it))?))
+    })
 }
 
 fn check_envelope(
@@ -76,7 +82,8 @@ fn check_envelope(
     shards.sort_unstable();
     // A search that reaches no shard does not show whether it followed a reindex.
     let is_searched = |generation| reported.iter().all(|&(_, index)| history.find_generation(index) == generation);
-    let spans = Vec::from_iter(iterate_spans(history, request).filter(|&(generation, _)| is_searched(generation)));
+    let spans =
+        Vec::from_iter(iterate_spans(history, request, &shards).filter(|&(generation, _)| is_searched(generation)));
     let is_allowed = *total_shards as usize == shards.len() && (request.allow_partial || unreachable_shards.is_empty());
     let describe_coverage = || {
         format!(
@@ -85,7 +92,7 @@ fn check_envelope(
             request.allow_partial
         )
     };
-    let covered = spans.iter().filter(|(_, span)| is_allowed && span.clone().eq(shards.iter().copied()));
+    let covered = spans.iter().filter(|(_, span)| is_allowed && *span == shards);
     let results = covered.map(|&(generation, _)| check_tokens(classes, request, generation, &shards, reported));
     let positions = results.reduce(Result::or).ok_or_else(|| (ViolationKind::ShardDropped, describe_coverage()))??;
     for Document { key, version, .. } in hits.iter().map(|hit| &hit.document) {

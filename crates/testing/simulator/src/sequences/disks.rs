@@ -43,10 +43,10 @@ impl Workload<'_> {
         };
         for _ in 0..FAILED_SYNC_ROUND_COUNT {
             let (member, failures) = (cluster.choose_member(), cluster.list_members().into_iter().map(fail_syncs));
-            futures::join!(join_all(failures), self.write_to_shard(&member, 0));
-            self.write_until_acknowledged(&member, 0).await?;
+            futures::join!(join_all(failures), self.write_to_shard(&member, self.client.get_first_shard()));
+            self.write_until_acknowledged(&member, self.client.get_first_shard()).await?;
             cluster.list_hosts().iter().for_each(Host::cut_power);
-            self.read_document(&self.find_key(0)).await?;
+            self.read_document(&self.find_key(self.client.get_first_shard())).await?;
         }
         Ok(())
     }
@@ -133,7 +133,7 @@ impl Workload<'_> {
         let write = async {
             cluster.sleep_millis(1000..=2000).await;
             let image = rolled_back.host.get_disk().create_image();
-            self.write_until_acknowledged(&rolled_back, 0).await.map(|_| image)
+            self.write_until_acknowledged(&rolled_back, self.client.get_first_shard()).await.map(|_| image)
         };
         let image = cluster.keep_stopped(&lagging, write).await?;
         cluster.list_hosts().iter().for_each(Host::kill);
@@ -157,10 +157,10 @@ impl Workload<'_> {
             cluster.list_members().iter().for_each(|member| injector.reset_pool_latencies(member));
             if max_frame_bytes.is_some() {
                 cluster.sleep_millis(5000..=15_000).await;
-                self.client.get_document(&lagging, self.find_key(0), REQUEST_TIMEOUT).await;
+                self.client.get_document(&lagging, self.find_key(self.client.get_first_shard()), REQUEST_TIMEOUT).await;
             }
             network.heal();
-            self.read_document(&self.find_key(0)).await?;
+            self.read_document(&self.find_key(self.client.get_first_shard())).await?;
             cluster.wait_until_healthy().await
         };
         rolled_back.disk_faults.count_during(restart).await
@@ -177,7 +177,9 @@ impl Workload<'_> {
         let end = cluster.simulation.get_elapsed() + START_DURATION;
         let read_during_start = async {
             while cluster.simulation.get_elapsed() < end {
-                client.get_document(&initial_member, self.find_key(0), REQUEST_TIMEOUT).await;
+                client
+                    .get_document(&initial_member, self.find_key(self.client.get_first_shard()), REQUEST_TIMEOUT)
+                    .await;
                 cluster.simulation.sleep(POLL_INTERVAL / 5).await;
             }
         };

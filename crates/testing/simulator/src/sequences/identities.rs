@@ -30,7 +30,7 @@ impl Workload<'_> {
         }
         client.set_replica_count(3).await?;
         client.wait_until_converged().await?;
-        self.write_until_acknowledged(only_member, 0).await?;
+        self.write_until_acknowledged(only_member, self.client.get_first_shard()).await?;
         cluster.wait_until_healthy().await
     }
 

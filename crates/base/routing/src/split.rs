@@ -1,0 +1,60 @@
+//! Replaces a shard by two children.
+
+use raftsearch_model::{KeyRange, RoutingKey, ShardId};
+
+use crate::{InvalidShardMap, ShardEntry, ShardMap};
+
+/// Returns the first key of the upper child of `range`, which must have at least two keys. `keys` is a sample of the shard's
+/// documents. The cut lies between two prefixes if that leaves a quarter of `keys` on each side, else between the middle keys.
+pub fn choose_cut(range: KeyRange, mut keys: Vec<RoutingKey>) -> RoutingKey {
+    keys.sort_unstable();
+    let middle = keys.len() / 2;
+    let get_prefix = |index: usize| keys[index].get_halves().0;
+    let boundaries = (keys.len().div_ceil(4).max(1)..=keys.len() * 3 / 4)
+        .filter(|&index| get_prefix(index - 1) != get_prefix(index));
+    let boundary = boundaries.min_by_key(|index| index.abs_diff(middle)).map(|it| RoutingKey::new(get_prefix(it), 0));
+    let divide = |first: RoutingKey, last: RoutingKey| RoutingKey(first.0.midpoint(last.0).saturating_add(1));
+    let median = middle.checked_sub(1).map(|lower| divide(keys[lower], keys[middle]));
+    boundary.or(median).filter(|&cut| range.first < cut && cut <= range.last).unwrap_or(divide(range.first, range.last))
+}
+
+impl ShardMap {
+    /// Returns the map in which the live shard that has `cut` is replaced by one child below `cut` and one from `cut` on. They
+    /// get the next two ids, and the groups `first_group` and `first_group + 1`.
+    pub fn split_at(&self, cut: RoutingKey, first_group: u64) -> Result<Self, InvalidShardMap> {
+        let &(range, shard) = self.sorted_ranges.get(self.find_rank(cut)).ok_or(InvalidShardMap::Ranges)?;
+        let last = cut.0.checked_sub(1).map(RoutingKey).ok_or(InvalidShardMap::Ranges)?;
+        let ranges = [KeyRange { last, ..range }, KeyRange { first: cut, ..range }];
+        let children =
+            (first_group..).zip(ranges).map(|(group, range)| ShardEntry { range, group, parent: Some(shard) });
+        Self::new(self.get_layout(), self.entries.iter().copied().chain(children).collect())
+    }
+
+    /// Returns the map from before the splits that created the ids from `id_limit` on, if there was one.
+    pub fn revert_splits(&self, id_limit: usize) -> Option<Self> {
+        Self::new(self.get_layout(), self.entries.get(..id_limit)?.to_vec()).ok()
+    }
+
+    /// Returns the shard that `shard` was split from.
+    pub fn get_parent(&self, shard: ShardId) -> Option<ShardId> {
+        self.entries.get(shard as usize)?.parent
+    }
+
+    /// Returns the shards that `shard` was split into, by ascending range.
+    pub fn find_children(&self, shard: ShardId) -> Option<[ShardId; 2]> {
+        let first = self.entries.iter().position(|entry| entry.parent == Some(shard))? as ShardId;
+        Some([first, first + 1])
+    }
+
+    /// Returns the live shards that own the keys of `shard`, by ascending range. An unknown `shard` has none.
+    pub fn iter_successors(&self, shard: ShardId) -> impl Iterator<Item = ShardId> {
+        let ranks =
+            self.entries.get(shard as usize).map(|it| self.find_rank(it.range.first)..=self.find_rank(it.range.last));
+        ranks.into_iter().flatten().map(|rank| self.sorted_ranges[rank].1)
+    }
+
+    /// Returns whether `shard` is live or has been split.
+    pub fn is_known_shard(&self, shard: ShardId) -> bool {
+        (shard as usize) < self.entries.len()
+    }
+}

@@ -1,0 +1,169 @@
+//! The metadata's part in the split of a shard. `journal/design/online-splits.md` has the protocol.
+
+use std::sync::Arc;
+
+use raftsearch_model::limits::MAX_SHARDS;
+use raftsearch_model::{
+    CollectionId, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, Result, RoutingKey, ShardId, get_epoch,
+};
+use raftsearch_multiraft::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterState, Collection, Outcome};
+
+/// A split from its start until its parent is released.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// The generation.
+    pub collection: CollectionId,
+    /// The shard that is split.
+    pub parent: ShardId,
+    /// The group of the lower child. The upper child has the next one.
+    pub first_group: u64,
+    /// Whether the shard map has the children.
+    pub is_routed: bool,
+}
+
+/// A step of a split.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SplitCommand {
+    /// Reserves the groups of the children, which would otherwise count as dropped.
+    Begin {
+        /// The generation.
+        collection: CollectionId,
+        /// The shard to split. A late duplicate finds it split already.
+        parent: ShardId,
+    },
+    /// Routes to the children of a shard that has committed its split. It also restores a `Begin` that a forced recovery of
+    /// the metadata has lost.
+    Finish {
+        /// The generation.
+        collection: CollectionId,
+        /// The id of the lower child.
+        first_shard: ShardId,
+        /// The group of the lower child.
+        first_group: u64,
+        /// The first routing key of the upper child.
+        cut: RoutingKey,
+        /// The recovery epoch in which the children began.
+        epoch: u64,
+    },
+    /// Ends the split of the parent with this group, which has removed its documents.
+    Release(GroupId),
+}
+
+impl Collection {
+    /// Returns the collection after a [`SplitCommand::Finish`] with these values, unless they do not fit its shard map.
+    pub fn split_at(&self, cut: RoutingKey, first_group: u64, epoch: u64) -> Option<Self> {
+        let shard_map = self.shard_map.split_at(cut, first_group).ok()?;
+        let mut placement = self.shards[shard_map.get_parent(self.shards.len() as ShardId)? as usize].clone();
+        // Initial members would found empty groups.
+        placement.initial_members.clear();
+        placement.configuration_index = epoch << EPOCH_SHIFT;
+        placement.target.version += 1;
+        let mut collection = Self { shard_map: Arc::new(shard_map), ..self.clone() };
+        collection.shards.extend([placement.clone(), placement]);
+        collection.settings.shards += 1;
+        Some(collection)
+    }
+}
+
+impl ClusterState {
+    /// Returns the splits of the generation `id` whose parents have not been released.
+    pub fn iter_splits(&self, id: CollectionId) -> impl Iterator<Item = &Split> {
+        self.splits.values().filter(move |split| split.collection == id)
+    }
+
+    pub(crate) fn is_reserved_for_split(&self, group: GroupId) -> bool {
+        self.splits.values().any(|split| (split.first_group..split.first_group + 2).contains(&group.0))
+    }
+
+    /// Fails if the live `shard` of `collection` cannot be split. Otherwise returns what the split has to wait for, if anything.
+    pub fn check_split(&self, collection: &Collection, shard: ShardId) -> Result<Option<&'static str>> {
+        let Collection { id, name, shard_map, .. } = collection;
+        self.version.check_feature(FormatVersion::V4, "a split")?;
+        if !shard_map.has_shard(shard) {
+            return Err(Error::new(ErrorCode::NotFound, format!("collection \"{name}\" has no `shard` {shard}")));
+        }
+        let range = shard_map.get_range(shard);
+        if range.first == range.last {
+            return Err(Error::invalid_request(format!("`shard` {shard} has only one routing key")));
+        }
+        if shard_map.get_id_limit() + 2 > MAX_SHARDS {
+            let message = format!(
+                "collection \"{name}\" has used its {MAX_SHARDS} shard numbers; a reindex renumbers the shards"
+            );
+            return Err(Error::invalid_request(message));
+        }
+        let is_restoring = self.get_restore_status(collection).is_some_and(|status| !status.is_finished)
+            || self.restore_jobs.values().flat_map(|job| job.targets.values()).any(|it| it.generation == *id);
+        if is_restoring || self.reindexes.contains_key(name) {
+            let job = if is_restoring { "restore" } else { "reindex" };
+            let message = format!("collection \"{name}\" has a {job} in progress; split `shard` {shard} after its end");
+            return Err(Error::new(ErrorCode::AlreadyExists, message));
+        }
+        // Children get their ids when they are routed to, so a collection has only one split before that step.
+        let is_blocking = |split: &Split| !split.is_routed || shard_map.get_parent(shard) == Some(split.parent);
+        Ok(match self.iter_splits(*id).any(is_blocking) {
+            true => Some("an earlier split"),
+            false => collection.shards[shard as usize].is_moving().then_some("the move of a replica"),
+        })
+    }
+
+    pub(crate) fn apply_split_command(&mut self, index: LogIndex, command: SplitCommand) -> Outcome {
+        let result = match command {
+            SplitCommand::Begin { collection, parent } => self.begin_split(collection, parent, index),
+            SplitCommand::Finish { collection, first_shard, first_group, cut, epoch } => {
+                self.finish_split(collection, first_shard, first_group, cut, epoch)
+            }
+            SplitCommand::Release(group) => {
+                self.splits.extract_if(group.0..=group.0, |_, it| it.is_routed).next().map(drop)
+            }
+        };
+        result.map_or(Outcome::Outdated, |()| Outcome::Done)
+    }
+
+    /// Returns the generation `id` if it is the current one of its collection.
+    pub fn find_live_generation(&self, id: CollectionId) -> Option<&Collection> {
+        self.find_live_collection(&self.find_generation(id)?.name).filter(|live| live.id == id)
+    }
+
+    fn begin_split(&mut self, id: CollectionId, parent: ShardId, index: LogIndex) -> Option<()> {
+        let collection = self.find_live_generation(id).filter(|it| self.check_split(it, parent) == Ok(None))?;
+        let (group, first_group) =
+            (collection.shard_map.get_group(parent), self.next_group.max(get_epoch(index) << EPOCH_SHIFT));
+        self.next_group = first_group + 2;
+        self.splits.insert(group, Split { collection: id, parent, first_group, is_routed: false });
+        Some(())
+    }
+
+    fn finish_split(
+        &mut self,
+        id: CollectionId,
+        first_shard: ShardId,
+        first_group: u64,
+        cut: RoutingKey,
+        epoch: u64,
+    ) -> Option<()> {
+        let old = self.find_live_generation(id).filter(|it| it.shards.len() == first_shard as usize)?;
+        let new = old.split_at(cut, first_group, epoch).filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
+        let (parent, settings) = (new.shard_map.get_parent(first_shard)?, Arc::new(old.settings.clone()));
+        self.founding_settings.entry(id).or_insert(settings);
+        if let Some(lineage) = self.lineages.get_mut(&new.name).map(Arc::make_mut)
+            && let Some(&import_index) = lineage.import_indexes.get(parent as usize)
+        {
+            lineage.import_indexes.extend([import_index; 2]);
+        }
+        self.splits
+            .insert(new.shard_map.get_group(parent), Split { collection: id, parent, first_group, is_routed: true });
+        self.collections.insert(new.name.clone(), Arc::new(new));
+        Some(())
+    }
+
+    /// Ends the splits of the generations that have been dropped or replaced.
+    pub(crate) fn remove_obsolete_splits(&mut self) {
+        let mut splits = std::mem::take(&mut self.splits);
+        splits.retain(|_, split| self.find_live_generation(split.collection).is_some());
+        self.splits = splits;
+    }
+}

@@ -1,0 +1,95 @@
+//! Founds a group from a checkpoint of another group, whose files it shares.
+//!
+//! The files are linked into the incoming directory, and the checkpoint is then installed like a fetched snapshot.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use raftsearch_runtime::Pool;
+use tokio::sync::oneshot;
+
+use super::{Command, Driver};
+use crate::record::StoredCheckpoint;
+use crate::snapshot::{Snapshot, link_files};
+use crate::{Checkpoint, Configuration, GroupId, ReplicaId};
+
+/// A new group that continues the log of `parent`. It must be equal on all nodes.
+pub struct Derivation {
+    /// The group whose state the new one begins with.
+    pub parent: GroupId,
+    /// The new group.
+    pub group: GroupId,
+    /// The descriptor of `group`.
+    pub descriptor: Bytes,
+    /// The founding members. Its index is the last one that the two logs share.
+    pub configuration: Arc<Configuration>,
+    /// Returns whether a checkpoint of `parent` from that index on still has the state of that index.
+    pub is_usable: fn(&Checkpoint) -> bool,
+}
+
+impl Driver {
+    pub(super) fn begin_derivation(&mut self, derivation: Derivation, sender: oneshot::Sender<()>) {
+        let (shared, id, index) = (self.context.shared.clone(), derivation.group, derivation.configuration.index);
+        let mut voters = derivation.configuration.voters.iter();
+        let Some(&own) = voters.find(|voter| (voter.node, voter.disk) == (shared.node, shared.disk)) else { return };
+        if self.groups.contains_key(&id)
+            || self.tombstones.contains(id, own.replica)
+            || self.fetches.running.contains_key(&id)
+            || derivation.configuration.validate().is_err()
+        {
+            return;
+        }
+        let Some(parent) = self.groups.get_mut(&derivation.parent) else { return };
+        let (handle, source) = (parent.handle.clone(), parent.get_checkpoint().clone());
+        if handle.is_damaged()
+            || handle.is_halted()
+            || handle.get_reader().is_none()
+            || handle.get_applied_index() < index
+        {
+            return;
+        }
+        if source.index < index {
+            // The new group's leader may already offer a snapshot, which would transfer files that this disk has.
+            if !parent.is_checkpoint_failing(&self.context) {
+                self.fetches.postpone_fetch(id, self.context.tick + self.context.quorum_ticks);
+            }
+            let checkpoint = parent.request_new_checkpoint();
+            self.maintenance.is_requested = true;
+            return self.context.shared.runtime.spawn(async move {
+                if checkpoint.await.is_ok() {
+                    shared.send(Command::DeriveGroup(Box::new(derivation), sender));
+                }
+            });
+        }
+        let Some(state) = source.state.clone().filter(derivation.is_usable) else { return };
+        self.fetches.running.insert(id, Arc::default());
+        let Derivation { parent, descriptor, configuration, .. } = derivation;
+        let checkpoint = Arc::new(StoredCheckpoint { index, term: 1, configuration, state: Some(state) });
+        self.context.shared.runtime.spawn(async move {
+            // The parent keeps the files as long as `source` is referenced.
+            let job_shared = shared.clone();
+            let link = move || link_files(&job_shared, parent, id, source.get_files());
+            let result = shared.runtime.run_blocking(Pool::Disk, link).await;
+            if let Err(error) = &result {
+                tracing::warn!(group = %id, "cannot link the files of group {parent}: {error}");
+                if error.kind() == ErrorKind::NotFound && !handle.is_closed() {
+                    handle.report_corruption();
+                }
+            }
+            let snapshot = result.is_ok().then_some(Snapshot { descriptor, checkpoint });
+            shared.send(Command::FinishDerivation { group: id, replica: own.replica, snapshot, _sender: sender });
+        });
+    }
+
+    pub(super) fn finish_derivation(&mut self, id: GroupId, replica: ReplicaId, snapshot: Option<Snapshot>) {
+        let is_cancelled = self.fetches.running.remove(&id).is_none_or(|flag| flag.load(Relaxed));
+        let is_vacant = !self.groups.contains_key(&id) && !self.tombstones.contains(id, replica);
+        if let Some(snapshot) = snapshot.filter(|_| is_vacant && !is_cancelled) {
+            self.start_new_replica(id, replica, snapshot);
+            self.groups.entry(id).and_modify(|group| group.campaign_if_preferred(&mut self.context));
+            metrics::counter!("raftsearch_raft_derived_replicas_total").increment(1);
+        }
+    }
+}
