@@ -40,12 +40,12 @@ impl Workload<'_> {
         }
         let recover = async || self.request_recovery(&cluster.choose_member(), true).await;
         let report = cluster.wait_until(PROGRESS_TIMEOUT, recover).await?;
+        // A child has lost all replicas before its parent's release, so the operator has to decide about the parent's documents.
+        if report.skipped.iter().any(|message| message.contains("the shard that it was split from")) {
+            metrics::counter!("simulator_skipped_children_total").increment(1);
+            return Ok(());
+        }
         if let Some(parent) = parent {
-            // The survivors have the metadata's part of the split, but not the parent's, so the operator has to decide.
-            if report.skipped.iter().any(|message| message.contains("the shard that it was split from")) {
-                metrics::counter!("simulator_skipped_children_total").increment(1);
-                return Ok(());
-            }
             client.split_shard(parent, PROGRESS_TIMEOUT).await?;
         }
         client.wait_until_converged().await?;

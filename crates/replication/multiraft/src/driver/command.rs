@@ -66,6 +66,7 @@ pub(crate) enum Command {
         group: GroupId,
         replica: ReplicaId,
         snapshot: Option<Snapshot>,
+        complete_log_tick: Option<u64>,
         _sender: oneshot::Sender<()>,
     },
     DestroyGroup(GroupId),

@@ -64,6 +64,7 @@ impl Driver {
             });
         }
         let Some(state) = source.state.clone().filter(derivation.is_usable) else { return };
+        let complete_log_tick = parent.find_tick_before(index);
         self.fetches.running.insert(id, Arc::default());
         let Derivation { parent, descriptor, configuration, .. } = derivation;
         let checkpoint = Arc::new(StoredCheckpoint { index, term: 1, configuration, state: Some(state) });
@@ -79,16 +80,31 @@ impl Driver {
                 }
             }
             let snapshot = result.is_ok().then_some(Snapshot { descriptor, checkpoint });
-            shared.send(Command::FinishDerivation { group: id, replica: own.replica, snapshot, _sender: sender });
+            shared.send(Command::FinishDerivation {
+                group: id,
+                replica: own.replica,
+                snapshot,
+                complete_log_tick,
+                _sender: sender,
+            });
         });
     }
 
-    pub(super) fn finish_derivation(&mut self, id: GroupId, replica: ReplicaId, snapshot: Option<Snapshot>) {
+    pub(super) fn finish_derivation(
+        &mut self,
+        id: GroupId,
+        replica: ReplicaId,
+        snapshot: Option<Snapshot>,
+        complete_log_tick: Option<u64>,
+    ) {
         let is_cancelled = self.fetches.running.remove(&id).is_none_or(|flag| flag.load(Relaxed));
         let is_vacant = !self.groups.contains_key(&id) && !self.tombstones.contains(id, replica);
         if let Some(snapshot) = snapshot.filter(|_| is_vacant && !is_cancelled) {
             self.start_new_replica(id, replica, snapshot);
-            self.groups.entry(id).and_modify(|group| group.campaign_if_preferred(&mut self.context));
+            if let Some(group) = self.groups.get_mut(&id) {
+                group.inherit_complete_log_tick(complete_log_tick);
+                group.campaign_if_preferred(&mut self.context);
+            }
             metrics::counter!("raftsearch_raft_derived_replicas_total").increment(1);
         }
     }

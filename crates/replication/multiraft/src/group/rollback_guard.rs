@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::{FormatVersion, LogIndex, NodeId};
 
 use super::{Context, Group};
 use crate::log_writer::BatchNumber;
@@ -17,10 +17,15 @@ use crate::record::WalRecord;
 use crate::wire::{Body, Envelope, Position};
 use crate::{GroupMember, ReplicaId};
 
+/// The least time between two of [`RollbackGuard::complete_log_samples`]. A derivation begins well within it.
+const SAMPLE_INTERVAL_TICKS: u64 = 100;
+
 #[derive(Default)]
 pub(super) struct RollbackGuard {
     /// The last tick at which this replica had every committed entry.
     complete_log_tick: Option<u64>,
+    /// Two earlier values of `complete_log_tick`, the newer one first, each with the last index of the log at that tick.
+    complete_log_samples: [Option<(u64, LogIndex)>; 2],
     /// The voters that have granted a pre-vote for the next term, with the `running_voters` of their last grants.
     granting_voters: BTreeMap<ReplicaId, Vec<ReplicaId>>,
     /// The voters whose nodes have answered that they have no replica, and so no log to wait for.
@@ -32,8 +37,12 @@ pub(super) struct RollbackGuard {
 }
 
 impl RollbackGuard {
-    pub fn record_complete_log(&mut self, tick: u64) {
+    pub fn record_complete_log(&mut self, tick: u64, last_index: LogIndex) {
         self.complete_log_tick = Some(tick);
+        let [newest, _] = self.complete_log_samples;
+        if newest.is_none_or(|(sample_tick, _)| tick >= sample_tick + SAMPLE_INTERVAL_TICKS) {
+            self.complete_log_samples = [Some((tick, last_index)), newest];
+        }
     }
 
     pub fn record_absent_voter(&mut self, voter: ReplicaId) {
@@ -48,6 +57,18 @@ impl RollbackGuard {
 }
 
 impl Group {
+    /// Returns a tick at which this replica had every committed entry, and `index` was not one. A group that is derived at
+    /// `index` had no entry of its own then.
+    pub fn find_tick_before(&self, index: LogIndex) -> Option<u64> {
+        let mut samples = self.rollback_guard.complete_log_samples.into_iter().flatten();
+        samples.find(|&(_, last_index)| last_index < index).map(|(tick, _)| tick)
+    }
+
+    /// Gives a derived replica its parent's [`Self::find_tick_before`], so that its first election waits for no hung voter.
+    pub fn inherit_complete_log_tick(&mut self, tick: Option<u64>) {
+        self.rollback_guard.complete_log_tick = tick;
+    }
+
     /// Returns whether the voters that satisfy `predicate` are a quorum without those that have restarted.
     fn has_quorum_without_restarts(&self, context: &Context, predicate: impl Fn(&GroupMember) -> bool) -> bool {
         self.rollback_guard.complete_log_tick.is_some_and(|tick| {
