@@ -66,7 +66,7 @@ pub(crate) enum Command {
         group: GroupId,
         replica: ReplicaId,
         snapshot: Option<Snapshot>,
-        complete_log_tick: Option<u64>,
+        log_proof: Option<crate::group::LogProof>,
         _sender: oneshot::Sender<()>,
     },
     DestroyGroup(GroupId),

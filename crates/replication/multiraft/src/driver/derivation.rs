@@ -64,7 +64,7 @@ impl Driver {
             });
         }
         let Some(state) = source.state.clone().filter(derivation.is_usable) else { return };
-        let complete_log_tick = parent.find_tick_before(index);
+        let log_proof = parent.find_log_proof(index);
         self.fetches.running.insert(id, Arc::default());
         let Derivation { parent, descriptor, configuration, .. } = derivation;
         let checkpoint = Arc::new(StoredCheckpoint { index, term: 1, configuration, state: Some(state) });
@@ -84,7 +84,7 @@ impl Driver {
                 group: id,
                 replica: own.replica,
                 snapshot,
-                complete_log_tick,
+                log_proof,
                 _sender: sender,
             });
         });
@@ -95,14 +95,16 @@ impl Driver {
         id: GroupId,
         replica: ReplicaId,
         snapshot: Option<Snapshot>,
-        complete_log_tick: Option<u64>,
+        log_proof: Option<crate::group::LogProof>,
     ) {
         let is_cancelled = self.fetches.running.remove(&id).is_none_or(|flag| flag.load(Relaxed));
         let is_vacant = !self.groups.contains_key(&id) && !self.tombstones.contains(id, replica);
         if let Some(snapshot) = snapshot.filter(|_| is_vacant && !is_cancelled) {
             self.start_new_replica(id, replica, snapshot);
             if let Some(group) = self.groups.get_mut(&id) {
-                group.inherit_complete_log_tick(complete_log_tick);
+                if let Some(proof) = log_proof {
+                    group.inherit_log_proof(proof);
+                }
                 group.campaign_if_preferred(&mut self.context);
             }
             metrics::counter!("raftsearch_raft_derived_replicas_total").increment(1);

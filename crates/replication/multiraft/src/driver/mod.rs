@@ -243,8 +243,8 @@ impl Driver {
                 self.create_group(group, descriptor, configuration);
             }
             Command::DeriveGroup(derivation, sender) => self.begin_derivation(*derivation, sender),
-            Command::FinishDerivation { group, replica, snapshot, complete_log_tick, _sender } => {
-                self.finish_derivation(group, replica, snapshot, complete_log_tick)
+            Command::FinishDerivation { group, replica, snapshot, log_proof, _sender } => {
+                self.finish_derivation(group, replica, snapshot, log_proof)
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
             Command::ListDestroyedGroups(sender) => _ = sender.send(self.tombstones.list_destroyed_groups()),

@@ -36,6 +36,7 @@ pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
 use self::messages::HeldMessage;
 use self::persistence::Durability;
+pub(crate) use self::rollback_guard::LogProof;
 use self::rollback_guard::RollbackGuard;
 use self::stalls::Stalls;
 pub(crate) use self::supersession::is_superseded_by;

@@ -8,6 +8,7 @@
 //! connection is no restart: the process keeps its log and its watermarks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 
 use raftsearch_model::{FormatVersion, LogIndex, NodeId};
 
@@ -19,6 +20,12 @@ use crate::{GroupMember, ReplicaId};
 
 /// The least time between two of [`RollbackGuard::complete_log_samples`]. A derivation begins well within it.
 const SAMPLE_INTERVAL_TICKS: u64 = 100;
+
+/// Shows that a replica has had every committed entry during this process. See [`Group::find_log_proof`].
+pub(crate) struct LogProof {
+    complete_log_tick: u64,
+    other_disk_count: u64,
+}
 
 #[derive(Default)]
 pub(super) struct RollbackGuard {
@@ -57,16 +64,18 @@ impl RollbackGuard {
 }
 
 impl Group {
-    /// Returns a tick at which this replica had every committed entry, and `index` was not one. A group that is derived at
-    /// `index` had no entry of its own then.
-    pub fn find_tick_before(&self, index: LogIndex) -> Option<u64> {
+    /// Returns what a replica that is derived at `index` inherits, if this one had every committed entry at a time before
+    /// `index`. The derived group had no entry then, and this process has not been rolled back since.
+    pub fn find_log_proof(&self, index: LogIndex) -> Option<LogProof> {
         let mut samples = self.rollback_guard.complete_log_samples.into_iter().flatten();
-        samples.find(|&(_, last_index)| last_index < index).map(|(tick, _)| tick)
+        let (complete_log_tick, _) = samples.find(|&(_, last_index)| last_index < index)?;
+        Some(LogProof { complete_log_tick, other_disk_count: self.handle.confirmed_other_disk_count.load(Relaxed) })
     }
 
-    /// Gives a derived replica its parent's [`Self::find_tick_before`], so that its first election waits for no hung voter.
-    pub fn inherit_complete_log_tick(&mut self, tick: Option<u64>) {
-        self.rollback_guard.complete_log_tick = tick;
+    /// Lets a derived replica elect its first leader without a hung voter, and repair a pair of voters.
+    pub fn inherit_log_proof(&mut self, proof: LogProof) {
+        self.rollback_guard.complete_log_tick = Some(proof.complete_log_tick);
+        self.handle.confirmed_other_disk_count.store(proof.other_disk_count, Relaxed);
     }
 
     /// Returns whether the voters that satisfy `predicate` are a quorum without those that have restarted.
