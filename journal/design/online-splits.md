@@ -27,48 +27,78 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 - **Children keep the parent's replica ids.** These contain the recovery epoch, so children from before a forced recovery of the parent are superseded.
 - **`Finish` has a timeout.** Safety needs only S to be committed. Children without a majority must be in the map, or no repair or forced recovery would reach them.
 - **One unrouted split per collection.** Ids are array indexes, and groups ascend with them.
-- **`settings.shards` counts the live shards.** `founding_settings` keeps the count for descriptors.
+- **`settings.shards` counts the live shards.** `founding_settings` keeps the count for descriptors and for the combined index.
+- **Splits have no timer.** They run on changes of the metadata, and on the step that already updates the load meters. A run without splits thus keeps its simulator schedule.
+- **A keyed split records its generation**, not its children, whose ids are unknown until `Finish`. A retry reads them from that generation's map, which the lineage keeps.
+- **A backup keeps its finished exports across a split.** It follows the children that the export's error names. Restarting instead would starve the backup of a growing collection.
+- **A split that the metadata has lost is repeated.** If a forced recovery keeps the parent's `Split` but neither `Begin` nor a child, the parent's leader reserves new groups, and a second `Split` replaces the first.
+  Only the state machine's part of this has a test.
+- **A child inherits a proof that its log is complete.** The parent samples the ticks at which it had every committed entry. Only a sample from before S is inherited: a later one says nothing about the child's entries.
+- **The oracle does not need S.** An index belongs to the first ancestor that a token or a position shows to have reached it. Order, duplicate indexes and the atomicity of a request's lines are checked over all keys of
+  that shard, as without splits. Only a write of unknown outcome between the parent's last visible index and S is checked within its child alone.
+- **`bench --routing tenant` turns splits off** for a large corpus, because its checks assume a fixed shard map.
 
 ## What went wrong
 
 - The first split's descriptors had the raised shard count. Under `hash` that is the modulus, so the children deleted their own documents. The HTTP test found it.
 - `discard_files` truncated a file to free its space, which would have destroyed a sibling's hard link. Found by reading. It now checks the link count; no test covers that.
+- **Wrong rankings in half of all seeds.** An index counts revisions only if its collection has `min_combined_shards`. Children open with the founding count, but the combined index went by the live count,
+  and so answered from rows that it never updated. The first guess, a fault of the oracle, was wrong. The fix left a new replica cold for 30 s, waiting for an index that was never built.
+- **Wrong rankings in 1 of 120 seeds.** A node whose parent replica lagged behind its metadata added that parent to the new combined index, beside the children.
+- **No child of an upgraded collection could open**, in 28 of 30 `--upgrade` seeds. A descriptor of version 3 has no range. A child's is now always of version 4.
+- **Feed cursors of version 3 expired at a split.** Children inherit that history too, so the hash is now copied.
+- **Children waited for a hung voter** before their first election, because the rollback guard took all voters for restarted. A pair that lost a disk just after S could not repair itself either. Both needed the inherited proof.
+- **A cut on a document's key** could leave a child with one key. The cut now lies midway between two keys.
+- A purge did not wait for the files of the combined index that a split had replaced. The successor now shares its list of directories. Found by reading; no test covers it.
+- A reindex copied the deleted versions that a child had inherited for its sibling's keys. Found by reading; no test covers it.
+- `raftsearch reindex` and the Python client took a split just after the switch for a cancellation. They now compare the generation. No test covers it.
 
-## What was run
+## Measurements
 
-`tests/test_splits.py` passes all 7 tests on real processes.
+One run on 3 nodes and a Python client that shared 4 cores with compilers: one shard under `tenant` routing, with default settings, was loaded to 1,105,000 small documents (8 dimensions, 3 words).
+Three clients alternated puts and searches meanwhile. The shard split by itself into 794,867 and 310,136 documents, with the cut at the edge of the large tenant. None of 4,399 requests failed.
+One request of each client took 0.60 to 0.63 s, and the next slowest 51 ms. The target of 100 ms is missed: the pause includes the parent's checkpoint, and each child reads every id when it opens.
 
-**The simulator fails, so do not merge yet.** `raftsearch-simulator --split --count 12` was stopped after 20 s. By then, seeds 0, 4, 5, 8, 9 and 10 had reported `WrongRanking`. The cause was not
-investigated: it may be wrong answers, or the oracle's handling of splits. `seeds_160_to_175_keep_every_promise_during_splits` has not run, and probably fails too. No run without `--split` was made for comparison.
+## Planted mistakes
 
-`raftsearch verify --split --duration 20` was stopped after 60 s without a verdict.
+Each ran on the seeds 2000 to 2199 of `raftsearch-simulator --split`. `experiments/planted-split-mistakes/` has the patch.
+
+| Mistake | Result |
+|---|---|
+| The parent applies writes after S | Caught in 7 of 37 seeds: `StaleRead`, `NotAPrefix`, `Idempotency`, `digest` |
+| A child keeps its sibling's rows | Caught in 26 of 26: `feed` |
+| A child inherits no idempotency keys | Caught in 25 of 29: `Idempotency` |
+| A feed cursor restarts in the children | Caught in 20 of 29: `feed` |
+| The parent answers a get after S | Caught in 2 of 200: `StaleRead` |
+| A forced recovery ignores the splits that its metadata lacks | Caught in 2 of 200: `progress` |
+| Votes ignore a `Split` entry in the log's tail | **Not caught** |
+| No directory sync after linking | **Not caught** |
+| A new disk of a founding node derives the children | **Not caught** |
+| The parent is released before its children are ready | **Not caught** |
+| A purge ignores splits in progress | **Not caught** |
+| A node refuses the token of a child that it does not know, without asking the metadata | **Not caught** |
+
+So the simulator is no evidence for those six rules. It has no fault that delays the metadata alone, and none that aims at the milliseconds of a derivation.
 
 ## What remains
 
 Verification:
 
-1. `cargo test`, Clippy, mypy, the TypeScript checks and `duplicates` were not run. The Rust test targets were not compiled. Literals of `CollectionSettings`, `CollectionRequest` and `Reindex` in them may
-   lack the new fields, and tests that list the routes lack the new one. The `PATCH` error message has changed. Two new timers change the schedule of every pinned simulator seed.
-2. Regenerate `docs/api-reference.md`: `RAFTSEARCH_UPDATE_DOCS=1 cargo test -p raftsearch-server --test api_reference`.
-3. Long simulator runs of `--split`, also with `--routing tenant`, `--reindex` and `--upgrade`. `verify` refuses `--split` together with `--reindex`.
-4. None of the twelve planned mistakes was planted. There is no fault for lagging metadata, and no forced recovery at each step.
-5. The simulated disk copies a file where the real one links it, so it does not show damage that siblings share.
-6. The oracle does not know S. It orders a write only against the keys that share its final shard, which is weaker before a split. Its changes need an independent review.
-7. Unit tests of `choose_cut`, the metadata commands, the shard entries and the derivation. Tests with limited API keys, aliases, sessions, `delete_by_query`, imports and `empty_at` across a split.
-8. Nothing was measured: the pause for 1M documents at 70% load, a growing tenant, a suddenly busy tenant, and loading without hints. Until then, the default of 1,100,000 documents under `tenant` is unproven.
+1. The six mistakes above. The simulated disk also copies a file where the real one links it, so it does not show damage that siblings share.
+2. The simulator's forced recovery accepts a skipped child, and ends the run there. The oracle's changes need an independent review.
+3. No test has limited API keys, imports or `empty_at` across a split. `verify` refuses `--split` together with `--reindex`.
+4. Not measured: the pause at 70% load, a suddenly busy tenant, and loading without hints.
+5. Under `--split --chunks`, seed 413 once got `overloaded` instead of `no_quorum` after a hung log, also from a shard that was never split. Its limit of 2 KiB of unapplied entries is the likely cause; this was not confirmed.
 
 Paths that refuse:
 
-9. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority, and answers 503 without it.
-10. A forced recovery does not restart a lost child from a surviving parent. It skips the child and names `damaged_nodes`. It fails if the metadata lacks two splits and no child of the earlier one survives.
-11. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A feed cursor of cluster version 3 expires. A collection has at most `MAX_SHARDS` ids.
+6. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority. A read whose deadline passes then names the metadata group, whatever delays the split.
+7. A forced recovery does not restart a lost child from a surviving parent. It skips the child and names `damaged_nodes`. It fails if the metadata lacks two splits and no child of the earlier one survives.
+8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A collection has at most `MAX_SHARDS` ids.
 
 Not built:
 
-12. Splits by load.
-13. The console's splits in progress, a CLI command, `max_shard_documents` in Python's `CollectionInfo`, and the user docs beyond `docs/splits.md`, which no page links to yet.
-14. Removal of a released parent. Its empty group stays until a reindex or drop, keeps its idempotency table, and counts in health, placement and purges. `first_group` must stop naming a generation first.
-15. The 100 ms pause. It includes the parent's checkpoint, and each child reads every id and rebuilds the memtable when it opens. Children share files but not open segments, so they begin cold.
-16. Reserving disk space and memory before a split, and cancelling one. A parent without a majority blocks the collection's other splits, its purges and its reindexes.
-17. A purge does not wait for the files of the combined index that a split has replaced, nor for a parent's replica that is removed meanwhile. Close that before a release.
-18. A child's first backup is a full one. The split route ignores `Idempotency-Key` and the pin header, so a retry that arrives after a reindex splits the new shard of that number.
+9. Splits by load, the console's splits in progress, and a CLI command.
+10. Removal of a released parent. Its empty group stays until a reindex or drop, keeps its idempotency table, and counts in health, placement and purges. `first_group` must stop naming a generation first.
+11. Cancelling a split, and reserving disk space and memory for one. Only a split by size checks the space, and only on the leader's node.
+12. An incremental first backup of a child.
