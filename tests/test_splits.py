@@ -160,6 +160,7 @@ def test_forced_recovery_keeps_the_splits_that_its_metadata_missed():
         wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
         wait_until(lambda: all(cluster.read_json(collection, node) for node in (1, 2)))
         assert [shard["shard"] for shard in cluster.list_shards(collection)] == children
+        run_checked_command("export", "tickets", "--url", cluster.get_url())
         assert read_answers(cluster, collection) == expected
 
 
@@ -212,3 +213,16 @@ def test_deletions_and_conditional_writes_cross_a_split_through_an_alias():
         assert sorted(child for split in splits for child in split.result()) == [3, 4, 5, 6]
         assert deletion["deleted"] == SIZES["large"] + len(paths)
         assert client.get_collection("tickets").document_count == sum(SIZES.values()) - SIZES["large"]
+
+
+def test_export_and_merge_follow_a_reindex_and_a_split_of_shard_0(tmp_path):
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=1, multi_tenant=True)
+        load_tenants(cluster, collection)
+        back_up(cluster, tmp_path / "backups")
+        reindex(cluster, "--shards=2")
+        cluster.send_checked(1, "POST", f"{collection}/shards/0/split")
+        cluster.send_checked(1, "DELETE", f"{collection}/tenants/large")
+        restore_backup(cluster, tmp_path / "backups", "--merge")
+        run_checked_command("export", "tickets", tmp_path / "tickets.jsonl", "--url", cluster.get_url())
+        assert len((tmp_path / "tickets.jsonl").read_text().splitlines()) == sum(SIZES.values())

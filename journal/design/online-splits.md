@@ -48,6 +48,9 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 - **No child of an upgraded collection could open**, in 28 of 30 `--upgrade` seeds. A descriptor of version 3 has no range. A child's is now always of version 4.
 - **Feed cursors of version 3 expired at a split.** Children inherit that history too, so the hash is now copied.
 - **Children waited for a hung voter** before their first election, because the rollback guard took all voters for restarted. A pair that lost a disk just after S could not repair itself either. Both needed the inherited proof.
+- **`export` failed after a split of shard 0** in a reindexed or recovered collection. It made a token of that shard's position in a feed cursor, which was 0. An independent tester, a model, found it.
+  The command now takes a live shard, and release 0.3.0's still fails: giving the cursor the start of the children's epoch there did not help it.
+- **`restore --merge` never finished** in such a collection, because it compared the epoch of a parent, which has no read index. The same tester found it.
 - **A cut on a document's key** could leave a child with one key. The cut now lies midway between two keys.
 - A purge did not wait for the files of the combined index that a split had replaced. The successor now shares its list of directories. Found by reading; no test covers it.
 - A reindex copied the deleted versions that a child had inherited for its sibling's keys. Found by reading; no test covers it.
@@ -95,6 +98,9 @@ Paths that refuse:
 6. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority. A read whose deadline passes then names the metadata group, whatever delays the split.
 7. A forced recovery does not restart a lost child from a surviving parent. It skips the child and names `damaged_nodes`. It fails if the metadata lacks two splits and no child of the earlier one survives.
 8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A collection has at most `MAX_SHARDS` ids.
+
+One bug is open, which the tester hit in 3 of about 12 runs. If a survivor has `Split` in its log but has not applied it, a forced recovery applies it, and the children are derived with the lost voters.
+A second recovery repairs them. Replacing the split in the parent's new epoch would race with the recovery's own `Finish`, and could supersede children that have newer writes. No test covers this bug.
 
 Not built:
 

@@ -148,8 +148,10 @@ async fn pin_collection(
         let request = ChangesRequest { start: FeedStart::Now, tenant, include_deletions: false, ..Default::default() };
         match client.open_collection(name).read_changes(&request).await.map(|page| page.cursor) {
             Ok(cursor) => {
-                let position = cursor.last_entries.first().copied().flatten();
-                let token = Token::new(cursor.collection, 0, position.unwrap_or(cursor.positions[0].version.into()));
+                // A shard that has been split has no last entry, and nor has any at cluster version 3.
+                let last_entry = (0..).zip(&cursor.last_entries).find_map(|(shard, entry)| Some((shard, (*entry)?)));
+                let (shard, position) = last_entry.unwrap_or((0, cursor.positions[0].version.into()));
+                let token = Token::new(cursor.collection, shard, position);
                 return Ok((name.to_owned(), vec![token]));
             }
             Err(error) if error.is_transient() => return Err(error),

@@ -78,7 +78,9 @@ impl Context<'_> {
             let target = job.targets.get(name).ok_or_else(|| create_not_found_error(name))?;
             let entry = snapshot.find_by_id(target.generation).ok_or_else(|| create_not_found_error(name))?;
             let indexes = self.member.coordinator.get_all_read_indexes(&entry.routes, self.deadline).await?;
-            if !indexes.into_iter().map(get_epoch).eq(target.epochs.iter().copied()) {
+            // A shard that has been split has no read index.
+            let has_epoch = |shard| get_epoch(indexes[shard as usize]) == target.epochs[shard as usize];
+            if indexes.len() != target.epochs.len() || !entry.routes.shard_map.iter_shards().all(has_epoch) {
                 return Err(create_invalidation_error(name));
             }
             self.member.coordinator.fence_restore_writes(&entry.routes, snapshot.state.index, self.deadline).await?;

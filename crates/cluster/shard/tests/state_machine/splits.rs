@@ -29,7 +29,7 @@ fn plan_split(parent: &Replica<'_>, first_group: u64) -> SplitPlan {
     let children = [0, 1].map(|rank: u32| {
         let extension =
             DescriptorExtension { name: "tickets".into(), first_epoch: 0, range: Some(ranges[rank as usize]) };
-        let descriptor = ShardDescriptor { shard: 4 + rank, ..descriptor.clone() };
+        let descriptor = ShardDescriptor { shard: 4 + rank, initial_version: FormatVersion::V4, ..descriptor.clone() };
         (GroupId(first_group + u64::from(rank)), descriptor.encode_extended(&extension))
     });
     SplitPlan { cut, children, configuration: Default::default() }
