@@ -62,6 +62,9 @@ One run on 3 nodes and a Python client that shared 4 cores with compilers: one s
 Three clients alternated puts and searches meanwhile. The shard split by itself into 794,867 and 310,136 documents, with the cut at the edge of the large tenant. None of 4,399 requests failed.
 One request of each client took 0.60 to 0.63 s, and the next slowest 51 ms. The target of 100 ms is missed: the pause includes the parent's checkpoint, and each child reads every id when it opens.
 
+The tester's one run split 1.1M documents at 600 searches/s, with 1 of 5 cores busy and a load average of 50. Within 4 s, 728 requests got `overloaded` and one `shards_unreachable`. The longest write took 1,188 ms.
+So the target that no request fails is missed too.
+
 ## Planted mistakes
 
 Each ran on the seeds 2000 to 2199 of `raftsearch-simulator --split`. `experiments/planted-split-mistakes/` has the patch.
