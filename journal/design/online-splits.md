@@ -94,7 +94,7 @@ Verification:
 2. The simulator's forced recovery accepts a skipped child, and ends the run there. The oracle's changes need an independent review.
 3. No test has limited API keys, imports or `empty_at` across a split. `verify` refuses `--split` together with `--reindex`.
 4. Not measured: the pause at 70% load, a suddenly busy tenant, and loading without hints.
-5. Under `--split --chunks`, seed 413 once got `overloaded` instead of `no_quorum` after a hung log, also from a shard that was never split. Its limit of 2 KiB of unapplied entries is the likely cause; this was not confirmed.
+5. Under `--split --chunks`, seed 413 gets `overloaded` instead of `no_quorum` after a hung log, also from a shard that was never split. Its limit of 2 KiB of unapplied entries is the likely cause; this was not confirmed.
 
 Paths that refuse:
 

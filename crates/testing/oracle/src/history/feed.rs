@@ -58,7 +58,9 @@ impl FeedReader {
         };
         let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);
         let is_recovered = |cursor: &FeedCursor| {
-            let mut positions = cursor.positions.iter().zip(&page.cursor.positions);
+            // The child of a later split is compared with the highest of the earlier positions.
+            let highest = cursor.positions.iter().max_by_key(|position| position.get_minimum_index());
+            let mut positions = cursor.positions.iter().chain(highest.into_iter().cycle()).zip(&page.cursor.positions);
             self.has_forced_recovery
                 && positions.any(|(old, new)| get_epoch(old.get_minimum_index()) < get_epoch(new.get_minimum_index()))
         };
