@@ -70,7 +70,7 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
     let (runtime, mut election_deadline) = (&member.runtime, None);
     let start = runtime.now();
     while let Some((replica, split)) = find_parent(member, group) {
-        // A record with other groups is that of a split which a forced recovery of the metadata has lost.
+        // A record with other groups is that of a split which a forced recovery has lost or restarted.
         let is_current =
             |record: &SplitRecord| split.is_none_or(|it| GroupId(it.first_group) == record.plan.children[0].0);
         let record = replica.reader.get_split().filter(|record| is_current(record) && !replica.reader.is_disputed());
@@ -82,6 +82,14 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
         match (split, record) {
             (Some(split), _) if split.is_routed && is_leader => {
                 _ = release_parent(member, service, &replica, split).await
+            }
+            // A forced recovery of the parent has followed the entry, so the children's founding voters are lost.
+            (Some(split), Some(record))
+                if !split.is_routed && get_epoch(record.index) < get_epoch(replica.handle.get_applied_index()) =>
+            {
+                election_deadline = None;
+                let command = MetadataCommand::Split(SplitCommand::Restart(GroupId(split.first_group)));
+                member.propose_command(command, runtime.now() + PROPOSAL_TIMEOUT).await.ok();
             }
             (Some(split), Some(record)) if !split.is_routed => {
                 let deadline = *election_deadline.get_or_insert(runtime.now() + ELECTION_TIMEOUT);

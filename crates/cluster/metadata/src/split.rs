@@ -50,6 +50,9 @@ pub enum SplitCommand {
     },
     /// Ends the split of the parent with this group, which has removed its documents.
     Release(GroupId),
+    /// Gives other groups to the unrouted split whose lower child has this group. Its children, which no request has reached,
+    /// are dropped.
+    Restart(GroupId),
 }
 
 impl Collection {
@@ -116,6 +119,7 @@ impl ClusterState {
             SplitCommand::Finish { collection, first_shard, first_group, cut, epoch } => {
                 self.finish_split(collection, first_shard, first_group, cut, epoch)
             }
+            SplitCommand::Restart(group) => self.restart_split(group, index),
             SplitCommand::Release(group) => {
                 self.splits.extract_if(group.0..=group.0, |_, it| it.is_routed).next().map(drop)
             }
@@ -130,11 +134,25 @@ impl ClusterState {
 
     fn begin_split(&mut self, id: CollectionId, parent: ShardId, index: LogIndex) -> Option<()> {
         let collection = self.find_live_generation(id).filter(|it| self.check_split(it, parent) == Ok(None))?;
-        let (group, first_group) =
-            (collection.shard_map.get_group(parent), self.next_group.max(get_epoch(index) << EPOCH_SHIFT));
-        self.next_group = first_group + 2;
+        let group = collection.shard_map.get_group(parent);
+        let first_group = self.reserve_child_groups(index);
         self.splits.insert(group, Split { collection: id, parent, first_group, is_routed: false });
         Some(())
+    }
+
+    fn restart_split(&mut self, old_group: GroupId, index: LogIndex) -> Option<()> {
+        self.splits.values().find(|it| it.first_group == old_group.0 && !it.is_routed)?;
+        let first_group = self.reserve_child_groups(index);
+        self.splits.values_mut().find(|it| it.first_group == old_group.0)?.first_group = first_group;
+        self.last_drop_index = index;
+        Some(())
+    }
+
+    /// Returns the first of two new groups for the entry at `index`.
+    fn reserve_child_groups(&mut self, index: LogIndex) -> u64 {
+        let first_group = self.next_group.max(get_epoch(index) << EPOCH_SHIFT);
+        self.next_group = first_group + 2;
+        first_group
     }
 
     fn finish_split(

@@ -34,7 +34,7 @@ pub struct SplitRecord {
 
 impl SplitRecord {
     /// Returns whether a split into `first_group` and its successor may replace this one. The metadata reserves groups twice
-    /// for one parent only if a forced recovery has lost the first split, together with all replicas of its children.
+    /// for one parent only after a forced recovery that has found no replica of the first split's children.
     pub fn is_superseded_by(&self, first_group: GroupId) -> bool {
         !self.is_released && self.plan.children[0].0 < first_group
     }

@@ -33,6 +33,10 @@ impl Workload<'_> {
             return Ok(());
         }
         let parent = self.begin_split().await;
+        // After a restart, the survivor has the split in its log, but may not know that it is committed.
+        if parent.is_some() && cluster.sample_event(0.5) {
+            survivor.host.cut_power();
+        }
         let intact_members = self.destroy_nodes(survivor.id);
         let plan = cluster.wait_until(PROGRESS_TIMEOUT, async || self.request_recovery(&survivor, false).await).await?;
         if cluster.sample_event(0.7) {
