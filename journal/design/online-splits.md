@@ -51,6 +51,9 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 - **`export` failed after a split of shard 0** in a reindexed or recovered collection. It made a token of that shard's position in a feed cursor, which was 0. An independent tester, a model, found it.
   The command now takes a live shard, and release 0.3.0's still fails: giving the cursor the start of the children's epoch there did not help it.
 - **`restore --merge` never finished** in such a collection, because it compared the epoch of a parent, which has no read index. The same tester found it.
+- **One forced recovery did not suffice** if a survivor had `Split` in its log but had not applied it: the children were then derived with the lost voters. The metadata now gives such a split new groups (`Restart`),
+  and the parent commits it again. Keeping the groups could have superseded children that have newer writes. The tester's script failed in 3 of 32 runs before, and in 0 of 40 after.
+  A test with fixed delays hit the window in 1 of 40 runs and was not kept, so only the metadata's and the state machine's parts have tests.
 - **A cut on a document's key** could leave a child with one key. The cut now lies midway between two keys.
 - A purge did not wait for the files of the combined index that a split had replaced. The successor now shares its list of directories. Found by reading; no test covers it.
 - A reindex copied the deleted versions that a child had inherited for its sibling's keys. Found by reading; no test covers it.
@@ -64,6 +67,7 @@ One request of each client took 0.60 to 0.63 s, and the next slowest 51 ms. The 
 
 The tester's one run split 1.1M documents at 600 searches/s, with 1 of 5 cores busy and a load average of 50. Within 4 s, 728 requests got `overloaded` and one `shards_unreachable`. The longest write took 1,188 ms.
 So the target that no request fails is missed too.
+Its two splits of 700,000 documents at that rate failed no request, with longest searches of 475 and 860 ms. During a bulk load of 1.4M documents, no request finished for 17 s at the split.
 
 ## Planted mistakes
 
@@ -101,9 +105,6 @@ Paths that refuse:
 6. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority. A read whose deadline passes then names the metadata group, whatever delays the split.
 7. A forced recovery does not restart a lost child from a surviving parent. It skips the child and names `damaged_nodes`. It fails if the metadata lacks two splits and no child of the earlier one survives.
 8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A collection has at most `MAX_SHARDS` ids.
-
-One bug is open, which the tester hit in 3 of about 12 runs. If a survivor has `Split` in its log but has not applied it, a forced recovery applies it, and the children are derived with the lost voters.
-A second recovery repairs them. Replacing the split in the parent's new epoch would race with the recovery's own `Finish`, and could supersede children that have newer writes. No test covers this bug.
 
 Not built:
 

@@ -185,3 +185,20 @@ impl ClusterState {
         self.splits = splits;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restart_drops_the_children_of_an_unrouted_split_only() {
+        let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
+        state.next_group = 14;
+        state.splits.insert(1, Split { collection: 9, parent: 0, first_group: 10, is_routed: false });
+        state.splits.insert(2, Split { collection: 9, parent: 1, first_group: 12, is_routed: true });
+        let outcomes = [10, 10, 12].map(|group| state.apply_split_command(5, SplitCommand::Restart(GroupId(group))));
+        assert_eq!(outcomes, [Outcome::Done, Outcome::Outdated, Outcome::Outdated]);
+        assert_eq!(state.splits[&1].first_group, 14);
+        assert_eq!(Vec::from_iter((10..16).filter(|&group| state.is_group_dropped(GroupId(group)))), [10, 11]);
+    }
+}
