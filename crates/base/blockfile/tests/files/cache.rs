@@ -96,8 +96,10 @@ fn borrowed_bytes_survive_evictions_until_their_scope_ends() {
 #[test]
 fn concurrent_readers_never_see_an_evicted_block() {
     let Fixture { section, cache, host: _host, .. } = Fixture::new(BlockCache::new(0));
+    let has_evicted = || cache.get_statistics().loaded_bytes > 2 * FILE_BYTES as u64;
     let read_randomly = |seed: usize| {
-        for round in 0..2000 {
+        // A descheduled thread's scope delays evictions, so a loaded machine may need more rounds.
+        for round in (0..200_000).take_while(|&round| round < 2000 || !has_evicted()) {
             let _scope = ReadScope::enter();
             let offsets = [1, 2].map(|factor| (seed + round * factor) * 2_654_435_761 % (FILE_BYTES / 4 - 1500) * 4);
             for (offset, words) in offsets.map(|offset| (offset, section.read_slice::<u32>(offset, 1500).unwrap())) {
@@ -106,7 +108,7 @@ fn concurrent_readers_never_see_an_evicted_block() {
         }
     };
     std::thread::scope(|scope| (0..4).for_each(|seed| drop(scope.spawn(move || read_randomly(seed * 7919)))));
-    assert!(cache.get_statistics().loaded_bytes > 2 * FILE_BYTES as u64, "nothing was evicted");
+    assert!(has_evicted(), "nothing was evicted");
 }
 
 #[test]
