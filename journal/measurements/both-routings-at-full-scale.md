@@ -60,3 +60,34 @@ The two columns are single runs on different machines, so they do not measure a 
 - No node crashed or logged an error, and there was no election in the first run.
 
 The first attempt at the bare replay failed: copying files delayed it past its start time. It was repeated after the load, beside the idle nodes.
+
+## `tenant` on 90 machines
+
+The same build and machines, emptied. The build has no splits. [The manual](../../docs/performance-scale.md#tenant-routing) has the table. To save time, one run of the drivers was to cover 285 s at the reference load, the ramp,
+and 90 s at the reference load with the loss of a zone.
+
+**The run is incomplete, through my mistake.** I scheduled the drivers and the zone's loss by the clock. But a driver first waits for the collection's replicas, and placement was still making up to 4 moves a second, although the health was green.
+The drivers started 283 s late, once the moves had ended. The loaders seem to have waited too: their writes ended after about 390 s, and their phase after 734 s. I did not look at the drivers until the time for the cluster had run out. So:
+
+- The zone was killed in the five minutes, not after the ramp.
+- The drivers were stopped just after the ramp, before they had written a report. **No check of answers, read-backs or digests has a result under `tenant` at this scale.** Nor is there a p50, a write latency, a worst second, or the recovery from overload.
+- The figures come from each driver's one line per phase, and from the nodes' metrics, sampled every 5 s.
+
+What they show:
+
+- The nodes answered no request with 429 or 5xx in the first 27 s, nor from the zone's loss to the ramp. They answered 402 so in between, 401 of them on one node, and the drivers counted 405 failures in all.
+  So about 3 requests may have failed with the zone. The cause of that node's refusals was not found. No node crashed or logged an error.
+- Before the zone's loss, the nodes used 175 cores, and a search took 23 ms on average inside its entry node. A search caused 16.3 frames and 0.27 hedges, against 16.5 and 0.72 under `hash`.
+  So `tenant` saves a third of the CPU time, and no frames. I took no profile.
+- Placement made 778 moves before the traffic, and 153 during it. The nodes then still used 1.1 to 3.1 cores, with a median of 1.9; under `hash`, 1.4 to 4.5 and 2.8. The machines' speeds differ, so that does not show how even the placement is.
+- At 100,000 and 120,000 searches/s, one driver had 74% and 62% of the failures. The drivers used at most 3.6 of their 8 cores in the ramp.
+
+## Answers
+
+1. A sudden start still fails requests under `hash`, but fewer, and for a shorter time in one of two starts. Under `tenant`, the one start failed none.
+2. `hash` serves 35,000 searches/s without a failure and 39,000 at most. `tenant` serves 40,000 without a failure, 70,000 with 6, and 108,000 at most. Both miss their targets for throughput, CPU time and latency.
+3. Under `hash`, a power loss and a slow disk failed no search, and a kill probably none. The zone failed 31,477, and 778 failed during the replacement. Under `tenant`, only the zone was tried.
+4. Neither routing collapsed. `hash` recovered at once; that was not measured for `tenant`.
+5. Not answered.
+
+The cluster of 96 machines was held for 51 minutes, which is 648 core-hours.
