@@ -61,6 +61,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Metadata columns](design/metadata-columns.md)
 - [Moves under load](design/moves-under-load.md)
 - [What a search costs outside the index](design/node-search-path.md)
+- [Online splits](design/online-splits.md)
 - [Authentication between peers](design/peer-tls.md)
 - [Placement by load](design/placement-by-load.md)
 - [Placement](design/placement.md)
@@ -110,6 +111,7 @@ Runs of the whole system. The current figures are in the manual.
 - [Measuring failures on one machine](measurements/failure-scenarios.md)
 - [The checks after the last fixes of format version 3](measurements/final-checks.md)
 - [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
+- [The main job of version 4](measurements/main-job-of-version-4.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Measurements of release 0.1.0](measurements/release-0.1.0-measurements.md)
 - [The finders' reproductions against version 4](measurements/reproductions-of-version-4.md)

@@ -244,6 +244,12 @@ def test_large_page_finishes_beside_writes():
         write_documents(cluster, collection, range(1000), 40_000)
         request = {"text": "refund", "limit": 1000, "include_fields": [], "timeout_ms": 60_000}
 
+        def has_equal_replicas(shard):
+            return len({replica["applied_index"] for replica in shard["replicas"]}) == 1
+
+        # A search without tokens may miss the last bulk request until every replica has applied it.
+        wait_until(lambda: all(map(has_equal_replicas, cluster.list_shards(collection))))
+
         def write_patches(node):
             while cluster.processes:
                 cluster.send(

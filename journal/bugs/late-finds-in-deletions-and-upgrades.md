@@ -64,3 +64,12 @@ The cost: a node that is cut off between the mark and the commit refuses `local`
 removed. `a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version` is the test.
 
 Reading the code showed that a search also loaded the version twice, to parse and to rank. It now loads it once.
+
+## Two tests that depended on timing
+
+`test_large_page_finishes_beside_writes` failed in two full runs with 979 and 973 of 1,000 hits. It searched without tokens directly after a bulk request, which promises nothing.
+In 17 of 30 parallel runs of that sequence, the first search lacked documents, always of the last request only, and the next two lacked none. Shared Raft rounds may have made that
+more likely; no comparison was made. The test now waits until all replicas have applied the load, and keeps its assertions.
+
+`concurrent_readers_never_see_an_evicted_block` failed once on a loaded machine, because nothing had been evicted after its 2,000 rounds. It now continues until something has.
+No second model has checked either change.

@@ -28,6 +28,8 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Low throughput in a flood | Tested floods of each kind of request | It is [a matter of CPU time](rule-overload.md), which the simulator does not charge |
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
+| `no_quorum` for a search that passes its deadline | Recorded histories under load | It showed in 4 of 68,000 searches, with a timeout of 20 ms |
+| The three known issues of splits | Wrote or tested the splits | None was written |
 | A slow `status` beside a missing founder | Followed the manual as a new user | It would wait 30 s |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
 | 507 for overwrites that fit | Changed the timing of metadata reads | `overwrites_that_fit_wait_for_a_follower_with_slow_builds` showed it at seed 3, only with a change that was not kept |
