@@ -109,6 +109,7 @@ Runs of the whole system. The current figures are in the manual.
 - [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
 - [The cost of version 4's fixes](measurements/cost-of-version-4.md)
 - [Measuring failures on one machine](measurements/failure-scenarios.md)
+- [The checks after the last fixes of format version 4](measurements/final-checks-of-version-4.md)
 - [The checks after the last fixes of format version 3](measurements/final-checks.md)
 - [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
 - [The main job of version 4](measurements/main-job-of-version-4.md)
