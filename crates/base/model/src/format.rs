@@ -20,14 +20,22 @@ pub enum FormatVersion {
     V3 = 3,
     /// Release 0.4.0.
     V4 = 4,
+    /// Release 0.5.0.
+    V5 = 5,
 }
 
 impl FormatVersion {
     /// The newest version that this release reads and writes.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
     /// The oldest cluster version at which this release serves clients, and the oldest release that it accepts as a peer.
     /// It still reads the data of every earlier version, and raises such a cluster to this one first.
     pub const OLDEST_SERVED: Self = Self::V3;
+
+    /// Returns the version of the segments that a shard at this version writes. Version 5 has the segments of version 4, so
+    /// the rise to it rewrites no file.
+    pub fn get_segment_version(self) -> Self {
+        self.min(Self::V4)
+    }
 
     /// Fails with a message that names `feature` if this cluster version is below `required`.
     pub fn check_feature(self, required: Self, feature: impl fmt::Display) -> Result<()> {
@@ -65,6 +73,7 @@ impl TryFrom<u8> for FormatVersion {
             2 => Ok(Self::V2),
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
+            5 => Ok(Self::V5),
             _ => Err(FormatError::UnknownVersion(number)),
         }
     }
@@ -121,7 +130,9 @@ pub fn encode_with_extensions(
     match version {
         FormatVersion::V1 => postcard::to_stdvec(&(version, value)),
         FormatVersion::V2 => postcard::to_stdvec(&(version, value, extension_2)),
-        FormatVersion::V3 | FormatVersion::V4 => postcard::to_stdvec(&(version, value, extension_2, extension_3)),
+        FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => {
+            postcard::to_stdvec(&(version, value, extension_2, extension_3))
+        }
     }
     .expect("a versioned value has a known length")
 }
@@ -141,7 +152,7 @@ pub fn decode_with_extensions<T: DeserializeOwned, E2: DeserializeOwned + Defaul
     let (value, extension_2, extension_3) = match version {
         FormatVersion::V1 => postcard::from_bytes(body).map(|value| (value, E2::default(), E3::default())),
         FormatVersion::V2 => postcard::from_bytes(body).map(|(value, extension)| (value, extension, E3::default())),
-        FormatVersion::V3 | FormatVersion::V4 => postcard::from_bytes(body),
+        FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => postcard::from_bytes(body),
     }
     .map_err(FormatError::Malformed)?;
     Ok((version, value, extension_2, extension_3))
@@ -157,7 +168,7 @@ mod tests {
         assert_eq!(encode_extended(FormatVersion::V2, &7u8, &9u8), [2, 7, 9]);
         assert_eq!(decode_extended(&[1, 7]), Ok((FormatVersion::V1, 7u8, 0u8)));
         assert_eq!(decode_extended(&[2, 7, 9]), Ok((FormatVersion::V2, 7u8, 9u8)));
-        assert_eq!(decode_versioned::<u8>(&[5, 7]), Err(FormatError::UnknownVersion(5)));
+        assert_eq!(decode_versioned::<u8>(&[6, 7]), Err(FormatError::UnknownVersion(6)));
     }
 
     #[test]

@@ -220,7 +220,7 @@ impl Command {
         let is_positional = matches!(self, Self::RaiseVersion { .. } | Self::FinishRecovery);
         let required_version = self.get_required_version();
         match required_version.max(state_version) >= FormatVersion::V4 && !is_positional {
-            true => encode_tagged(&[FormatVersion::V4.into()], self).into(),
+            true => encode_tagged(&[required_version.max(FormatVersion::V4).into()], self).into(),
             false => encode_versioned(required_version, self).into(),
         }
     }

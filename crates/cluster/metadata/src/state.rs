@@ -176,8 +176,11 @@ pub struct ClusterState {
     pub last_settings_index: LogIndex,
     /// The groups from this one on were created at version 3 or later.
     pub first_version_3_group: u64,
-    /// The groups from this one on were created at version 4.
+    /// The groups from this one on were created at version 4 or later.
     pub first_version_4_group: u64,
+    /// The groups from this one on were created at version 5. It is `None` unless the cluster has risen to that version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_version_5_group: Option<u64>,
     /// The generations whose change feed has ever been read.
     pub read_feeds: BTreeSet<CollectionId>,
     /// The unfinished restore jobs, by id.
@@ -248,6 +251,7 @@ impl ClusterState {
             group if group < self.first_version_2_group => FormatVersion::V1,
             group if group < self.first_version_3_group => FormatVersion::V2,
             group if group < self.first_version_4_group => FormatVersion::V3,
+            group if Some(group) < self.first_version_5_group => FormatVersion::V4,
             _ => self.version,
         }
     }

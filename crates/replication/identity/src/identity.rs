@@ -73,7 +73,7 @@ impl Identity {
         match self.disk_version {
             FormatVersion::V1 => postcard::to_stdvec(self),
             FormatVersion::V2 => postcard::to_stdvec(&(self, self.cluster_version, bootstrap_record_version)),
-            FormatVersion::V3 | FormatVersion::V4 => {
+            FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => {
                 postcard::to_stdvec(&(self, self.cluster_version, bootstrap_record_version, &self.address_history))
             }
         }

@@ -42,7 +42,7 @@ struct Arguments {
     /// Runs each seed twice and compares the runs.
     #[arg(long)]
     check_determinism: bool,
-    /// Founds each cluster at version 3, and raises its version during the faults.
+    /// Founds each cluster at version 3, or with --chunks at version 4, and raises its version during the faults.
     #[arg(long)]
     upgrade: bool,
     /// Reindexes the collection again and again during the faults; with --upgrade, once the version has risen.
@@ -57,7 +57,7 @@ struct Arguments {
     #[arg(long, default_value_t)]
     routing: raftsearch_model::Routing,
     /// Gives documents chunks, and patches them.
-    #[arg(long, conflicts_with = "upgrade")]
+    #[arg(long)]
     chunks: bool,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]

@@ -63,19 +63,19 @@ pub struct RunOptions {
     pub has_splits: bool,
     /// Under tenant routing, reindexes convert between both routings, and a run with an upgrade begins with hash routing.
     pub routing: Routing,
-    /// Whether documents have chunks. It excludes an upgrade.
+    /// Whether documents have chunks. An upgrade then begins at version 4, the first that has them.
     pub has_chunks: bool,
 }
 
 /// Like [`run_seed`], with `options`.
 pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
     let RunOptions { has_upgrade, has_reindexes, has_splits, routing, has_chunks } = options;
-    let held_version = has_upgrade.then_some(FormatVersion::OLDEST_SERVED);
+    let held_version = has_upgrade.then_some(if has_chunks { FormatVersion::V4 } else { FormatVersion::OLDEST_SERVED });
     let simulation = Simulation::new(seed);
     let mut scenario =
         Scenario { has_reindexes, has_splits, has_chunks, ..Scenario::sample(&mut simulation.create_generator()) };
     if routing == Routing::Tenant {
-        scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade);
+        scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade && !has_chunks);
     }
     tracing::info!(seed, ?scenario);
     run_simulation(simulation, &scenario, held_version)

@@ -186,7 +186,7 @@ impl State {
         self.saved_memtable_bytes = sum_memtable_bytes(&self.snapshots);
         self.report_space_usage();
         CheckpointJob {
-            format_version: self.builder.format_version,
+            format_version: self.format_version,
             request: self.checkpoint_request.swap(false, Ordering::Relaxed).then(|| self.checkpoint_request.clone()),
             directory: self.builder.directory.clone(),
             freed_bytes,
@@ -204,7 +204,7 @@ impl State {
     pub(super) fn restore_checkpoint(&mut self, manifest: &[u8]) -> Result<()> {
         let (version, manifest, extension): (_, _, ManifestExtension) =
             decode_extended(manifest).map_err(create_error)?;
-        self.builder.format_version = version;
+        self.set_format_version(version);
         let state: SavedState<'_> = match manifest {
             Manifest::Inline(state) => postcard::from_bytes(&state),
             Manifest::File(name) => {

@@ -79,7 +79,7 @@ impl Index {
             )));
         }
         let builder = Builder {
-            format_version: options.initial_version,
+            format_version: options.initial_version.get_segment_version(),
             analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric).with_vector_type(settings.vector_type),
@@ -103,6 +103,7 @@ impl Index {
         let state = Arc::new_cyclic(|this| {
             Mutex::new(State {
                 this: this.clone(),
+                format_version: options.initial_version,
                 reader: IndexReader::new(builder.space, builder.analyzer, builder.directory.clone()),
                 history: has_history
                     .then(|| Arc::new(History::new(revision, settings.shards, &builder.directory.runtime.memory))),
@@ -247,16 +248,17 @@ impl Index {
         self.state.lock().clear();
     }
 
-    /// Returns the version of the checkpoints and of the segments that the log calls for from now on.
+    /// Returns the version of the checkpoints, which determines that of the segments that the log calls for from now on.
     pub fn get_format_version(&self) -> FormatVersion {
-        self.state.lock().builder.format_version
+        self.state.lock().format_version
     }
 
     /// Raises the format version to `version`. The builds that the log has already called for keep theirs.
     pub fn raise_format_version(&mut self, version: FormatVersion) {
         let mut state = self.state.lock();
         state.has_unpublished_changes = true;
-        state.builder.format_version = state.builder.format_version.max(version);
+        let version = state.format_version.max(version);
+        state.set_format_version(version);
     }
 
     /// Rewrites the oldest segment of an earlier format version, if there is one.

@@ -80,6 +80,8 @@ pub(super) struct Layout {
 
 pub(super) struct State {
     pub this: Weak<Mutex<State>>,
+    /// The shard's version. `builder` has that of its new segments.
+    pub format_version: FormatVersion,
     pub builder: Builder,
     pub policy: Policy,
     pub layout: Layout,
@@ -284,6 +286,11 @@ impl State {
         }
     }
 
+    pub fn set_format_version(&mut self, version: FormatVersion) {
+        self.format_version = version;
+        self.builder.format_version = version.get_segment_version();
+    }
+
     fn is_outdated(&self, segment: &LogicalSegment) -> bool {
         segment.format_version < self.builder.format_version
     }
@@ -304,7 +311,7 @@ impl State {
             revision: self.revision,
             snapshots,
             needs_compaction,
-            format_version: self.builder.format_version,
+            format_version: self.format_version,
             outdated_segment_count: self.layout.segments.iter().filter(|segment| self.is_outdated(segment)).count()
                 as u32,
             last_bulk_index: self.last_bulk_index,
