@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import pytest
 
+from raftsearch import Client
 from raftsearch._encoding import decode_json, encode_json
 
 
@@ -60,3 +61,15 @@ def test_time_keeps_its_meaning(value: object, expected: str) -> None:
 def test_duration_is_refused(value: object) -> None:
     with pytest.raises(TypeError, match="cannot be encoded"):
         encode_json({"wait": value})
+
+
+@pytest.mark.parametrize("value", [np.datetime64("20000-01-01"), np.datetime64("-0001-01"), np.ma.masked])
+def test_value_that_would_become_another_one_is_refused(value: Any) -> None:
+    with pytest.raises(ValueError):
+        encode_json({"metadata": {"due": value}})
+
+
+@pytest.mark.parametrize("arguments", [{"text": None}, {"text": "a", "filter": None}, {"dry_run": None}])
+def test_deletion_with_a_missing_value_is_not_sent(arguments: dict[str, Any]) -> None:
+    with Client("127.0.0.1:10000", retry_timeout=0) as client, pytest.raises(ValueError, match="is None"):
+        client.open_collection("tickets").delete_by_query(**({"filter": {"status": "closed"}} | arguments))

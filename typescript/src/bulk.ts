@@ -1,8 +1,10 @@
 // Divides the lines of a bulk write into requests.
 
+import { encodeJson } from "./encoding.js";
 import { ApiError, BulkError, BulkInterruptedError, type BulkItem, ProxyError, RaftsearchError } from "./errors.js";
 import type { Outcome } from "./outcomes.js";
 import type { BulkLine, WriteResult } from "./types.js";
+import { convertFields } from "./values.js";
 
 const REQUEST_BYTES = 4 << 20;
 
@@ -28,11 +30,12 @@ export class BulkWriter {
 
   async writeLines(lines: Iterable<BulkLine> | AsyncIterable<BulkLine>): Promise<WriteResult[]> {
     try {
-      for await (const line of lines) {
+      for await (const argument of lines) {
+        const line = convertFields("line", argument);
         const content = this.encodeLine(line);
         const byteCount = Buffer.byteLength(content) + 1;
         this.#pendingLines.push({
-          documentKey: JSON.stringify([`${line.tenant ?? ""}`, `${line.id}`]),
+          documentKey: encodeJson({ tenant: line.tenant ?? "", id: line.id }),
           content,
           byteCount,
         });

@@ -4,6 +4,7 @@ import { Collection, formatCollectionPath } from "./collection.js";
 import { encodeJson, escapeSegment } from "./encoding.js";
 import { Transport } from "./transport.js";
 import type { ClientOptions, Schemas, TenantOptions } from "./types.js";
+import { createArgumentError } from "./values.js";
 
 const DEFAULT_URL = "http://127.0.0.1:7701";
 const ADMINISTRATION_TIMEOUT_MS = 60_000;
@@ -58,6 +59,7 @@ export class Client {
 
   /** Splits a shard online, and returns the two shards that replace it. Repeating it returns the same ones. */
   async splitShard(name: string, shard: number): Promise<number[]> {
+    if (!Number.isInteger(shard)) throw createArgumentError("shard", shard, "be an integer");
     const path = `${formatCollectionPath(name)}/shards/${shard}/split`;
     return (await this.#sendChange<Schemas["SplitResult"]>("POST", path)).shards;
   }

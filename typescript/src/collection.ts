@@ -21,6 +21,7 @@ import type {
   WriteOptions,
   WriteResult,
 } from "./types.js";
+import { checkString, convertFields, createArgumentError } from "./values.js";
 import { decodeVectors } from "./vectors.js";
 
 const SEARCH_TIMEOUT_MS = 1000;
@@ -29,6 +30,8 @@ const CHANGES_TIMEOUT_MS = 10_000;
 const BULK_TIMEOUT_MS = 30_000;
 const DELETION_TIMEOUT_MS = 60_000;
 const MAX_IDS_PER_REQUEST = 10_000;
+const NON_SELECTING_FIELDS = new Set(["timeout_ms", "tokens"]);
+const NON_NULL_DELETION_FIELDS = new Set(["text", "filter", "dry_run"]);
 const UNKNOWN_ROUTE_PREFIX = "no route has the path";
 
 /** A handle for the documents of a collection or an alias. */
@@ -93,7 +96,10 @@ export class Collection {
     if (!isPathSafe(id) && !options.include_token) return (await this.getMany([id], options))[0] ?? null;
     const request = this.#createRequest("GET", `documents/${escapeSegment("id", id)}`, DEFAULT_TIMEOUT_MS);
     try {
-      return await this.#readDocuments({ ...request, parameters: { ...options, ...this.#selectEncoding() } });
+      return await this.#readDocuments({
+        ...request,
+        parameters: { ...convertFields("options", options), ...this.#selectEncoding() },
+      });
     } catch (error) {
       if (error instanceof ApiError && error.code === "not_found" && !error.message.startsWith(UNKNOWN_ROUTE_PREFIX))
         return null;
@@ -131,7 +137,7 @@ export class Collection {
   async *iterateDocuments(request: SearchRequest = {}): AsyncGenerator<Document> {
     let cursor = request.search_after;
     do {
-      const page = await this.scroll({ ...request, search_after: cursor });
+      const page = await this.scroll({ ...convertFields("request", request), search_after: cursor });
       yield* page.documents;
       cursor = page.cursor;
     } while (cursor);
@@ -139,16 +145,18 @@ export class Collection {
 
   /** Returns the changes after `cursor`, which may be "now". Without one, the feed begins with all documents. */
   async readChanges(request: Input<Schemas["ChangesRequest"]> = {}): Promise<Schemas["ChangesPage"]> {
-    const body = { ...request, ...this.#selectEncoding() };
+    const body = { ...convertFields("request", request), ...this.#selectEncoding() };
     return this.#readDocuments(this.#createRequest("POST", "changes", request.timeout_ms ?? CHANGES_TIMEOUT_MS, body));
   }
 
   /** Deletes the documents that match the filter and have the text. After a retry, the count is that of the last attempt. */
   async deleteByQuery(request: Schemas["DeletionRequest"]): Promise<Schemas["Deletion"]> {
-    const isMutation = !request.dry_run;
+    const fields = convertFields("request", request);
+    checkDeletionFields(fields);
+    const isMutation = !fields.dry_run;
     const deletion = await this.#sendQuery<Schemas["Deletion"]>(
       "delete_by_query",
-      request,
+      fields,
       DELETION_TIMEOUT_MS,
       isMutation,
     );
@@ -221,7 +229,8 @@ export class Collection {
   /** Sends a selection, with the session's tokens. */
   #sendQuery<T>(route: string, selection: SearchRequest, defaultTimeoutMs: number, isMutation = false): Promise<T> {
     const send = async (sessionTokens: string[]): Promise<T> => {
-      const body = { ...selection, tokens: [...(selection.tokens ?? []), ...sessionTokens] };
+      const body = convertFields("request", selection);
+      body.tokens = [...(body.tokens ?? []), ...sessionTokens];
       if (body.include_vector) Object.assign(body, this.#selectEncoding());
       // Any shard may have the copy of a write whose token is gone. A deletion is always linearizable.
       if (this.#session?.isIncomplete && route !== "delete_by_query") {
@@ -248,7 +257,7 @@ export class Collection {
   }
 
   #sendBulk(contents: string[], options: BulkOptions, idempotencyKey: string): Promise<Outcome[]> {
-    const parameters = { ...options, timeout_ms: options.timeout_ms ?? BULK_TIMEOUT_MS };
+    const parameters = { ...convertFields("options", options), timeout_ms: options.timeout_ms ?? BULK_TIMEOUT_MS };
     const request = { ...this.#createRequest("POST", "bulk", parameters.timeout_ms), body: contents.join("\n") };
     const parseItems = ({ items }: Schemas["BulkResponse"]): Outcome[] =>
       items.map((item) => ("error" in item ? parseError(item.error) : item));
@@ -257,7 +266,8 @@ export class Collection {
 
   async #writeDocument(method: string, id: string, content: object, options: WriteOptions): Promise<WriteResult> {
     checkIdentifier("id", id);
-    const { idempotency_key, timeout_ms = DEFAULT_TIMEOUT_MS, ...fields } = options;
+    const { idempotency_key, timeout_ms = DEFAULT_TIMEOUT_MS, ...fields } = convertFields("options", options);
+    checkString("idempotency_key", idempotency_key ?? "");
     const key = idempotency_key || randomUUID();
     let outcomes: Outcome[];
     if (isPathSafe(id)) {
@@ -269,13 +279,26 @@ export class Collection {
       };
       outcomes = await this.#sendWrite(request, 1, (result: WriteResult) => [result]);
     } else {
-      const line = this.#encodeBody({ ...content, ...fields, op: method.toLowerCase(), id });
+      const line = this.#encodeBody({ ...convertFields("content", content), ...fields, op: method.toLowerCase(), id });
       // A bulk request's key is scoped to the shard, and a single write's to the document.
       const scopedKey = createHash("sha256").update(encodeJson({ tenant: fields.tenant ?? null, id, key }));
       outcomes = await this.#sendBulk([line], { timeout_ms }, scopedKey.digest("hex"));
     }
     if (outcomes[0] instanceof RaftsearchError) throw outcomes[0];
     return outcomes[0] as WriteResult;
+  }
+}
+
+/** Refuses a field without a value if its absence can delete more documents. */
+function checkDeletionFields(fields: object): void {
+  for (const [name, value] of Object.entries(fields)) {
+    if (value === undefined ? !NON_SELECTING_FIELDS.has(name) : value === null && NON_NULL_DELETION_FIELDS.has(name)) {
+      throw createArgumentError(
+        name,
+        value,
+        "have a value or be left out, or the deletion could select more documents",
+      );
+    }
   }
 }
 

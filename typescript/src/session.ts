@@ -1,7 +1,7 @@
 // The tokens of a session.
 
-import { createArgumentError } from "./encoding.js";
 import { ApiError } from "./errors.js";
+import { createArgumentError } from "./values.js";
 
 const TOKEN_CHECKSUM_BYTES = 4;
 const EPOCH_SHIFT = 40n;

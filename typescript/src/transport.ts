@@ -2,7 +2,6 @@
 
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createArgumentError } from "./encoding.js";
 import { OutcomeUnknownError, RaftsearchError, UnavailableError } from "./errors.js";
 import {
   convertWriteError,
@@ -17,6 +16,7 @@ import {
 } from "./outcomes.js";
 import { ConnectionPool, type HttpRequest, type HttpResponse } from "./pool.js";
 import type { ClientOptions } from "./types.js";
+import { convertFields, convertParameter, createArgumentError } from "./values.js";
 
 const NODE_COOLDOWN_MS = 5000;
 const INITIAL_DELAY_MS = 20;
@@ -169,8 +169,9 @@ export class Transport {
   #buildRequest(nodeUrl: string, request: Request): HttpRequest {
     const { method, path, timeoutMs, body = "", parameters = {} } = request;
     const url = new URL(nodeUrl + path);
-    for (const [name, value] of Object.entries(parameters)) {
-      if (value !== undefined && value !== null) url.searchParams.set(name, String(value));
+    for (const [name, value] of Object.entries(convertFields("options", parameters))) {
+      const text = convertParameter(name, value);
+      if (text !== undefined) url.searchParams.set(name, text);
     }
     const headers: Record<string, string> = { "Content-Type": "application/json", "Raftsearch-Client-Version": "4" };
     if (this.#apiKey) headers.Authorization = `Bearer ${this.#apiKey}`;

@@ -1,13 +1,19 @@
 // Converts vectors to and from base64 with a type prefix, which a collection of any `vector_type` accepts.
 
+import { types } from "node:util";
+
 /** The fields of a response whose keys are chosen by users. */
 const FREE_FORM_FIELDS = new Set(["metadata", "text", "highlights", "facets"]);
 
+/** Returns whether `value` is a typed array of one of the vector types. Others, such as a `Buffer`, may hold raw bits. */
+export function isVectorArray(value: unknown): value is Float32Array | Float64Array | Int8Array {
+  return types.isFloat32Array(value) || types.isFloat64Array(value) || types.isInt8Array(value);
+}
+
 /** Returns `vector` in base64. Any value but a list of numbers in the range of a 32-bit float is returned unchanged. */
 export function encodeVector(vector: unknown): unknown {
-  if (!Array.isArray(vector) && !(vector instanceof Float32Array) && !(vector instanceof Float64Array)) {
-    return vector instanceof Int8Array ? `int8:${Buffer.from(vector).toString("base64")}` : vector;
-  }
+  if (types.isInt8Array(vector)) return `int8:${Buffer.from(vector).toString("base64")}`;
+  if (!Array.isArray(vector) && !isVectorArray(vector)) return vector;
   const view = new DataView(new ArrayBuffer(4 * vector.length));
   for (let index = 0; index < vector.length; index++) {
     const component: unknown = vector[index];

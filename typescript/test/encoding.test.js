@@ -4,7 +4,7 @@ import { decodeJson, encodeJson, escapeSegment } from "../dist/encoding.js";
 
 test("refuses the values that JSON would change", () => {
   for (const value of [Number.NaN, 1 / 0, new Date("x"), new Set([1]), new Map(), /a/, () => 1, Promise.resolve(1)]) {
-    assert.throws(() => encodeJson({ metadata: { key: value } }), /`key` is/);
+    assert.throws(() => encodeJson({ metadata: { key: value } }), /`metadata.key` is/);
   }
   assert.throws(() => encodeJson({ filter: { $or: [{ customer: undefined }] } }), /`filter.\$or.0.customer`/);
   for (const usesBase64 of [false, true]) {

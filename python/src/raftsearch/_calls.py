@@ -5,6 +5,7 @@ import dataclasses
 import hashlib
 import uuid
 from collections.abc import Iterable, Mapping, Sequence
+from types import EllipsisType
 from typing import Any, Literal, Self, Unpack
 
 from ._bulk import write_lines
@@ -472,14 +473,19 @@ class CollectionCalls:
         return ChangesPage(changes, body["cursor"], body["has_more"])
 
     def _delete_by_query(
-        self, text: str | None = None, *, dry_run: bool = False, **selection: Unpack[Selection]
+        self, text: str | EllipsisType = ..., *, dry_run: bool = False, **selection: Unpack[Selection]
     ) -> Call[DeletionResult]:
         """Delete the documents that match the filter and have `text` in one piece.
 
         `operator` or `syntax` divides `text` into words. Returns how many documents the last attempt deleted, with
         those that it left undecided. With `dry_run`, deletes nothing and returns how many match.
         """
-        request = {"text": text, **selection, **({"dry_run": True} if dry_run else {})}
+        for name, value in (("text", text), ("filter", selection.get("filter", ...)), ("dry_run", dry_run)):
+            if value is None:
+                raise ValueError(
+                    f"`{name}` is None, so the deletion could select more documents; omit it if it is unused"
+                )
+        request = {"text": None if text is ... else text, **selection, **({"dry_run": True} if dry_run else {})}
         body = yield from self._query("delete_by_query", request, _DELETION_TIMEOUT_MS, not dry_run)
         if self._session and not dry_run:
             self._session.add_tokens(body["tokens"])

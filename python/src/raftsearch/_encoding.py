@@ -54,6 +54,8 @@ def _convert_time(value: Any) -> object:
         value = value.astimezone(UTC)  # An offset in RFC 3339 has no seconds.
     if isinstance(value, date):
         return value.isoformat()
+    if not 0 <= int(value.astype("datetime64[Y]").astype("int64")) + 1970 <= 9999:
+        raise ValueError(f"{value!r} is outside the years 0 to 9999, so it would be compared as a string")
     # `item` gives the first day of a month or a year, and an integer for a time with nanoseconds.
     is_period = value.dtype.name.endswith(("[M]", "[Y]"))
     return value.item() if isinstance(value.item(), date) and not is_period else str(value)
@@ -66,7 +68,9 @@ def _convert_value(value: Any) -> object:
     if numpy_kind == "M" or isinstance(value, date):
         return _convert_time(value)
     if hasattr(value, "tolist") and numpy_kind != "m":
-        return value.tolist()
+        if (converted := value.tolist()) is None:
+            raise ValueError(f"{value!r:.64} cannot be encoded as JSON; use None for a missing value")
+        return converted
     if isinstance(value, UUID):
         return str(value)
     if isinstance(value, Mapping):
