@@ -18,7 +18,7 @@ from support.cluster import Cluster
 from support.system import BINARY, get_release_binary, wait_until
 
 UPGRADE_PATH = "/v1/cluster/upgrade"
-LATEST_VERSION = 4
+LATEST_VERSION = 5
 PREVIOUS_VERSION = LATEST_VERSION - 1
 
 
@@ -105,3 +105,21 @@ def test_cluster_of_the_previous_release_rises_by_itself_and_then_refuses_that_r
         )
         wait_until(lambda: reason in cluster.read_log(4))
         assert len(expect_success(cluster.send(1, "GET", "/v1/cluster"))["nodes"]) == 3
+
+
+def test_cluster_rises_to_the_held_version_and_then_to_the_latest_without_rewriting_segments():
+    def list_segments():
+        return sorted(cluster.get_data_directory(1).rglob("*.seg"))
+
+    with Cluster(1, binary=get_release_binary(3), environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+        collection = cluster.create_collection()
+        cluster.upgrade_all_nodes()
+        wait_until(lambda: cluster.read_json(UPGRADE_PATH).get("cluster_version") == 4)
+        for _ in range(2):
+            load_lines(cluster, collection, generate_tickets(50))
+        expect_success(cluster.send(1, "POST", f"{collection}/purge", {}, timeout=120))
+        segments = list_segments()
+        assert segments and cluster.read_json(UPGRADE_PATH)["cluster_version"] == 4
+        expect_success(cluster.send(1, "POST", UPGRADE_PATH, {}))
+        wait_until_disks_are_upgraded(cluster)
+        assert list_segments() == segments

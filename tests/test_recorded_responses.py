@@ -7,18 +7,18 @@ import zlib
 
 import pytest
 
-from support.assertions import expect_success, load_lines, search_ids, send_search, wait_for_success
+from support.assertions import (
+    check_json_is_equal,
+    expect_success,
+    load_lines,
+    search_ids,
+    send_search,
+    wait_for_success,
+)
 from support.cluster import Cluster
 from support.single_node_archives import ARCHIVE_DIRECTORY, ARTICLES, TICKETS, ArchiveNode, generate_vector
 
-RELEASED_VERSIONS = [1, 2, 3]
-
-
-def check_json_is_equal(actual, expected, description=""):
-    """Compare the JSON texts, in which 1, 1.0 and true differ."""
-    actual, expected = (json.dumps(value, sort_keys=True) for value in (actual, expected))
-    is_equal = actual == expected  # pytest would take minutes to compute the difference of long texts.
-    assert is_equal, f"{description!s:.500}\nexpected {expected:.3000}\nactual {actual:.3000}"
+RELEASED_VERSIONS = [1, 2, 3, 4]
 
 
 def list_ids(response):
@@ -125,7 +125,7 @@ def check_exchange(node, request, expected, is_purged):
     if "hits" in expected:
         replace_hit_cursors(node, request, actual, expected)
         # Version 3 is the last one with the recorded scores.
-        if not node.is_held and isinstance(request["body"].get("text"), str):
+        if node.version < 4 and not node.is_held and isinstance(request["body"].get("text"), str):
             actual, expected = (remove_ranks(response) | {"cursor": None} for response in (actual, expected))
     check_json_is_equal(actual, expected, request)
 

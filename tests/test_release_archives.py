@@ -3,13 +3,17 @@
 import pytest
 
 from support.archives import ARTICLES, RESTORE_OPTIONS, TICKETS, ExtractedCluster
+from support.assertions import check_json_is_equal
 from support.system import wait_until
+from support.version_4_collections import read_collection
 
-RELEASED_VERSIONS = [1, 2, 3]
+RELEASED_VERSIONS = [1, 2, 3, 4]
 
 
 def remove_versions(tickets):
-    return {(tenant, id): {**ticket, "version": None} for tenant in tickets for id, ticket in tickets[tenant].items()}
+    return {
+        f"{tenant}/{id}": {**ticket, "version": None} for tenant in tickets for id, ticket in tickets[tenant].items()
+    }
 
 
 def check_replicas_are_equal(cluster, collection):
@@ -27,8 +31,10 @@ def check_replicas_are_equal(cluster, collection):
 def check_documents_and_keys(cluster):
     expected = cluster.expected
     for node in cluster.nodes:
-        assert cluster.read_tickets(node=node) == expected["tickets"]
-        assert cluster.read_documents(ARTICLES, node) == expected["articles"]
+        check_json_is_equal(cluster.read_tickets(node=node), expected["tickets"])
+        check_json_is_equal(cluster.read_documents(ARTICLES, node), expected["articles"])
+        for name, content in expected.get("collections", {}).items():
+            check_json_is_equal(read_collection(cluster, name, expected["tokens"][name], node), content, name)
         assert {key: cluster.list_visible_ids(key, node) for key in expected["visible_ids"]} == expected["visible_ids"]
         search = {"tenant": "acme", "text": "1080", "tokens": expected["keyed_response"]["tokens"]}
         hits = cluster.send_checked(node, "POST", f"{TICKETS}/search", {**search, "timeout_ms": 20_000})["hits"]
@@ -43,7 +49,20 @@ def check_restore(cluster, name, *options):
     result = cluster.run_backup_command("restore", *options)
     assert result.returncode == 0, result.stderr
     restored_tickets = cluster.read_tickets(f"/v1/collections/{name}")
-    assert remove_versions(restored_tickets) == remove_versions(cluster.expected["backup_tickets"])
+    check_json_is_equal(remove_versions(restored_tickets), remove_versions(cluster.expected["backup_tickets"]))
+
+
+def check_version_4_collections(cluster):
+    """The unfinished splits end, and the backup has every collection."""
+    for name, shard_count in {"floats": 3, "halves": 3, "bytes": 2, "unreplicated": 4}.items():
+        path = f"/v1/collections/{name}"
+        wait_until(lambda path=path, shard_count=shard_count: cluster.read_json(path).get("shards") == shard_count)
+        cluster.send_checked(1, "POST", f"{path}/purge", timeout=120)
+        result = cluster.run_backup_command("restore", f"--collection={name}", f"--as={name}-copy")
+        assert result.returncode == 0, result.stderr
+        contents = (read_collection(cluster, f"{name}-copy"), cluster.expected["backup_collections"][name])
+        documents = ({tenant: part["documents"] for tenant, part in content.items()} for content in contents)
+        check_json_is_equal(*map(remove_versions, documents), name)
 
 
 # An archive has fixed ports, so it has only one test.
@@ -63,6 +82,8 @@ def test_archive_opens_whole_and_finishes_its_jobs(version):
         if version >= 3:
             check_restore(cluster, "restored", *RESTORE_OPTIONS, "--merge")
         check_restore(cluster, "copy", "--collection=tickets", "--as=copy")
+        if version >= 4:
+            check_version_4_collections(cluster)
         result = cluster.run_backup_command("backup")
         assert result.returncode == 0, result.stderr
 

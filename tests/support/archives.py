@@ -10,6 +10,7 @@ import sys
 import tarfile
 from pathlib import Path
 
+from support import version_4_collections
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_json, encode_lines
@@ -103,7 +104,7 @@ def record_keys(cluster):
     return [key["secret"] for key in keys]
 
 
-def record_unfinished_restore(cluster):
+def record_unfinished_restore(cluster, version):
     """Leave a restore that has failed after 100 documents."""
     written_lines = []
 
@@ -119,6 +120,9 @@ def record_unfinished_restore(cluster):
     with Proxy(cluster.get_port(1), interrupt_bulk) as proxy:
         arguments = ("restore", cluster.directory / "backup", *RESTORE_OPTIONS, "--url", proxy.url)
         assert run_command(*arguments, binary=cluster.binaries[1]).returncode == 1
+    if version >= 4:
+        assert written_lines and len(cluster.read_json("/v1/restores")["restores"]) == 1
+        return
     counts = [cluster.read_json(path)["document_count"] for path in ("/v1/collections/restored", TICKETS)]
     assert 0 < counts[0] < counts[1], counts
 
@@ -154,22 +158,29 @@ def record_archive(version):
         cluster.write_bulk(TICKETS, [*map(create_ticket, range(300)), *create_changes(0)])
         cluster.write_bulk(ARTICLES, [{"id": str(index), "text": f"Invoices {index}"} for index in range(200)])
         secrets = record_keys(cluster)
+        tokens = version_4_collections.record_finished_splits(cluster) if version >= 4 else {}
         # A purge writes segments and checkpoints. Later writes stay in the log.
         cluster.send_checked(1, "POST", f"{TICKETS}/purge")
         assert cluster.run_backup_command("backup").returncode == 0
         cluster.write_bulk(TICKETS, create_changes(20))
         assert cluster.run_backup_command("backup").returncode == 0
         expected = {"backup_tickets": cluster.read_tickets()}
+        if version >= 4:
+            contents = {name: version_4_collections.read_collection(cluster, name) for name in tokens}
+            expected |= {"backup_collections": contents, "tokens": tokens}
         if version >= 2:
             expected["feed_cursor"] = cluster.read_json(f"{TICKETS}/changes?tenant=acme&cursor=now")["cursor"]
             cluster.send_checked(1, "POST", f"{ARTICLES}/reindex", {"shards": 3, "max_documents_per_second": 1})
             wait_until(lambda: cluster.read_json(ARTICLES)["reindex"]["copied_documents"] > 0)
         if version >= 3:
-            record_unfinished_restore(cluster)
+            record_unfinished_restore(cluster, version)
         expected |= record_log_tails(cluster, secrets)
         if version >= 2:
             expected["changes"] = cluster.read_changes(expected["feed_cursor"])
             assert cluster.read_json(ARTICLES)["reindex"]["phase"] == "copying"
+        if version >= 4:
+            version_4_collections.record_unfinished_splits(cluster, tokens)
+            expected["collections"] = contents | {"bytes": version_4_collections.read_collection(cluster, "bytes")}
         record_uncommitted_entries(cluster)
         cluster.stop_all_nodes()
         (cluster.directory / "expected.json").write_text(json.dumps(expected))

@@ -1,5 +1,7 @@
 """Requests without retries, and assertions on responses, commands and replicas."""
 
+import json
+
 from support.requests import encode_lines
 from support.system import run_checked_command, run_command, wait_until
 
@@ -84,3 +86,10 @@ def wait_until_converged(cluster, collection, replica_count, node=1):
     for shard in wait_until(list_converged_shards):
         digests = [replica["digest"] for replica in shard["replicas"]]
         assert isinstance(digests[0], str) and len(set(digests)) == 1, shard
+
+
+def check_json_is_equal(actual, expected, description=""):
+    """Compare the JSON texts, in which 1, 1.0 and true differ."""
+    actual, expected = (json.dumps(value, sort_keys=True) for value in (actual, expected))
+    is_equal = actual == expected  # pytest would take minutes to compute the difference of long texts.
+    assert is_equal, f"{description!s:.500}\nexpected {expected:.3000}\nactual {actual:.3000}"

@@ -69,13 +69,16 @@ impl Member {
         UpgradeStatus { cluster_version, nodes: nodes.collect() }
     }
 
-    /// Raises the cluster to the latest version, or names a node that prevents it. Each version that a node can hold, which
-    /// is each from [`FormatVersion::OLDEST_SERVED`] on, is a step of its own.
+    /// Raises the cluster to the latest version, or names a node that prevents it. No node can hold a version below
+    /// [`FormatVersion::OLDEST_SERVED`], so that is a step of its own.
     pub async fn raise_cluster_version(&self, initiator: Initiator, deadline: Instant) -> Result<()> {
-        for version in (FormatVersion::OLDEST_SERVED.into()..).map_while(|number: u8| number.try_into().ok()) {
-            self.raise_to_version(version, initiator, deadline).await?;
+        self.raise_to_version(FormatVersion::OLDEST_SERVED, initiator, deadline).await?;
+        let result = self.raise_to_version(FormatVersion::LATEST, initiator, deadline).await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
+            // A node that runs or holds the previous version may still allow that one.
+            self.raise_to_version(FormatVersion::V4, initiator, deadline).await?;
         }
-        Ok(())
+        result
     }
 
     async fn raise_to_version(&self, version: FormatVersion, initiator: Initiator, deadline: Instant) -> Result<()> {

@@ -88,3 +88,12 @@ fn two_runs_of_a_seed_are_identical() {
     assert_eq!(reports, repeated);
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
+
+#[test]
+fn seeds_180_to_191_keep_every_promise_during_an_upgrade_from_version_4() {
+    check_seeds(180..192, |seed| {
+        let routing = if seed % 2 == 0 { Routing::Hash } else { Routing::Tenant };
+        let (has_splits, has_reindexes) = (seed % 3 != 0, seed >= 188);
+        run_seed_with(seed, RunOptions { has_upgrade: true, has_chunks: true, has_splits, has_reindexes, routing })
+    });
+}

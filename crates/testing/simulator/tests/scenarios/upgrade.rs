@@ -141,7 +141,7 @@ fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
             harness.sleep_millis(1).await;
         }
         let versions = [&entry, &stale].map(|member| member.get_node().unwrap().get_cluster_version().unwrap());
-        assert_eq!(versions, [FormatVersion::V4, FormatVersion::V3]);
+        assert_eq!(versions, [FormatVersion::LATEST, FormatVersion::V3]);
         assert!(scores.iter().all(|&score| score == scores[0]), "{scores:?}");
         harness.cluster.simulation.get_network().heal();
     });
