@@ -145,11 +145,11 @@ def test_copies_keep_the_chunks(cluster, client, tickets, tmp_path):
         assert result.returncode != 0 and "documents with chunks" in result.stderr
 
 
-def test_import_keeps_other_values_of_the_column_chunks_as_metadata(cluster, tickets, tmp_path):
+def test_import_keeps_other_values_of_the_column_chunks_as_metadata_on_request(cluster, tickets, tmp_path):
     values = [3, [], ["a"], [{"id": 1}], [{"text": "a"}], [{"id": 1, "text": "a", "page": 2}]]
     rows = [{"id": index, "text": "a", "chunks": value} for index, value in enumerate(values)]
     (tmp_path / "rows.json").write_text(json.dumps(rows))
-    run_checked_command("import", "tickets", tmp_path / "rows.json", "--url", cluster.get_url())
+    run_checked_command("import", "tickets", tmp_path / "rows.json", "--chunks-as-metadata", "--url", cluster.get_url())
     assert [tickets.get(str(row["id"])).metadata["chunks"] for row in rows] == values
 
 

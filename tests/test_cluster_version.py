@@ -109,10 +109,11 @@ def test_cluster_of_the_previous_release_rises_by_itself_and_then_refuses_that_r
 
 def test_cluster_rises_to_the_held_version_and_then_to_the_latest_without_rewriting_segments():
     def list_segments():
-        return sorted(cluster.get_data_directory(1).rglob("*.seg"))
+        return sorted(cluster.get_data_directory(1).rglob("*.segment"))
 
-    with Cluster(1, binary=get_release_binary(3), environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+    with Cluster(1, binary=get_release_binary(3)) as cluster:
         collection = cluster.create_collection()
+        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = "4"
         cluster.upgrade_all_nodes()
         wait_until(lambda: cluster.read_json(UPGRADE_PATH).get("cluster_version") == 4)
         for _ in range(2):

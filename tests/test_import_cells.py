@@ -140,10 +140,11 @@ def test_only_row_with_the_cell_text_is_not_taken_for_the_header(convert_file, c
     assert not lines and "--header-line 1" in error
 
 
-def test_title_of_two_cells_is_skipped(convert_file):
+def test_title_of_two_cells_is_skipped_if_it_is_a_phrase(convert_file):
     assert len(convert_file("Tickets, March 2024\ntext,status\na,open\n")[0]) == 1
-    assert len(convert_file("Exported by,Jo\nid,text\n1,a\n")[0]) == 1
-    assert len(convert_file("Exported by,Jo\ntext,status\na,open\n", "--text-column", "text")[0]) == 1
+    for content in ("Exported by,Jo\nid,text\n1,a\n", "Exported by,Jo\ntext,status\na,open\n"):
+        assert "--header-line 2" in convert_file(content, "--text-column", "text")[1]
+        assert len(convert_file(content, "--header-line", 2)[0]) == 1
 
 
 def test_header_line_counts_lines_as_the_error_does(convert_file):
@@ -205,3 +206,74 @@ def test_keyword_in_a_vector_cell_is_not_base64(convert_file):
 def test_generated_ids_of_short_rows_are_distinct(convert_file, suffix):
     lines, _ = convert_file("text\n" + "".join(f"{index % 7}{suffix}\n" for index in range(5000)))
     assert len({line["id"] for line in lines}) == 5000
+
+
+@pytest.mark.parametrize(
+    ("content", "options"),
+    [
+        ("format,body,\nText,Refund,open\nHTML,Parcel,open\n", []),
+        (",text,lang,format\nen,Refund,en,HTML\n\nid,Parcel,de,Text\nen,Card,en,HTML\n", ["--text-column", "text"]),
+        ("body,,\nRefund,text,2024-01-01\nParcel,html,2024-01-02\n", []),
+        (",body\n1,Text\n2,Parcel\n", []),
+        ("kind;body\nmail;Dear, Text, more\n", []),
+    ],
+)
+def test_line_with_several_cells_is_the_header_or_stops_the_import(convert_file, content, options):
+    lines, error = convert_file(content, *options)
+    assert not lines and "--header-line 1" in error
+
+
+@pytest.mark.parametrize("title", ["Tickets", "Tickets,,", "Tickets, March 2024", "sep=,", ",,"])
+def test_plain_title_is_skipped(convert_file, title):
+    assert [line["id"] for line in convert_file(f"{title}\nid,text,status\n1,a,open\n")[0]] == ["1"]
+
+
+def test_error_values_are_no_ids_or_tenants(convert_file):
+    values = ["#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#BEZUG!", "#¿NOMBRE?", "#N/D", "\\N", "<NA>", "1.23457E15"]
+    rows = [*(f"{value},acme,a" for value in values), *(f"1,{value},a" for value in values), "#12,#acme,a", "12E3,b,a"]
+    lines, error = convert_file("\n".join(["id,tenant,text", *rows]))
+    assert [line["id"] for line in lines] == ["#12", "12E3"] and f"{2 * len(values)} rows would be rejected" in error
+
+
+def test_patch_and_delete_change_no_object_that_held_only_other_columns(convert_file):
+    row = {"_id": {"$oid": "1"}, "organization": {"id": "acme"}, "audit": {"by": {"name": "a"}}}
+    patch = {"op": "patch", "fields": {"summary": "a"}, "comments": [{"body": "b"}], "labels": {}, "tags": []}
+    options = ["--id-column=_id.$oid", "--tenant-column=organization.id", "--ignore-column=audit.by.name"]
+    content = "\n".join(json.dumps(row | fields) for fields in (patch, {"op": "delete", "status": None}))
+    lines, error = convert_file(content, *options, "--text-column=fields.summary,comments")
+    assert not error and [line.get("metadata") for line in lines] == [{"labels": {}, "tags": []}, None]
+
+
+@pytest.mark.parametrize("columns", ["Body,comments.body", "body,Body"])
+def test_text_columns_get_distinct_field_names(convert_file, columns):
+    second_text = {"comments": [{"body": "b"}]} if "comments" in columns else {"Body": "b"}
+    lines, _ = convert_file(json.dumps({"id": 1, "body": "a", **second_text}), "--text-column", columns)
+    assert sorted(lines[0]["text"].values()) == ["a", "b"]
+
+
+def test_column_chunks_has_one_meaning_in_all_rows(convert_file):
+    values = [[{"id": "a", "text": "a"}], [{"id": "a", "text": "a", "author": "b"}], [], None]
+    content = "\n".join(json.dumps({"id": index, "text": "a", "chunks": value}) for index, value in enumerate(values))
+    lines, error = convert_file(content)
+    assert [line["id"] for line in lines] == ["0", "2", "3"] and "--ignore-column chunks.KEY" in error
+    assert not any(line.get("metadata") for line in lines)
+    lines, _ = convert_file(content, "--ignore-column=chunks.author")
+    assert [len(line.get("chunks", [])) for line in lines] == [1, 1, 0, 0]
+    assert [line["metadata"]["chunks"] for line in convert_file(content, "--chunks-as-metadata")[0]] == values
+
+
+def test_rows_with_only_chunks_are_not_taken_for_wrappers(convert_file):
+    content = json.dumps({"chunks": [{"id": "a", "text": "a"}, {"id": "b", "text": "b"}]}) + "\n"
+    assert [len(line.get("chunks", [])) for line in convert_file(content * 3)[0]] == [2, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ('{"ids": ["1", "2"], "body": ["a", "b"], "embeddings": null}', "data frame"),
+        ('{"index": {"_id": "1"}}\n{"body": "a"}\n', "action lines"),
+    ],
+)
+def test_dump_whose_objects_are_no_rows_is_refused(convert_file, content, cause):
+    lines, error = convert_file(content, "--text-column=body")
+    assert not lines and cause in error

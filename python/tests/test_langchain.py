@@ -100,3 +100,11 @@ def test_split_text_is_one_hit_with_its_nearest_chunk(client: Client, name: str)
     assert store.similarity_search_with_relevance_scores("login page", include_chunks=0)[0][1] == score
     assert [document.id for document in store.max_marginal_relevance_search("refund form")] == ["1", "2"]
     assert [document.page_content for document in store.get_by_ids(["1", "2"])] == texts
+
+
+async def test_asynchronous_addition_of_texts_stores_an_iterator_and_checks_its_ids(client: Client, name: str) -> None:
+    store = RaftsearchVectorStore(client, name, DeterministicFakeEmbedding(size=16))
+    ids = await store.aadd_texts(text for text in "abc")
+    assert [document.page_content for document in store.get_by_ids(ids)] == ["a", "b", "c"]
+    with pytest.raises(ValueError):
+        await store.aadd_texts(["a", "b"], ids=["1"])

@@ -87,6 +87,17 @@ class RaftsearchVectorStore(VectorStore):
         """The asynchronous form of `add_documents`."""
         return await super().aadd_documents(list(documents), **kwargs)
 
+    async def aadd_texts(
+        self,
+        texts: Iterable[str],
+        metadatas: list[dict[str, Any]] | None = None,
+        *,
+        ids: Sequence[str | None] | None = None,
+        **kwargs: Any,
+    ) -> list[str]:
+        """The asynchronous form of `add_texts`. That of the base class exhausts an iterator, and checks no length."""
+        return await asyncio.to_thread(self.add_texts, texts, metadatas, ids=ids, **kwargs)
+
     @classmethod
     def from_documents(cls, documents: Iterable[Document], embedding: Embeddings, **kwargs: Any) -> Self:
         """Create a store, and add `documents` to it."""

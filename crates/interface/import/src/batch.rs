@@ -28,6 +28,8 @@ pub struct Batch {
     pub body: Vec<u8>,
     /// The hashes of the lines' document keys.
     pub key_hashes: HashSet<u128>,
+    /// For each line, the hash of its document's key if it is a put.
+    pub put_key_hashes: Vec<Option<u64>>,
     pub has_append: bool,
     /// The size of `rows`, or of their lines where those are longer.
     byte_count: usize,
@@ -53,6 +55,7 @@ impl Batch {
             }
             Ok(line) => {
                 self.key_hashes.insert(line.key_hash);
+                self.put_key_hashes.push(line.is_put.then_some(line.key_hash as u64));
                 self.has_append |= line.has_append;
             }
             Err(error) => row.defect = Some(format!("{error:#}")),

@@ -18,6 +18,12 @@ use super::object::parse_array;
 /// Cells that stand for no value in a column that is not of strings.
 const MISSING_VALUES: [&str; 8] = ["", "-", "na", "n/a", "#n/a", "nan", "null", "none"];
 
+/// A spreadsheet's error value in any language, such as `#REF!` or `#¿NOMBRE?`, or another program's spelling of null.
+static ERROR_VALUE: LazyLock<Regex> = LazyLock::new(|| {
+    let spreadsheet_errors = r"#[\p{L}¡¿]\S*[!?]|#\p{L}\.?/\p{L}\.?|#(nv|nb|getting_data)|###+|err:\d{3}";
+    compile_pattern(&format!(r"(?i)^({spreadsheet_errors}|\\N|undefined|[<(\[](na|nan|nil|null|none|blank)[>)\]])$"))
+});
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum ColumnType {
     /// A string without its surrounding spaces.
@@ -85,7 +91,9 @@ impl ColumnType {
             Self::Identifier if is_float_identifier(cell) => {
                 (None, "an identifier, but an integer that was saved as a float; see --type")
             }
-            Self::Identifier if is_missing(cell) => (None, "an identifier, but a missing value; see --type"),
+            Self::Identifier if is_missing(cell) || ERROR_VALUE.is_match(cell) => {
+                (None, "an identifier, but a missing value or an error value; see --type")
+            }
             Self::Identifier => (append_json(&cell, json), "an identifier"),
             Self::Number(separator) => (
                 parse_number(cell, *separator).map(|text| append_text(&text)),
@@ -161,7 +169,7 @@ fn append_json(value: &impl Serialize, json: &mut Vec<u8>) -> Option<()> {
 fn is_float_identifier(cell: &str) -> bool {
     let cell = cell.replace(',', ".");
     cell.strip_suffix(".0").is_some_and(|digits| digits.parse::<u64>().is_ok())
-        || (cell.contains('+') && cell.parse::<Number>().is_ok())
+        || ((cell.contains('+') || (cell.contains('.') && cell.contains(['e', 'E']))) && cell.parse::<Number>().is_ok())
 }
 
 /// Parses a list as a data frame writes it, such as `['vip', "can't"]`.

@@ -70,33 +70,33 @@ impl Candidate {
         self.cells.iter().any(|cell| is_value(&String::from_utf8_lossy(cell)))
     }
 
-    /// Returns whether this record could be a header of which `later` is a row. Otherwise it is a title.
-    fn could_be_header_of(&self, later: &Self, min_column_count: usize) -> bool {
-        if self.cells.len() != later.cells.len() || self.count_names() < 2 {
-            return false;
-        }
-        if self.count_names() >= later.count_names() {
-            return self.count_names() >= min_column_count || later.has_value();
-        }
-        // A spreadsheet pads a title with blank cells, but rarely between its words.
-        let has_last_name = self.cells.iter().next_back().is_some_and(|cell| !cell.trim_ascii().is_empty());
-        later.has_value() || (!self.has_value() && (has_last_name || self.match_count > 0))
-    }
-
     /// Returns whether its only sign of a header is one cell such as `Text`, which no option names.
     fn may_match_by_chance(&self, mapping: &Mapping) -> bool {
         let has_cell = |name: &String| self.cells.iter().any(|cell| is_same_name(&String::from_utf8_lossy(cell), name));
         self.match_count == 1 && !mapping.list_columns().iter().any(has_cell)
     }
 
-    /// Returns whether this record has as many names as `later`, and is no title such as `Tickets, March 2024`.
-    fn has_layout_of(&self, later: &Self) -> bool {
-        let is_prose = |record: &Self| record.cells.iter().skip(1).all(|cell| cell.starts_with(b" "));
+    /// Returns whether a space follows each delimiter, as in `Tickets, March 2024`.
+    fn is_prose(&self) -> bool {
+        self.cells.iter().skip(1).all(|cell| cell.starts_with(b" "))
+    }
+
+    /// Returns whether this record above `header` is a title, and so cannot be the real header.
+    fn is_title_of(&self, header: &Self, mapping: &Mapping) -> bool {
+        let (name_count, is_as_wide) = (self.count_names(), self.cells.len() >= header.cells.len());
         // Excel's `sep=;` names the delimiter.
-        !self.cells.as_slice().starts_with(b"sep=")
-            && self.cells.len() >= later.cells.len()
-            && self.count_names() >= later.count_names()
-            && (!is_prose(self) || is_prose(later))
+        if name_count == 0 || self.cells.as_slice().starts_with(b"sep=") {
+            return true;
+        }
+        if name_count > 1 {
+            let has_date = self.cells.as_slice().iter().any(u8::is_ascii_digit);
+            let is_certain = has_date || !is_as_wide || !header.may_match_by_chance(mapping);
+            return self.is_prose() && !header.is_prose() && self.match_count == 0 && is_certain;
+        }
+        // A spreadsheet pads a title with blank cells after it.
+        let has_layout_of_header =
+            header.count_names() == 1 || header.has_value() || self.cells[0].trim_ascii().is_empty();
+        !(is_as_wide && (self.match_count > 0 || (has_layout_of_header && header.may_match_by_chance(mapping))))
     }
 
     fn follows_blank_line(&self, prefix: &[u8]) -> bool {
@@ -127,7 +127,7 @@ fn list_candidates(prefix: &[u8], mapping: &Mapping) -> Vec<Candidate> {
 fn create_header_error(first: &Candidate, second: &Candidate) -> anyhow::Error {
     let [first, second] = [first, second].map(|candidate| candidate.dialect.header_line_number);
     anyhow::anyhow!(
-        "the header may be line {first} or line {second}; choose with --header-line {first}, and pass --text-column \
+        "the header may be line {first} or line {second}; choose with --header-line {first} or --header-line {second}, and pass --text-column \
          and --id-column if its columns have other names than `text` and `id`"
     )
 }
@@ -183,20 +183,17 @@ impl Dialect {
                 return Err(create_header_error(header, candidate));
             }
         }
-        // If the real header has none of the columns, a row with a cell such as `Text` matches. A line with a single
-        // delimiter is more likely a title, unless that cell recurs.
+        // A row with a cell such as `Text` can match better than the real header, which may have another delimiter.
         let Self { delimiter, header_offset, .. } = header.dialect;
-        let min_column_count = if matches.len() > 1 && header.match_count == 1 { 2 } else { 3 };
-        let is_uncertain = header.may_match_by_chance(mapping);
-        let offsets = candidates.iter().map(|candidate| candidate.dialect.header_offset);
-        let earlier_header = offsets
-            .take_while(|&offset| offset < header_offset)
-            .filter_map(|offset| Candidate::parse(prefix, offset, delimiter, mapping))
-            .find(|line| {
-                (is_uncertain && line.has_layout_of(header))
-                    || (!header.follows_blank_line(prefix) && line.could_be_header_of(header, min_column_count))
-            });
-        earlier_header.map_or(Ok(header.dialect), |line| Err(create_header_error(&line, header)))
+        let is_title = |line: &Candidate| {
+            let is_single_text = line.dialect.delimiter == delimiter || line.count_names() < 2 || line.is_prose();
+            let record = Candidate::parse(prefix, line.dialect.header_offset, delimiter, mapping);
+            (is_single_text || !header.may_match_by_chance(mapping))
+                && record.is_none_or(|record| record.is_title_of(header, mapping))
+        };
+        let mut earlier_lines = candidates.iter().take_while(|line| line.dialect.header_offset < header_offset);
+        let earlier_header = earlier_lines.find(|line| !is_title(line));
+        earlier_header.map_or(Ok(header.dialect), |line| Err(create_header_error(line, header)))
     }
 
     pub fn create_builder(self) -> ReaderBuilder {

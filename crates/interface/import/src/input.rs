@@ -21,6 +21,8 @@ pub struct Input {
     pipe: Option<Box<dyn Read + Send>>,
     /// Whether the bytes of `pipe` are no longer copied.
     is_last_pass: bool,
+    /// The first error of a read. Bytes may have been lost with it, so every later read fails too.
+    failure: Option<String>,
     encoding: Option<&'static Encoding>,
     pub progress_bar: ProgressBar,
 }
@@ -35,12 +37,19 @@ impl Input {
             if metadata.is_file() {
                 let style = ProgressStyle::with_template("{wide_bar} {percent}% {bytes_per_sec}, {eta} left, {msg}")?;
                 let progress_bar = ProgressBar::new(metadata.len()).with_style(style).with_message("checking columns");
-                return Ok(Self { file, pipe: None, is_last_pass: false, encoding, progress_bar });
+                return Ok(Self { file, pipe: None, is_last_pass: false, failure: None, encoding, progress_bar });
             }
             Box::new(file)
         };
         let file = tempfile::tempfile().context("cannot create a temporary file")?;
-        Ok(Self { file, pipe: Some(pipe), is_last_pass: false, encoding, progress_bar: ProgressBar::new_spinner() })
+        Ok(Self {
+            file,
+            pipe: Some(pipe),
+            is_last_pass: false,
+            failure: None,
+            encoding,
+            progress_bar: ProgressBar::new_spinner(),
+        })
     }
 
     pub fn starts_with(&mut self, magic: &[u8]) -> io::Result<bool> {
@@ -77,10 +86,8 @@ impl Input {
         self.progress_bar.reset_eta();
         self.file.rewind()
     }
-}
 
-impl Read for Input {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    fn read_and_copy(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut length = self.file.read(buffer)?;
         if let Some(pipe) = self.pipe.as_mut().filter(|_| length == 0) {
             length = pipe.read(buffer)?;
@@ -91,6 +98,17 @@ impl Read for Input {
         }
         self.progress_bar.inc(length as u64);
         Ok(length)
+    }
+}
+
+impl Read for Input {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if let Some(message) = &self.failure {
+            return Err(io::Error::other(message.clone()));
+        }
+        self.read_and_copy(buffer).inspect_err(|error| {
+            self.failure = (error.kind() != io::ErrorKind::Interrupted).then(|| error.to_string());
+        })
     }
 }
 

@@ -39,7 +39,7 @@ impl JsonLayout {
         let position = Position::default();
         let mut probe = Probe::new(mapping, &position);
         let mut deserializer = create_deserializer(input.open_text(false)?, &position);
-        // An error recurs when the rows are read.
+        // An error recurs when the rows are read, since `input` keeps failing after an I/O error.
         let result = Walk { path: "", handler: &mut probe }.deserialize(&mut deserializer);
         let mut lines = text.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
         let first_line = lines.next().unwrap_or_default();
@@ -276,12 +276,21 @@ impl<'a> Probe<'a> {
             && hashes.next().is_some_and(|first| first.is_some() && hashes.all(|hash| hash == first))
     }
 
+    /// Returns whether a content column is a list or object with the shape of another column, as in Chroma's dumps.
+    fn has_parallel_columns(&self) -> bool {
+        let hashes = self.columns.iter().filter_map(|(name, hasher)| Some((name, hasher.as_ref()?.finish())));
+        let is_content = |name: &str| self.mapping.iter_content_columns().any(|column| is_same_name(column, name));
+        let mut content_hashes = hashes.clone().filter(|(name, _)| is_content(name));
+        content_hashes.any(|(_, hash)| hashes.clone().any(|(name, other)| other == hash && !is_content(name)))
+    }
+
     /// Fails if the file's only value has a column of a row, but may also hold many rows.
     fn check_only_value(&self) -> Result<()> {
         let get_role = |path: &str| self.mapping.get_role(path.split('.').next().unwrap_or_default());
         // An exported document has a single id, chunks, and any names of text fields and lists in its metadata.
         let has_single_id = self.columns.iter().any(|(name, hasher)| hasher.is_none() && get_role(name) == Role::Id);
-        ensure!((has_single_id || !self.has_row_numbers) && !self.is_data_frame(), describe_data_frame());
+        let has_table_columns = self.has_row_numbers || self.has_parallel_columns();
+        ensure!((has_single_id || !has_table_columns) && !self.is_data_frame(), describe_data_frame());
         let is_document_part =
             |path| has_single_id && (get_role(path) == Role::MetadataObject || path == CHUNKS_COLUMN);
         let mut candidates = self.candidates.iter().filter(|(path, _)| !is_document_part(path));
@@ -315,7 +324,8 @@ impl Handler for Probe<'_> {
     fn visit_array<'de, A: SeqAccess<'de>>(&mut self, path: &str, mut elements: A) -> Result<(), A::Error> {
         let Some(first_element) = elements.next_element::<Box<RawValue>>()? else { return Ok(()) };
         let mut parents = self.mapping.iter_content_columns().filter_map(|column| column.rsplit_once('.'));
-        self.has_content |= parents.any(|(parent, _)| is_same_name(parent, path));
+        self.has_content |=
+            parents.any(|(parent, _)| is_same_name(parent, path)) || self.mapping.is_chunks_column(path);
         let (mut rank, mut has_only_objects, mut length) = ((false, false), true, 0_u64);
         let mut next_element = Some(first_element);
         while let Some(element) = next_element {

@@ -34,7 +34,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use raftsearch_client::Collection;
-use raftsearch_model::json;
+use raftsearch_model::{VectorEncoding, json};
 use regex::Regex;
 
 use self::mapping::Mapping;
@@ -91,8 +91,8 @@ pub async fn import_file(
     };
     let options =
         format!("{:?}", (&name, &mapping, &arguments.source, arguments.batch_size, arguments.allow_dot_segments));
-    // The checkpoints of 0.3.0 lack this option.
-    let options = options.replace(", header_line: None", "");
+    // The checkpoints of earlier releases lack these options.
+    let options = options.replace(", header_line: None", "").replace(", chunks_as_metadata: false", "");
     let report =
         Report::open(arguments.report, &collection, &file, &options, mapping.no_overwrite, progress_bar).await?;
     let batches = batch::read_batches(source, mapping, &report.checkpoint, arguments.batch_size as usize)?;
@@ -120,7 +120,9 @@ fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {
     let (mut row_count, mut rejected_count, mut write_result) = (0, 0, Ok(()));
     source.read_rows(&mut |row| {
         let mut line = Vec::new();
-        match mapping.append_line(&row, row_count, &mut line).and_then(|_| Ok(json::decode_bulk_line(&line)?)) {
+        let result = mapping.append_line(&row, row_count, &mut line);
+        let decode_line = |_| Ok(json::decode_bulk_line(&vectors::encode_vectors(&line, VectorEncoding::Array))?);
+        match result.and_then(decode_line) {
             Ok(operation) => {
                 line.clear();
                 json::encode_bulk_line(&operation, &mut line);

@@ -60,6 +60,9 @@ pub struct Mapping {
     /// date:ymd, or date:FORMAT as in date:%d/%m/%Y. Can be repeated [default: in CSV, inferred from all rows].
     #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = parse_column_type)]
     types: Vec<(String, ColumnType)>,
+    /// Store the column `chunks` as a metadata key, instead of as the document's chunks.
+    #[arg(long)]
+    chunks_as_metadata: bool,
     /// Skip rows whose documents exist, so that a backfill does not overwrite live edits.
     #[arg(long, help_heading = None)]
     pub no_overwrite: bool,
@@ -105,6 +108,7 @@ pub struct LineSummary {
     /// A hash of the tenant and the id.
     pub key_hash: u128,
     pub has_append: bool,
+    pub is_put: bool,
 }
 
 impl Mapping {
@@ -132,6 +136,15 @@ impl Mapping {
     /// Returns the columns of the text and of the vector.
     pub fn iter_content_columns(&self) -> impl Iterator<Item = &str> {
         self.iter_text_columns().chain([self.get_vector_column()])
+    }
+
+    /// Returns whether `column` has the document's chunks, which it does unless an option takes it or its texts or vectors.
+    pub fn is_chunks_column(&self, column: &str) -> bool {
+        let is_chunks = |path: &str| is_same_name(path.split('.').next().unwrap_or_default(), CHUNKS_COLUMN);
+        is_same_name(column, CHUNKS_COLUMN)
+            && !self.chunks_as_metadata
+            && self.get_role(column) == Role::MetadataEntry
+            && !self.iter_content_columns().any(is_chunks)
     }
 
     pub fn get_role(&self, column: &str) -> Role {
@@ -208,6 +221,7 @@ impl Mapping {
         let tenant = row_tenant.as_deref().or(self.tenant.as_deref());
         let (op, if_version) = self.remove_operation(&mut columns)?;
         let is_patch = op.as_ref().is_some_and(|op| op.get() == "\"patch\"");
+        let is_put = is_put_operation(op.as_deref());
         let mut other_fields = Object::default();
         for name in PATCH_FIELDS.into_iter().filter(|_| is_patch).chain(["external_version"]) {
             other_fields.0.extend(self.remove_field(&mut columns, name)?.map(|value| (name.to_owned(), value)));
@@ -217,10 +231,10 @@ impl Mapping {
         let vector = columns.remove_value(self.get_vector_column())?;
         let mut has_content_column =
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
-        // Beside a text or a vector, an empty list stays metadata, as in earlier releases.
-        let has_chunks = |value: &RawValue| count_chunks(value).is_some_and(|count| count > 0 || !has_content_column);
-        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|&index| has_chunks(&columns.0[index].1)) {
-            other_fields.0.push((CHUNKS_COLUMN.to_owned(), columns.0.remove(index).1));
+        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|_| self.is_chunks_column(CHUNKS_COLUMN)) {
+            let chunks = columns.0.remove(index).1;
+            let is_sent = chunks.get() != "null" && (count_chunks(&chunks)? > 0 || is_patch);
+            other_fields.0.extend(is_sent.then(|| (CHUNKS_COLUMN.to_owned(), chunks)));
             has_content_column = true;
         }
         let object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
@@ -229,6 +243,11 @@ impl Mapping {
             "the row has neither a text nor a vector column; pass --text-column with one of {:?}",
             Vec::from_iter(columns.iter_names())
         );
+        if !is_put {
+            // An emptied object would replace the stored one. A table has null in the other columns of a delete.
+            columns.remove_emptied_entries(&Object::parse(&row.json)?);
+            columns.0.retain(|(_, value)| is_patch || value.get() != "null");
+        }
         let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;
         let has_append = other_fields.find_key("append").is_some();
         let start = body.len();
@@ -242,7 +261,7 @@ impl Mapping {
         }
         body.push(b'\n');
         let key_hash = xxh3_128_with_seed(id.as_bytes(), xxh3_64(tenant.unwrap_or_default().as_bytes()));
-        Ok(LineSummary { key_hash, has_append })
+        Ok(LineSummary { key_hash, has_append, is_put })
     }
 
     /// Parses a row, and applies `--ignore-column` and `--type`.
@@ -276,7 +295,7 @@ impl Mapping {
     /// Removes `op` and `if_version`.
     fn remove_operation<'a>(&self, columns: &mut Object<'a>) -> Result<(Option<Json<'a>>, Option<u64>)> {
         let (op, version) = (self.remove_field(columns, "op")?, self.remove_field(columns, "if_version")?);
-        let is_put = op.as_ref().is_none_or(|op| op.get() == "\"put\"");
+        let is_put = is_put_operation(op.as_deref());
         ensure!(is_put || !self.generate_ids, "in a file without ids, `op` must be \"put\"");
         if self.no_overwrite {
             ensure!(is_put, "with --no-overwrite, `op` must be \"put\"");
@@ -300,20 +319,28 @@ impl Mapping {
         }
         let mut fields = Object::default();
         for path in &self.text_columns {
-            let key = columns.iter_names().find(|key| is_same_name(key, path));
+            let key = columns.find_key(path).map(|index| columns.0[index].0.as_str());
             let name = key.unwrap_or_else(|| self.shorten_path(path)).to_owned();
             let removal = (is_patch && columns.is_specified(path)?).then_some(Cow::Borrowed(RawValue::NULL));
             fields.0.extend(remove_text_column(columns, path)?.or(removal).map(|text| (name, text)));
         }
+        fields.check_unique_keys(0).context("two columns of --text-column have the same field name")?;
         Ok((!fields.0.is_empty()).then_some(ValueOrObject::Object(fields)))
     }
 
-    /// Returns the last key of the text column `path`, unless another text column ends with the same key.
+    /// Returns the last key of the text column `path`, unless another text column has that name or ends with it.
     fn shorten_path<'a>(&self, path: &'a str) -> &'a str {
         let last_key = path.rsplit('.').next();
-        let is_unique = self.text_columns.iter().filter(|other| other.rsplit('.').next() == last_key).count() == 1;
+        let has_last_key = |other: &&String| {
+            other.rsplit('.').next() == last_key || last_key.is_some_and(|key| is_same_name(key, other))
+        };
+        let is_unique = self.text_columns.iter().filter(has_last_key).count() == 1;
         last_key.filter(|_| is_unique).unwrap_or(path)
     }
+}
+
+fn is_put_operation(op: Option<&RawValue>) -> bool {
+    op.is_none_or(|op| op.get() == "\"put\"")
 }
 
 /// XXH3 combines a short input with its seed by XOR, so two rows could differ just as their indexes do, and get one id.
@@ -409,14 +436,24 @@ fn merge_metadata<'a>(
     Ok(Some(ValueOrObject::Object(entries)))
 }
 
-/// Returns the length of `value` if it is an array of chunks. Any other value of the column `chunks` is metadata.
-fn count_chunks(value: &RawValue) -> Option<usize> {
+/// Returns the length of `value`, and fails unless it is an array of chunks.
+fn count_chunks(value: &RawValue) -> Result<usize> {
     let is_chunk = |object: Object| {
         let has_key = |key| object.iter_names().any(|name| name == key);
         has_key("id")
             && (has_key("text") || has_key("vector"))
             && object.iter_names().all(|name| ["id", "text", "vector", "field"].contains(&name))
     };
-    let elements = parse_array(value)?;
-    elements.iter().all(|element| Object::parse(element.get()).is_ok_and(is_chunk)).then_some(elements.len())
+    let invalid_value = match parse_array(value) {
+        Some(elements) => match elements.iter().find(|element| !Object::parse(element.get()).is_ok_and(is_chunk)) {
+            Some(element) => *element,
+            None => return Ok(elements.len()),
+        },
+        None => value,
+    };
+    bail!(
+        "`chunks` holds {:.100}, but it must be a list of objects with `id`, `text` or `vector`, and optionally `field`; \
+         drop another key with --ignore-column chunks.KEY, or pass --chunks-as-metadata",
+        invalid_value.get()
+    )
 }

@@ -73,6 +73,17 @@ impl<'a> Object<'a> {
         Ok(has_empty_ancestor || self.contains(path))
     }
 
+    /// Removes each entry of which nothing is left but the objects around the values that `original` had.
+    pub fn remove_emptied_entries(&mut self, original: &Object) {
+        self.0.retain(|(name, value)| !original.is_entry_emptied(name, value));
+    }
+
+    /// `self` is the result of [`Self::parse`], so its entries are sorted.
+    fn is_entry_emptied(&self, name: &str, value: &RawValue) -> bool {
+        let index = self.0.binary_search_by(|(key, _)| key.as_str().cmp(name));
+        index.is_ok_and(|index| is_emptied(&self.0[index].1, value))
+    }
+
     pub fn iter_names(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(|(name, _)| name.as_str())
     }
@@ -120,6 +131,19 @@ impl<'a> Object<'a> {
         let exact_index = self.iter_names().position(|key| key == name);
         exact_index.or_else(|| self.iter_names().position(|key| is_same_name(key, name)))
     }
+}
+
+fn is_emptied(original: &RawValue, value: &RawValue) -> bool {
+    let is_object = |value: &&RawValue| value.get().starts_with('{');
+    if let Some((originals, elements)) = parse_array(original).zip(parse_array(value)) {
+        let pairs = originals.into_iter().filter(is_object).zip(&elements);
+        return !elements.is_empty() && pairs.filter(|(old, new)| is_emptied(old, new)).count() == elements.len();
+    }
+    let [original, object] =
+        [original, value].map(|value| is_object(&value).then(|| Object::parse(value.get()).ok())?);
+    original.zip(object).is_some_and(|(original, object)| {
+        !original.0.is_empty() && object.0.iter().all(|(name, value)| original.is_entry_emptied(name, value))
+    })
 }
 
 fn check_nested_keys(value: &RawValue, depth: usize) -> Result<()> {

@@ -36,6 +36,8 @@ pub struct Report {
     pub checkpoint: Checkpoint,
     /// Whether a version conflict means that the row is skipped on purpose.
     skips_conflicts: bool,
+    /// The hash of the document's key of each put that this process has imported.
+    put_key_hashes: Vec<u64>,
     progress_bar: ProgressBar,
 }
 
@@ -60,7 +62,7 @@ impl Report {
                 .with_context(|| format!("cannot resume from {}", path.display()))?,
             None => Checkpoint::new(),
         };
-        let mut report = Self { arguments, checkpoint, skips_conflicts, progress_bar };
+        let mut report = Self { arguments, checkpoint, skips_conflicts, put_key_hashes: Vec::new(), progress_bar };
         report.save_progress(report.checkpoint.counts, "")?;
         Ok(report)
     }
@@ -93,6 +95,8 @@ impl Report {
 
     /// Records the next `batch` of the file. `outcomes` has an item for each row without a defect.
     pub fn record_batch(&mut self, batch: &Batch, outcomes: Vec<raftsearch_model::Result<WriteResult>>) -> Result<()> {
+        let imported_lines = batch.put_key_hashes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
+        self.put_key_hashes.extend(imported_lines.filter_map(|(key_hash, _)| *key_hash));
         let (mut counts, mut outcomes, mut rejections) = (self.checkpoint.counts, outcomes.into_iter(), String::new());
         counts.skipped += batch.superseded_count;
         for row in &batch.rows {
@@ -126,7 +130,9 @@ impl Report {
     fn append_rejections(&self, rejections: &str) -> std::io::Result<()> {
         let path = &self.arguments.rejects;
         let mut file = File::options().create(true).append(true).open(path)?;
-        file.write_all(rejections.as_bytes())?;
+        let length = file.metadata()?.len();
+        // A resumed import would append its first line to a torn one.
+        file.write_all(rejections.as_bytes()).inspect_err(|_| drop(file.set_len(length)))?;
         if self.has_checkpoint_file() && file.metadata()?.is_file() {
             file.sync_all()?;
             File::open(path.canonicalize()?.with_file_name("."))?.sync_all()?;
@@ -151,16 +157,19 @@ impl Report {
     }
 
     /// Prints the counts, and fails if `result` is an error or a row was rejected.
-    pub fn finish(&self, result: Result<()>) -> Result<()> {
+    pub fn finish(&mut self, result: Result<()>) -> Result<()> {
         self.progress_bar.finish_and_clear();
         let Counts { imported, skipped, rejected } = self.checkpoint.counts;
         let elapsed = self.progress_bar.elapsed();
+        let mut summary =
+            format!("{imported} rows imported, {skipped} skipped, {rejected} rejected in {elapsed:.1?}\n");
+        self.put_key_hashes.sort_unstable();
+        let replacement_count = self.put_key_hashes.windows(2).filter(|pair| pair[0] == pair[1]).count();
+        if replacement_count > 0 {
+            summary += &format!("{replacement_count} rows replaced an earlier row with the same id\n");
+        }
         // A closed output must not fail an import that has ended.
-        writeln!(
-            std::io::stdout(),
-            "{imported} rows imported, {skipped} skipped, {rejected} rejected in {elapsed:.1?}"
-        )
-        .ok();
+        std::io::stdout().write_all(summary.as_bytes()).ok();
         if let Some(path) = self.arguments.checkpoint.as_ref().filter(|path| path.exists()) {
             result.context("the import stopped, and the same command resumes it")?;
             fs::remove_file(path)?;

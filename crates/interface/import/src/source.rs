@@ -119,16 +119,28 @@ impl Source {
         if let Reader::Parquet(file) = &self.reader {
             missing_columns.retain(|name| !file.has_column(name));
         }
-        let mut names = BTreeSet::new();
+        let (mut names, mut has_action_line) = (BTreeSet::new(), false);
         self.run_pass(false, &mut |row| {
             if let Ok(mut object) = Object::parse(&row.json) {
+                has_action_line |= is_action_line(&mut object, mapping);
                 names.extend(object.iter_names().take(MAX_LISTED_NAMES - names.len()).map(str::to_owned));
                 missing_columns.retain(|path| !object.contains(path));
             }
             if missing_columns.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
+        ensure!(
+            !has_action_line,
+            "it has the action lines of Elasticsearch's bulk format, which are no rows; merge each with the line after it"
+        );
         if names.is_empty() { Ok(()) } else { mapping.resolve_columns(&missing_columns, &Vec::from_iter(names)) }
     }
+}
+
+/// Returns whether `row` is like `{"index": {"_id": "1"}}`, and so has the id of the next row.
+fn is_action_line(row: &mut Object, mapping: &Mapping) -> bool {
+    let is_action = |name: &str| ["index", "create", "update", "delete"].contains(&name);
+    matches!(&row.0[..], [(name, value)] if is_action(name) && value.get().starts_with('{'))
+        && !mapping.iter_content_columns().any(|column| row.contains(column))
 }
 
 fn detect_format(path: &Path, input: &mut Input) -> Result<Format> {

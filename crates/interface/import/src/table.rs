@@ -10,7 +10,7 @@ use super::cell::ColumnType;
 use super::dialect::Dialect;
 use super::inference::ColumnProfile;
 use super::input::{Input, TextReader};
-use super::mapping::{CHUNKS_COLUMN, Mapping, Role};
+use super::mapping::{Mapping, Role};
 use super::object::{is_same_name, normalize_name};
 use super::records::{QUOTING_RULE, QuotingEvidence, Records};
 use super::source::{Row, RowSink, SourceArguments, describe_encoding_defect};
@@ -58,7 +58,11 @@ impl Table {
             Self { dialect, columns: describe_columns(&names, mapping)?, named_count, cell_count: names.len() };
 
         let id_index = table.columns.iter().find(|column| column.role == Role::Id).map(|column| column.indexes[0]);
-        let is_inferred = |column: &Column| column.role == Role::MetadataEntry && !mapping.has_type(&column.name);
+        let is_inferred = |column: &Column| {
+            column.role == Role::MetadataEntry
+                && !mapping.has_type(&column.name)
+                && !mapping.is_chunks_column(&column.name)
+        };
         let mut profiles =
             Vec::from_iter(table.columns.iter().map(|column| is_inferred(column).then(ColumnProfile::default)));
         // Without ids, the values of another column show whether a line could be a row.
@@ -234,9 +238,9 @@ fn describe_columns(names: &[String], mapping: &mut Mapping) -> Result<Vec<Colum
     missing_columns.retain(|column| !names.iter().any(|name| is_same_name(name, column)));
     mapping.resolve_columns(&missing_columns, names)?;
     ensure!(
-        names.iter().any(
-            |name| matches!(mapping.get_role(name), Role::Text | Role::Vector) || is_same_name(name, CHUNKS_COLUMN)
-        ),
+        names
+            .iter()
+            .any(|name| matches!(mapping.get_role(name), Role::Text | Role::Vector) || mapping.is_chunks_column(name)),
         "there is neither a text nor a vector column; pass --text-column with one of {names:?}"
     );
     let (mut columns, mut column_indexes) = (Vec::<Column>::new(), HashMap::new());
@@ -245,6 +249,7 @@ fn describe_columns(names: &[String], mapping: &mut Mapping) -> Result<Vec<Colum
         let column_type = match role {
             Role::Ignored => continue,
             _ if mapping.has_type(name) => ColumnType::String,
+            _ if mapping.is_chunks_column(name) => ColumnType::Json,
             Role::Vector => ColumnType::Vector,
             Role::MetadataObject => ColumnType::Json,
             Role::Id | Role::Tenant => ColumnType::Identifier,

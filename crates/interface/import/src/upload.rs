@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use memchr::{memchr, memchr_iter, memrchr};
 use parking_lot::Mutex;
 use raftsearch_client::{ClientError, Collection};
-use raftsearch_model::{Error, ErrorCode, TokenSet, VectorEncoding, WriteOptions, WriteResult};
+use raftsearch_model::{Error, ErrorCode, TokenSet, WriteOptions, WriteResult};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -57,8 +57,10 @@ pub async fn upload_batches(
         }
         report.lock().begin_batch(&batch)?;
         let lines = std::mem::take(&mut batch.body).into();
-        let upload =
-            write_lines(collection.clone(), lines, batch.first_row_index, report.clone(), max_body_bytes.clone());
+        // A batch whose keys have expired keeps its time, but has no appends any more.
+        let first_send_time = report.lock().checkpoint.append_times.get(&batch.first_row_index).copied();
+        let origin = (batch.first_row_index, first_send_time.filter(|_| batch.has_append));
+        let upload = write_lines(collection.clone(), lines, origin, report.clone(), max_body_bytes.clone());
         uploads.push_back(Upload { batch, task: tokio::spawn(upload) });
     };
     while !uploads.is_empty() {
@@ -73,13 +75,12 @@ pub async fn upload_batches(
 async fn write_lines(
     collection: Collection,
     lines: Bytes,
-    first_row_index: u64,
+    (first_row_index, first_send_time): (u64, Option<SystemTime>),
     report: Arc<Mutex<Report>>,
     max_body_bytes: Arc<AtomicUsize>,
 ) -> Result<(Outcomes, Duration)> {
     let (mut outcomes, start) = (Vec::new(), Instant::now());
     let import_id = report.lock().checkpoint.import_id;
-    let first_send_time = report.lock().checkpoint.append_times.get(&first_row_index).copied();
     let (mut parts, mut previous_hash) = (vec![lines], 0);
     while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
         let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
@@ -92,12 +93,8 @@ async fn write_lines(
             report.lock().record_part(first_row_index, &key, PartState::Sent)?;
             let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key.clone()) };
             // The parts and their keys do not depend on the encoding, which an upgrade may change before a retry.
-            let body = match (collection.get_vector_encoding(), part.clone()) {
-                (VectorEncoding::Array, lines) => lines,
-                (encoding, lines) => {
-                    tokio::task::spawn_blocking(move || encode_vectors(&lines, encoding)).await?.into()
-                }
-            };
+            let (encoding, lines) = (collection.get_vector_encoding(), part.clone());
+            let body = tokio::task::spawn_blocking(move || encode_vectors(&lines, encoding)).await?.into();
             // The client counts a key's age only from its own first attempt.
             let key_age = earlier_state.and(first_send_time).and_then(|time| time.elapsed().ok());
             let timeout = key_age.map_or(Duration::MAX, |age| KEY_RETENTION.saturating_sub(age));

@@ -1,42 +1,45 @@
-//! Rewrites the vectors of bulk lines as base64, which a cluster receives and parses several times faster.
+//! Rewrites the vectors of bulk lines as base64, which a cluster receives and parses several times faster. It also counts
+//! as one JSON value, of which a line may have a limited number.
 
-use memchr::{memchr, memchr_iter, memmem};
+use anyhow::Result;
 use raftsearch_model::{EncodedVector, Vector, VectorEncoding, json};
+use serde_json::value::{RawValue, to_raw_value};
 
-use super::cell::is_json;
-
-/// Every line of [`super::mapping::Mapping::append_line`] has this after its text.
-const VECTOR_KEY: &str = r#","vector":"#;
+use super::object::Object;
 
 /// Returns `lines` with their vectors in `encoding`. An invalid vector stays as it is, so that the cluster reports it.
 pub fn encode_vectors(lines: &[u8], encoding: VectorEncoding) -> Vec<u8> {
-    let (mut output, mut start) = (Vec::with_capacity(lines.len()), 0);
-    for end in memchr_iter(b'\n', lines) {
-        let mut rest = &lines[start..=end];
-        if let Some((prefix, vector, suffix)) = split_line(rest) {
-            output.extend_from_slice(prefix);
-            output.extend(json::encode(&EncodedVector(&vector, encoding)));
-            rest = suffix;
+    let mut output = Vec::with_capacity(lines.len());
+    for line in lines.split_inclusive(|&byte| byte == b'\n') {
+        match encode_line(line, encoding) {
+            Ok(encoded_line) => output.extend(encoded_line),
+            Err(_) => output.extend_from_slice(line),
         }
-        output.extend_from_slice(rest);
-        start = end + 1;
     }
     output
 }
 
-/// Returns the array of numbers in `line`, and the bytes around it. The line is valid JSON, so the array is only split.
-fn split_line(line: &[u8]) -> Option<(&[u8], Vector, &[u8])> {
-    let key_offset = memmem::find(line, VECTOR_KEY.as_bytes())?;
-    let (prefix, value) = line.split_at(key_offset + VECTOR_KEY.len());
-    let length = memchr(b']', value.strip_prefix(b"[")?)?;
-    // Otherwise the key is that of a text field.
-    if !is_json(&format!("{}}}", str::from_utf8(&line[..key_offset]).ok()?)) {
-        return None;
+fn encode_line(line: &[u8], encoding: VectorEncoding) -> Result<Vec<u8>> {
+    let mut fields = Object::parse(str::from_utf8(line)?)?;
+    // A cluster that stores chunks accepts base64.
+    let base64 = VectorEncoding::TypedBase64;
+    for (path, encoding) in [("vector", encoding), ("chunks.vector", base64), ("put_chunks.vector", base64)] {
+        fields.edit_values(path, &mut |value| {
+            let vector = (encoding != VectorEncoding::Array).then(|| parse_vector(value)).flatten();
+            Ok(Some(vector.map_or_else(|| Ok(value.to_owned()), |it| to_raw_value(&EncodedVector(&it, encoding)))?))
+        })?;
     }
-    let numbers = str::from_utf8(&value[1..=length]).ok()?.split(',');
+    let mut encoded_line = serde_json::to_vec(&fields)?;
+    encoded_line.push(b'\n');
+    Ok(encoded_line)
+}
+
+/// `value` is valid JSON, so an array of numbers is only split.
+fn parse_vector(value: &RawValue) -> Option<Vector> {
+    let numbers = value.get().strip_prefix('[')?.strip_suffix(']')?.split(',');
     let vector: Vector =
         numbers.map(|text| text.trim_ascii().parse().ok().map(json::round_component)).collect::<Option<_>>()?;
-    vector.as_slice().is_finite().then_some((prefix, vector, &value[length + 2..]))
+    vector.as_slice().is_finite().then_some(vector)
 }
 
 #[cfg(test)]
@@ -48,7 +51,9 @@ mod tests {
         for (fields, is_encoded) in [
             (r#""text":"a,\"vector\":[1]","vector":[0.1, -0, 16777217,1E-40 ],"metadata":{"a":[1]}"#, true),
             (r#""text":{"a":"b"},"vector":[7.038531e-26]"#, true),
-            (r#""text":{"a":"b","vector":[1]},"vector":[2]"#, false),
+            (r#""text":{"a":"b","vector":[1]},"vector":[2]"#, true),
+            (r#""chunks":[{"id":"1","text":"a"},{"id":"2","vector":[2]}]"#, true),
+            (r#""op":"patch","put_chunks":[{"id":"1","vector":[2]}]"#, true),
             (r#""vector":null,"metadata":{"a":1,"vector":[1]}"#, false),
             (r#""vector":[[1],2]"#, false),
             (r#""vector":["1"]"#, false),
@@ -57,7 +62,7 @@ mod tests {
         ] {
             let line = format!("{{\"id\":\"1\",{fields}}}\n").into_bytes();
             let encoded = encode_vectors(&line, VectorEncoding::TypedBase64);
-            assert_eq!(encoded != line, is_encoded, "{fields}");
+            assert_eq!(String::from_utf8_lossy(&encoded).contains("f32:"), is_encoded, "{fields}");
             assert_eq!(json::decode_bulk_line(&encoded), json::decode_bulk_line(&line));
         }
     }

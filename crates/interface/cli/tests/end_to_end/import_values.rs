@@ -18,10 +18,11 @@ fn select_values(file: impl AsRef<[u8]>, options: &[&str], pointer: &str) -> Val
 #[test]
 fn data_row_is_never_the_header() {
     let table = "Message,Country,Channel\na,US,Call\nb,ID,Message\n\"c\nid,message,x,y\",DE,Text\n";
-    for title in ["", "Tickets\n", "Tickets,,\n\n", "Report,ID\n"] {
+    for title in ["", "Tickets\n", "Tickets,,\n\n"] {
         let texts = select_values(format!("{title}{table}"), &["--text-column=message"], "/text");
         assert_eq!(texts, json!(["a", "b", "c\nid,message,x,y"]), "{title}");
     }
+    expect_refusal(&format!("Report,ID\n{table}"), "--text-column=message", "may be line 1 or line 2");
     expect_refusal("Message,Country,Channel\na,US,Call\nb,DE,Text\nc,US,Call\n", "", "may be line 1 or line 3");
     expect_refusal("text\na\nb\nc\nname, id, text\nd\n", "", "may be line 1 or line 5");
     expect_refusal("Channel,Text\nid,text\n1,a\n", "", "may be line 1 or line 2");
@@ -43,15 +44,17 @@ fn unnamed_inner_column_does_not_make_a_row_the_header() {
         expect_refusal(&format!("{header}\n{rows}"), "", "pass --text-column");
     }
     expect_refusal(&format!("number,,type,body\n{rows}"), "", "may be line 1 or line 2");
-    let texts = select_values(format!("Tickets,,,2024-01-01\nid,tag,type,text\n{rows}"), &[], "/text");
-    assert_eq!(texts, json!(["first", "second"]));
+    let file = format!("Tickets,,,2024-01-01\nid,tag,type,text\n{rows}");
+    expect_refusal(&file, "", "may be line 1 or line 2");
+    assert_eq!(select_values(file, &["--header-line=2"], "/text"), json!(["first", "second"]));
 }
 
 #[test]
 fn blank_cells_do_not_make_a_title_or_a_row_the_header() {
     for title in ["Tickets,Exported by Ann,,,2024-01-01", "Format,Text,,,2024-01-01"] {
-        let texts = select_values(format!("{title}\nid,type,owner,status,text\n1,mail,Ann,open,hello\n"), &[], "/text");
-        assert_eq!(texts, json!(["hello"]), "{title}");
+        let file = format!("{title}\nid,type,owner,status,text\n1,mail,Ann,open,hello\n");
+        expect_refusal(&file, "", "may be line 1 or line 2");
+        assert_eq!(select_values(file, &["--header-line=2"], "/text"), json!(["hello"]), "{title}");
     }
     expect_refusal("id,title,note,\n1,a,b,\n2,text,,x\n3,c,d,\n", "", "pass --text-column");
 }

@@ -1,0 +1,13 @@
+# An imported patch erased the object around a nested column
+
+**Found by** a model that tested release 0.4.0, and wrote none of the code.
+
+**How it showed.** With `--tenant-column organization.id`, a patch turned the stored `organization` into `{}`. A delete with a nested id, or with a null column, was rejected.
+
+**Cause.** Removing a nested value left its emptied parent, which was sent as metadata.
+
+**Fix.** A patch or delete omits each entry that the removals have emptied. An object that was empty in the file stays. A delete also omits null columns.
+
+**Tests.** `test_patch_and_delete_change_no_object_that_held_only_other_columns` in `tests/test_import_cells.py`.
+
+**Cost.** A patch or delete row is parsed twice; not measured.
