@@ -13,7 +13,7 @@ from ._encoding import check_list, encode_json, format_identifier
 from ._errors import ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError, check_coverage, parse_error
 from ._paths import escape_segment, is_path_safe
 from ._retries import Call, Cluster, Outcome, Request
-from ._session import SessionTokens
+from ._session import SessionTokens, list_collections
 from ._types import (
     BulkError,
     BulkInterruptedError,
@@ -98,6 +98,11 @@ def _fetch_initial_token(cluster: Cluster, collection_path: str) -> Call[str]:
     path, body = f"{collection_path}/resolve_tokens", encode_json({"tokens": []})
     request = Request("POST", path, _ADMINISTRATION_TIMEOUT, body, {"pin_collection": True})
     return str((yield from cluster.send_idempotent(request))["tokens"][0])
+
+
+def _is_same_generation(first_pin: str | None, second_pin: str | None) -> bool:
+    """Return whether no reindex lies between two pins. A split changes a pin's shard, but not its collection id."""
+    return bool(first_pin and second_pin and len(list_collections([first_pin, second_pin])) == 1)
 
 
 class ClusterCalls:
@@ -195,7 +200,7 @@ class ClusterCalls:
                 continue
             shard_count = info.shards
             # The new shards may have been split already.
-            if shard_count > status.shards and pin and (yield from self._fetch_pin(path)) != pin:
+            if shard_count > status.shards and pin and not _is_same_generation(pin, (yield from self._fetch_pin(path))):
                 shard_count = status.shards
             if (shard_count, info.analyzer, info.vector_type) != expected or status.analyzer_version not in (
                 None,
@@ -204,7 +209,7 @@ class ClusterCalls:
                 raise _create_cancellation_error(name, info)
             break
         # New ranges change no setting, so only the shards' identity shows whether they have taken over.
-        if must_replace_shards and (yield from self._fetch_pin(path)) == pin:
+        if must_replace_shards and _is_same_generation(pin, (yield from self._fetch_pin(path))):
             raise _create_cancellation_error(name, info)
         return dataclasses.replace(info, name=name)
 

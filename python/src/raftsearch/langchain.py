@@ -203,13 +203,17 @@ class RaftsearchVectorStore(VectorStore):
 
     def _search(self, text: str | None, vector: list[float], limit: int, options: dict[str, Any]) -> list[Hit]:
         options = options | {"tenant": self._select_tenant(options.get("tenant"))}
-        # Chunks need the same cluster version as base64. An earlier release refuses the option.
-        if self._session._cluster.accepts_base64:
-            options.setdefault("include_chunks", 1)
-        if options.get("include_vector") and options.get("include_chunks") == 0:
-            # The nearest vector may be that of a chunk.
-            options["include_chunks"] = 1 if self._session._cluster.accepts_base64 else None
-        result = self._session.search(text, vector=vector, limit=limit, **options)
+        # The nearest vector may be that of a chunk.
+        if "include_chunks" not in options or (options.get("include_vector") and options["include_chunks"] == 0):
+            options["include_chunks"] = 1
+        try:
+            result = self._session.search(text, vector=vector, limit=limit, **options)
+        except ApiError as error:
+            if "unknown field `include_chunks`" not in error.message:
+                raise
+            # Release 0.3.0 has no chunks.
+            del options["include_chunks"]
+            result = self._session.search(text, vector=vector, limit=limit, **options)
         check_coverage(result.unreachable_shards)
         return result.hits
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use raftsearch_client::Client;
 use raftsearch_model::{CollectionSettings, ReindexPhase, ReindexRequest, ReindexStatus, Routing, VectorType};
@@ -71,7 +71,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let own_name = resolve_alias(&client, &name).await?;
     let initial_token = fetch_initial_token(&client, &own_name).await?;
     let client = client.pin_collection(initial_token);
-    let status = match shards.is_some() || routing.is_some() || vector_type.is_some() || analyzer.is_some() {
+    let has_change = shards.is_some() || routing.is_some() || vector_type.is_some() || analyzer.is_some();
+    let status = match has_change {
         true => {
             client
                 .begin_reindex(
@@ -82,7 +83,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         false => client.get_collection(&own_name).await?.reindex,
     };
-    let CollectionSettings { shards, routing, analyzer, .. } = match status {
+    let CollectionSettings { shards, routing, analyzer, vector_type, .. } = match status {
         Some(_) if no_wait => return Ok(print_line(format_args!("The reindex of {name} has begun."))?),
         Some(status) => {
             let old_token = initial_token.filter(|_| status.phase != ReindexPhase::Switching);
@@ -92,10 +93,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             ensure!(tokens.is_none_or(|(old, new)| old.issuer != new.issuer), "the reindex was cancelled");
             settings
         }
-        None => client.get_collection(&own_name).await?.settings,
+        None => {
+            let collection = client.get_collection(&own_name).await?;
+            if let Some(cause) = collection.reindex_error.filter(|_| !has_change) {
+                bail!("the last reindex was cancelled: {cause}");
+            }
+            collection.settings
+        }
     };
     let ranges = if routing == Routing::Tenant { " with tenant ranges" } else { "" };
-    Ok(print_line(format_args!("{name} has {shards} shards{ranges} and the analyzer {analyzer}."))?)
+    let vectors = if vector_type.is_f32() { String::new() } else { format!(", {vector_type} vectors") };
+    Ok(print_line(format_args!("{name} has {shards} shards{ranges}{vectors} and the analyzer {analyzer}."))?)
 }
 
 /// Returns the settings after the switch. If the caller `checks_identity` of the shards, they may have been split since.

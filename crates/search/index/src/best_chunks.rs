@@ -51,14 +51,16 @@ impl ChunkSelection {
     /// Returns the indexes of the chunks of `content`, best first.
     fn rank_chunks(&self, content: &Content, view: &View) -> Result<Vec<usize>> {
         let chunks = &content.chunks;
-        let (mut fused_scores, mut identifier_weights) = (vec![0.0; chunks.len()], vec![0; chunks.len()]);
+        let (mut fused_scores, mut priorities) = (vec![0.0; chunks.len()], vec![(0, 0); chunks.len()]);
         if let Some(text) = &self.text {
             if !text.is_consistent() {
                 return Err(IndexError::InvalidArgument("`text` refers to a pattern that it lacks".into()));
             }
             let language = view.analyzer.find_document_language(&content.metadata);
             let scores = text.score_chunks(language.map_or(view.analyzer, |it| it.analyzer), chunks, &self.identifiers);
-            identifier_weights = scores.iter().map(|score| score.identifier_weight).collect();
+            if self.weights.keyword > 0.0 {
+                priorities = scores.iter().map(|score| (score.identifier_weight, score.phrase_count)).collect();
+            }
             let ranking = scores.into_iter().enumerate().filter_map(|(index, score)| Some((index, score.bm25?)));
             add_ranking(&mut fused_scores, ranking.collect(), self.weights.keyword);
         }
@@ -72,9 +74,7 @@ impl ChunkSelection {
         }
         let mut order = Vec::from_iter(0..chunks.len());
         order.sort_by(|&left, &right| {
-            identifier_weights[right]
-                .cmp(&identifier_weights[left])
-                .then(fused_scores[right].total_cmp(&fused_scores[left]))
+            priorities[right].cmp(&priorities[left]).then(fused_scores[right].total_cmp(&fused_scores[left]))
         });
         Ok(order)
     }

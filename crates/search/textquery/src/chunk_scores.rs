@@ -18,6 +18,8 @@ pub struct ChunkScore {
     pub bm25: Option<f64>,
     /// The sum of the weights of the identifiers that the chunk has.
     pub identifier_weight: usize,
+    /// How many of the required phrases the chunk has.
+    pub phrase_count: usize,
 }
 
 impl TextQuery {
@@ -33,7 +35,10 @@ impl TextQuery {
         let (mut scores, mut posting_lists) = (vec![ChunkScore::default(); chunks.len()], Vec::new());
         let cost_ns = 200 + 20 * (self.patterns.len() + self.clauses.len());
         for (index, chunk) in chunks.iter().enumerate().take_while(|_| !should_stop(cost_ns)) {
-            let mut frequencies = self.count_terms(&matcher.match_field(&chunk.field, chunk.get_text()));
+            let matches = matcher.match_field(&chunk.field, chunk.get_text());
+            let phrases = self.clauses.iter().filter(|clause| clause.role == Role::Required && clause.words.len() > 1);
+            scores[index].phrase_count = phrases.filter(|phrase| matches.find_ranges(phrase).next().is_some()).count();
+            let mut frequencies = self.count_terms(&matches);
             let found_identifiers = identifiers.iter().filter(|(term, _)| frequencies.get(*term) > Some(&0.0));
             scores[index].identifier_weight = found_identifiers.map(|(_, weight)| weight).sum();
             // As among documents, the exact word outranks any number of its variants.

@@ -328,7 +328,7 @@ impl<'a> Parser<'a> {
         if is_scored && pattern.is_expanded() {
             self.add_pattern(exact, true);
         }
-        if pattern.find_prefix_with_edits(self.analyzer).is_some() {
+        if pattern.prefix.is_some() && pattern.max_edits > 0 && self.analyzer.get_version() >= 4 {
             // The completions of the prefix as it was typed rank higher too. The word counts once toward the limit.
             let expanded_count = self.expanded_count;
             self.add_pattern(TermPattern { term: term.into(), max_edits: 0, ..pattern.clone() }, is_scored);

@@ -33,7 +33,9 @@ pub(super) fn evaluate_parts(
     };
     // The nodes apply the minimum to the similarities, which boosted scores no longer show.
     if let Some(minimum) = request.min_vector_score.filter(|_| request.boosts.is_empty()) {
-        rankings.vector.retain(|hit| hit.score >= minimum);
+        for hits in [&mut rankings.vector, &mut rankings.tied_vector] {
+            hits.retain(|hit| hit.score >= minimum);
+        }
     }
     let selection = match request.is_sorted() {
         true => Selection::Page(summary::select_sorted_page(parts, &rankings, request)?),

@@ -22,7 +22,7 @@ const FIRST_INDEX_WAIT: Duration = Duration::from_millis(8);
 const FIRST_BACKOFF: Duration = Duration::from_millis(4);
 const MAX_BACKOFF: Duration = Duration::from_millis(64);
 const MAX_DOUBLINGS: u32 = 4;
-/// The retries after which a partial search leaves out a shard whose replicas all refuse.
+/// The retries after which a partial search leaves out a shard that has no live majority, and whose replicas all refuse.
 const PARTIAL_RETRY_COUNT: u32 = 2;
 /// See [`may_retry_refusal`].
 const CALLS_PER_FREE_REFUSAL: usize = 12;
@@ -255,7 +255,12 @@ impl Gathering<'_, '_> {
             self.retry_at = self.retry_at.or(Some(now + self.backoff));
         }
         if self.retry_count >= PARTIAL_RETRY_COUNT {
-            exhausted_shards.retain(|&shard| self.search.is_optional(shard) && !self.is_hedged(shard, |_| true));
+            // The replicas of a live majority refuse while they catch up, so they are awaited until the step's deadline.
+            exhausted_shards.retain(|&shard| {
+                self.search.is_optional(shard)
+                    && !self.is_hedged(shard, |_| true)
+                    && !coordinator.has_live_majority(routes.get_group(shard))
+            });
             self.search.abandon_shards(exhausted_shards)?;
         }
         Ok(())

@@ -52,6 +52,9 @@ impl Search<'_> {
             let parts = self.change_window(self.queries.window);
             return self.gather_parts(parts, None).await.map(|()| None);
         }
+        if self.request.is_sorted() {
+            return Ok(Some(Vec::new()));
+        }
         let mut identifiers = self.queries.identifiers.clone();
         identifiers.retain(|identifier| !identifier.requires_rarity || rare_terms.contains(&identifier.term));
         let (step_identifiers, step_rare_terms) = (identifiers.clone(), rare_terms.clone());

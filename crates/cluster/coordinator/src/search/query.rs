@@ -88,8 +88,12 @@ pub(super) fn parse_text(
     };
     check_limit("the count of distinct terms in `text`", terms.len(), MAX_QUERY_TERMS)?;
     let mut identifiers = Vec::new();
-    if request.is_hybrid() && !request.is_sorted() && request.fusion_weights.keyword > 0.0 {
-        let is_literal = |index: usize| query.as_ref().is_none_or(|query| !query.patterns[index].is_expanded());
+    // A sort gives identifiers no bonus, but they still waive required words.
+    let uses_identifiers = !request.is_sorted() || query.as_ref().is_some_and(|query| query.has_role(Role::Required));
+    if request.is_hybrid() && uses_identifiers && request.fusion_weights.keyword > 0.0 {
+        let is_literal = |index: usize| {
+            query.as_ref().is_none_or(|query| query.is_scored[index] && !query.patterns[index].is_expanded())
+        };
         let find_term = |term: &str| (0..terms.len()).find(|&index| terms[index] == term && is_literal(index));
         let candidates = analyzer.list_identifiers(text).into_iter().take_while(|_| !should_stop(3 * terms.len()));
         identifiers
@@ -149,9 +153,11 @@ impl QueryBuilder {
             });
         let language = request.language.as_deref().map(|tag| routes.analyzer.select_search_language(tag));
         let hidden_fields = request.hidden_fields.iterate_text_fields().filter(|_| version >= FormatVersion::V4);
+        // The rarity of an identifier follows from the keyword statistics.
+        let needs_keyword_query = !is_sorted || request.sorts_by_score() || !identifiers.is_empty();
         let mut query = Query {
             tenant: request.tenant.clone(),
-            keyword: terms.filter(|_| !is_sorted || request.sorts_by_score()).map(|terms| KeywordQuery {
+            keyword: terms.filter(|_| needs_keyword_query).map(|terms| KeywordQuery {
                 terms,
                 limit: window,
                 statistics: None,
