@@ -11,6 +11,7 @@ import unicodedata
 
 import pytest
 
+from support.assertions import expect_invalid
 from support.cluster import Cluster
 from support.system import BINARY, get_release_binary
 
@@ -117,6 +118,10 @@ def test_deletion_selects_the_documents_that_have_its_words_whole_and_as_written
         differences, nonempty_count = [], 0
         for request in (generate_request(generator) for _ in range(300)):
             combine, items = any if "operator" in request else all, request["text"].split()
+            if combine is any and len(items) > 1 and re.search(r"[*[【]", request["text"]):
+                response = cluster.send(1, "POST", f"{collection}/delete_by_query", request)
+                expect_invalid(response, "whose punctuation may be an operator")
+                continue
             expected, possible = (
                 sorted(
                     id for id, fields in documents.items() if combine(has_item(fields, item, compare) for item in items)

@@ -1,16 +1,21 @@
 //! Scans a page of one replica's stored texts for a deletion. It holds no state on the node.
 
 use raftsearch_protocol::{Response, TextScanCall};
-use raftsearch_runtime::{Instant, Interruption, JobLimits, Pool};
+use raftsearch_runtime::{Instant, Interruption, JobLimits, Pool, WorkingMemory};
 use raftsearch_shard::ShardReader;
 
-use super::{DroppedError, Service};
+use super::{DroppedError, Service, describe_execution_error};
 
 impl Service {
     pub(super) async fn scan_text(&self, call: TextScanCall, deadline: Instant) -> Result<Response, DroppedError> {
         let TextScanCall { collection, shard, minimum_index, query, after, limit } = call;
-        let runtime = self.runtime.clone();
+        // The call holds `query` while it waits for the replica and for a thread.
+        let (runtime, mut query_memory) = (self.runtime.clone(), WorkingMemory::default());
+        if let Err(interruption) = query_memory.try_resize(&runtime.memory, query.estimate_byte_count()) {
+            return Ok(describe_execution_error(interruption.into()));
+        }
         let scan = move |reader: &ShardReader| {
+            let _query_memory = query_memory;
             let limits = JobLimits { deadline: Some(deadline), input_bytes: Some(0), ..JobLimits::default() };
             Ok(match runtime.run_interruptible(limits, || reader.get_view().scan_text(&query, &after, limit)) {
                 Ok(page) => Some(Response::TextScan(Some(page?))),

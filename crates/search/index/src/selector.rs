@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{Document, Filter, FormatVersion, Result, TextCondition};
-use raftsearch_textquery::{FieldProbe, TextSelection, Verdict};
+use raftsearch_textquery::{FieldProbe, StoredDocument, TextSelection, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// A filter in the three-valued logic of [`Verdict`]. Its negations are in the leaves, because a text spares more
@@ -55,11 +55,24 @@ impl Selector {
         }
     }
 
-    /// Returns the verdict on `document` in a collection with `analyzer`.
+    /// Returns the sum of [`TextSelection::count_terms`] over all texts.
+    pub fn count_terms(&self) -> usize {
+        match self {
+            Self::Text(text) => text.count_terms(),
+            Self::And(operands) | Self::Or(operands) => operands.iter().map(Self::count_terms).sum(),
+            Self::Filter(..) | Self::Field(_) => 0,
+        }
+    }
+
+    /// Returns the verdict on `document` in a collection with `analyzer`. A text needs all of it but its vectors.
     pub fn classify_document(&self, analyzer: Analyzer, document: &Document) -> Verdict {
+        self.classify_texts(analyzer, document, &StoredDocument::new(&document.content))
+    }
+
+    fn classify_texts(&self, analyzer: Analyzer, document: &Document, texts: &StoredDocument<'_>) -> Verdict {
         let combine_verdicts = |operands: &[Self], mut result, decisive| {
             for operand in operands {
-                match operand.classify_document(analyzer, document) {
+                match operand.classify_texts(analyzer, document, texts) {
                     verdict if verdict == decisive => return verdict,
                     Verdict::Undecided => result = Verdict::Undecided,
                     _ => {}
@@ -76,8 +89,8 @@ impl Selector {
                     Verdict::Spared
                 }
             }
-            Self::Text(text) => text.classify_document(analyzer, &document.content),
-            Self::Field(probe) if probe.matches_content(&document.content) => Verdict::Selected,
+            Self::Text(text) => text.classify_document(analyzer, texts),
+            Self::Field(probe) if probe.matches_document(texts) => Verdict::Selected,
             Self::Field(_) => Verdict::Spared,
             Self::And(operands) => combine_verdicts(operands, Verdict::Selected, Verdict::Spared),
             Self::Or(operands) => combine_verdicts(operands, Verdict::Spared, Verdict::Selected),

@@ -29,6 +29,13 @@ pub struct TextScanQuery {
     pub selector: Selector,
 }
 
+impl TextScanQuery {
+    /// Returns about how much memory a peer's decoded copy takes. A small integer grows most, from 2 bytes to 32.
+    pub fn estimate_byte_count(&self) -> usize {
+        16 * postcard::experimental::serialized_size(self).expect("a query has a known length")
+    }
+}
+
 /// The result of scanning a range of ids.
 #[derive(Default, Serialize, Deserialize)]
 pub struct TextScanPage {

@@ -30,7 +30,7 @@ pub use chunk_scores::ChunkScore;
 pub use conditions::ConditionCompiler;
 pub use highlight::Highlighter;
 pub use pattern::{PrefixRange, TermMatcher, TermPattern, TermSignature};
-pub use selection::{FieldProbe, TextSelection, Verdict};
+pub use selection::{FieldProbe, StoredDocument, TextSelection, Verdict};
 pub use synonyms::{SynonymGroup, SynonymMap};
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.

@@ -14,11 +14,17 @@ pub(crate) const MAX_NUMBER_BYTES: usize = 40;
 /// A word or a quoted phrase, with its modifiers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Item<'a> {
+    /// The item as it is written.
+    pub(crate) source: &'a str,
     pub(crate) text: &'a str,
     pub(crate) field: Option<&'a str>,
     /// All of an unquoted `field:word`.
     pub(crate) text_with_field: Option<&'a str>,
     pub(crate) is_quoted: bool,
+    /// Whether the item is a quotation that lacks its closing mark.
+    pub(crate) is_unclosed: bool,
+    /// Whether the next item follows without whitespace.
+    pub(crate) is_attached: bool,
     pub(crate) is_excluded: bool,
     /// Whether a single `*` follows the item. Several are emphasis or a mask.
     pub(crate) has_wildcard: bool,
@@ -51,14 +57,14 @@ pub(crate) fn iterate_items(
             Syntax::Query => Item { text_with_field: None, ..take_item(analyzer, &mut input) },
             Syntax::Plain => {
                 let is_unfinished = !input.ends_with(char::is_whitespace);
-                Item { text: std::mem::take(&mut input), is_unfinished, ..Item::default() }
+                Item { source: input, text: std::mem::take(&mut input), is_unfinished, ..Item::default() }
             }
         })
     })
 }
 
 fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
-    let mut item = Item::default();
+    let (start, mut item) = (*input, Item::default());
     if let Some(rest) = input.strip_prefix('-').filter(|rest| starts_operand(rest)) {
         (item.is_excluded, *input) = (true, rest);
     }
@@ -72,17 +78,20 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     if let Some(rest) = input.strip_prefix(QUOTES) {
         let quotation = rest.split_once(QUOTES);
         (item.text, *input) = quotation.unwrap_or((rest, ""));
-        item.is_quoted = true;
+        (item.is_quoted, item.is_unclosed) = (true, quotation.is_none());
         item.has_wildcard = input.starts_with('*') && !input.starts_with("**");
         *input = input.strip_prefix('*').filter(|rest| get_first_word(rest).is_empty()).unwrap_or(input);
         item.is_unfinished = quotation.is_none() && !rest.ends_with(char::is_whitespace);
     } else {
-        let length = get_first_word(input).len();
-        (item.text, *input) = input.split_at(find_number_end(analyzer, input).unwrap_or(length));
+        // The punctuation after a number with spaces belongs to its item, as that after a word does.
+        let number_end = find_number_end(analyzer, input).unwrap_or(0);
+        (item.text, *input) = input.split_at(number_end + get_first_word(&input[number_end..]).len());
         item.text_with_field = item.field.map(|_| &operand[..operand.len() - input.len()]);
         item.has_wildcard = ends_with_wildcard(item.text);
         item.is_unfinished = input.is_empty();
     }
+    item.source = &start[..start.len() - input.len()];
+    item.is_attached = input.starts_with(|next: char| !next.is_whitespace());
     item
 }
 

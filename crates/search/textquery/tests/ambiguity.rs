@@ -1,4 +1,4 @@
-//! A deletion refuses a word that may be meant as syntax, if reading it as a word would delete more.
+//! A deletion's divided text has only words with one reading, and quotations.
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{FieldWeights, Filter, HiddenFields, Operator, Result, SearchRequest, Syntax, TextOptions};
@@ -25,105 +25,101 @@ fn check_refusal(text: &str, result: Result<TextSelection>, reason: &str) {
 }
 
 #[test]
-fn a_negated_word_that_may_be_syntax_is_refused_unless_it_is_quoted() {
-    for (word, reason) in [
-        ("note:*", "presence"),
-        ("2fa:*", "presence"),
-        ("note：*", "presence"),
-        ("note: keep", "field name"),
-        ("*@example.com", "pattern"),
-        ("email:*@example.com", "pattern"),
-        ("*keep*", "pattern"),
-        ("ORD-*-2024", "pattern"),
-        ("keep|hold", "alternatives"),
-        ("note:keep,hold", "alternatives"),
-        ("priority:>=3", "comparison"),
-        ("created:<now-7d", "comparison"),
-        ("priority>2", "comparison"),
-        ("priority≥2", "comparison"),
-        ("note==keep", "comparison"),
-        ("note!=keep", "comparison"),
-        ("note= keep", "field name"),
-        ("ke?p", "pattern"),
-        ("keep，hold", "alternatives"),
-        ("keep、hold", "alternatives"),
-        ("keep;hold", "alternatives"),
-        ("keep/hold", "alternatives"),
-        ("keep,-hold", "alternatives"),
-        ("keep,2024", "alternatives"),
-    ] {
-        check_refusal(word, parse_text(&format!("spam -{word}"), Syntax::Simple, Operator::And), reason);
-        check_refusal(word, parse_condition(word, true), reason);
+fn a_negated_word_that_is_not_plain_is_refused_unless_it_is_quoted() {
+    let words = "note:* 2fa:* note：* note: note= note::keep note:-1 *@example.com email:*@example.com *keep* ORD-*-2024 \
+        keep|hold note:keep,hold priority:>=3 created:<now-7d priority>2 priority≥2 note==keep note!=keep ke?p keep，hold \
+        keep、hold keep;hold keep/hold keep,-hold keep,2024 keep, keep? 12345,67890 12345;67890 PROJ-1/PROJ-2 1..3 \
+        al@example.com/jo@example.com al@example.com+jo@example.com keep&hold keep+hold kee% kee_ kee＊ keep~1 keep^2 \
+        +keep (keep) [keep] 'keep' a:b:c not OR And";
+    for word in words.split(' ') {
+        let quoted_form = format!("write `-\"{word}\"`");
+        check_refusal(word, parse_text(&format!("spam -{word}"), Syntax::Simple, Operator::And), &quoted_form);
+        check_refusal(word, parse_condition(word, true), &format!("write `\"{word}\"`"));
         parse_text(&format!("spam -\"{word}\""), Syntax::Simple, Operator::And).unwrap();
         parse_condition(&format!("\"{word}\""), true).unwrap();
     }
 }
 
 #[test]
-fn an_operator_is_refused_where_a_word_would_delete_more() {
-    for text in ["keep OR hold", "PROJ-1 OR PROJ-2", "keep || hold", "keep AND hold", "keep NOT old", "keep –old"] {
-        check_refusal(text, parse_condition(text, true), "an operator");
-        parse_condition(text, false).unwrap();
-    }
-    for syntax in [Syntax::Plain, Syntax::Simple] {
-        for text in ["spam AND old", "spam && old", "SPAM NOT KEEP", "spam !keep", "spam –keep"] {
-            check_refusal(text, parse_text(text, syntax, Operator::Or), "an operator");
+fn an_operator_or_a_separate_sign_is_refused_in_every_divided_text() {
+    let texts = "keep OR hold;keep or hold;keep || hold;keep | hold;spam AND old;spam && old;SPAM NOT KEEP;spam not keep;\
+        spam Not, keep;spam !keep;spam ! keep;spam –keep;spam - keep;spam --keep;spam ~keep;spam ¬keep;spam , keep;\
+        keep / hold;status = open;status : open;note :keep;priority > 2";
+    for text in texts.split(';') {
+        for (syntax, operator) in
+            [Syntax::Plain, Syntax::Simple].into_iter().flat_map(|it| [(it, Operator::And), (it, Operator::Or)])
+        {
+            check_refusal(text, parse_text(text, syntax, operator), "If it is text, write");
         }
-        check_refusal("NOT", parse_text("spam NOT keep", syntax, Operator::And), "an operator");
+        for is_negated in [false, true] {
+            check_refusal(text, parse_condition(text, is_negated), "If it is text, write");
+        }
     }
-    check_refusal("-keep", parse_text("spam -keep", Syntax::Plain, Operator::Or), "an operator");
-}
-
-#[test]
-fn a_negated_value_that_is_apart_from_its_name_is_refused() {
-    check_refusal("note=", parse_text("spam -note=\"keep\"", Syntax::Simple, Operator::And), "field name");
-    for text in ["status=\"open\"", "status = open", "status : open", "note :keep"] {
-        check_refusal(text, parse_condition(text, true), "field name");
-    }
-    check_refusal(">", parse_condition("priority > 2", true), "comparison");
-}
-
-#[test]
-fn a_negated_group_and_a_separate_sign_among_alternatives_are_refused() {
     for operator in [Operator::And, Operator::Or] {
-        for text in ["spam -(vip keep)", "spam -(vip OR keep)", "spam -'legal hold'", "spam -note:(vip keep)"] {
-            check_refusal(text, parse_text(text, Syntax::Simple, operator), "negated group");
-        }
-    }
-    for text in ["spam - keep", "spam --keep"] {
-        check_refusal(text, parse_text(text, Syntax::Simple, Operator::Or), "an operator");
+        check_refusal("-keep", parse_text("spam -keep", Syntax::Plain, operator), "`\"syntax\": \"simple\"`");
     }
 }
 
 #[test]
-fn a_field_without_a_word_and_an_empty_quotation_are_refused() {
-    for (text, reason) in
-        [("note:*", "presence"), ("invoice customer:\"\"", "empty quotation"), ("invoice \"\"", "empty quotation")]
-    {
+fn every_word_is_plain_beside_an_exclusion_and_among_alternatives() {
+    let texts = "spam -(vip keep);spam -(vip OR keep);spam -'legal hold';spam -note:(vip keep);spam -note: keep;\
+        spam -vip, keep;spam -vip /keep;spam -vip (keep);spam -priority >3;spam -12345 - 67890";
+    for text in texts.split(';') {
+        for operator in [Operator::And, Operator::Or] {
+            check_refusal(text, parse_text(text, Syntax::Simple, operator), "punctuation may be");
+        }
+    }
+    for text in ["spam +urgent", "(spam junk) offer", "spam&old junk"] {
+        check_refusal(text, parse_text(text, Syntax::Simple, Operator::Or), "punctuation may be");
+    }
+}
+
+#[test]
+fn a_quotation_is_closed_filled_and_between_spaces() {
+    for (text, reason) in [
+        ("note:*", "presence"),
+        ("invoice customer:\"\"", "empty quotation"),
+        ("invoice \"\"", "empty quotation"),
+        ("invoice \"\u{200b}\"", "empty quotation"),
+        ("spam -\"legal hold -keep", "not closed"),
+        ("monitor 27\"", "lacks a space"),
+        ("spam !\"legal hold\"", "lacks a space"),
+        ("spam –\"legal hold\"", "lacks a space"),
+        ("spam -note=\"keep\"", "lacks a space"),
+        ("spam -\"vip\",\"legal hold\"", "lacks a space"),
+        ("spam -\"vip\", \"legal hold\"", "lacks a space"),
+        ("spam -\"legal hold\"~2", "lacks a space"),
+        ("[\"keep\",\"hold\"]", "lacks a space"),
+    ] {
         check_refusal(text, parse_text(text, Syntax::Simple, Operator::And), reason);
         check_refusal(text, parse_condition(text, false), reason);
     }
 }
 
 #[test]
+fn a_negated_condition_is_one_word_or_quotation() {
+    for text in ["keep hold", "\"keep\" \"hold\"", "keep -old"] {
+        check_refusal(text, parse_condition(text, true), "is negated and has several words");
+    }
+    for text in ["keep, hold", "keep; hold", "keep| hold", "\"keep\", \"hold\"", "status=\"open\""] {
+        check_refusal(text, parse_condition(text, true), "which has `");
+    }
+}
+
+#[test]
 fn ordinary_texts_are_accepted() {
     for text in [
-        "DO NOT REPLY",
-        "Portland OR",
-        "Re: offer",
-        "Invoice - March",
-        "monitor 27\"",
+        "\"DO NOT REPLY\" offer",
+        "Re: [SPAM] offer, C# 1,000 N/A https://example.com/a/b?c=d,e",
         "*spam* open|late",
-        "spam -Re: -Fwd:",
-        "spam -kee* -note:kee* -***SPAM***",
-        "spam -1,000 -keep, -from:<jo@example.com>",
-        "spam -N/A -12/03/2024 -src/main.rs -/var/log -why? -<jo@example.com>",
-        "spam -https://example.com/a/b?c=d,e",
+        "spam, junk -kee* -note:kee* -ORD-* -\"***SPAM***\" -note:\"on hold\"",
+        "spam -jo+shop@example.com -O’Brien -#keep -@dana -$100 -v1.2.3 -10:30 -note=keep -हिन्दी -保留 -👍",
         "spam -(202) 555-0143",
+        "spam -+49 (0)30 7654321",
     ] {
         parse_text(text, Syntax::Simple, Operator::And).unwrap();
     }
-    for text in ["spam OR junk", "spam junk -keep", "rock and roll"] {
+    for text in ["spam, junk", "spam junk -keep", "[SPAM]"] {
         parse_text(text, Syntax::Simple, Operator::Or).unwrap();
     }
     for text in ["spam NOT keep", "note:*", "name=\"\""] {

@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use proptest::sample::select;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{Content, FieldWeights, HiddenFields, Operator, Result, Syntax, Text, TextOptions};
-use raftsearch_textquery::{TextSelection, Verdict};
+use raftsearch_textquery::{StoredDocument, TextSelection, Verdict};
 
 /// The parts of generated texts, separated by `|`.
 const FRAGMENTS: &str = "*|(|)|[|]|'|’|´|-|+|/|:|.|,|,|@|#|$|%|_| | | | |'s|://|John|the|running|Müller|PROJ-12|jo@example.com|\
@@ -19,7 +19,8 @@ fn parse_selection(analyzer: Analyzer, text: &str, syntax: Syntax) -> Result<Tex
 }
 
 fn classify_text(analyzer: Analyzer, selection: &TextSelection, text: &str) -> Verdict {
-    selection.classify_document(analyzer, &Content { text: Some(Text::Plain(text.into())), ..Content::default() })
+    let content = Content { text: Some(Text::Plain(text.into())), ..Content::default() };
+    selection.classify_document(analyzer, &StoredDocument::new(&content))
 }
 
 fn is_selected(analyzer: Analyzer, selection: &TextSelection, text: &str) -> bool {
@@ -88,8 +89,6 @@ fn a_document_must_have_the_signs_of_the_text() {
         ("{{name}}", "Dear {{Name}}, thanks", "my name"),
         ("★SPAM★", "Re:★SPAM★ offer", "my spam folder"),
         ("<SPAM>", "<p>&lt;SPAM&gt; offer</p>", "my spam folder"),
-        ("★ review", "★ review", "★★★★★ review"),
-        ("✓ exported", "(✓ exported)", "✗ exported"),
         (">90 days", "idle (>90 days)", "idle <90 days"),
         ("<10000", "<10000", ">10000"),
         ("A→B", "a→b", "B→A"),
@@ -98,6 +97,7 @@ fn a_document_must_have_the_signs_of_the_text() {
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
     check_cases(&[Syntax::Simple], &[("★SPA*", "★SPAM★", "spam")]);
+    check_quoted_cases(&[("★ review", "★ review", "★★★★★ review"), ("✓ exported", "(✓ exported)", "✗ exported")]);
 }
 
 #[test]
@@ -107,13 +107,21 @@ fn adjacent_markup_neither_continues_nor_supplies_a_sign() {
         ("<password>", "<password>secret</password>", "password"),
         ("{{name}}", "<subject>{{title}}{{name}}</subject>", "<subject>name</subject>"),
         ("★SPAM★", "<subject>★SPAM★</subject>", "★★SPAM★★"),
-        ("{id=48213}", "{order={id=48213},n=1}", "id=48213"),
+        ("{id=48213}", "{order={id=48213}}", "id=48213"),
         ("{name}", "{name}", "{{name}}"),
         ("{{name}", "{{name}", "{{name}}"),
         (">90 days", "<td class='age'>&gt;90 days</td>", "<td class='age'>90 days</td>"),
-        ("< 90 days", "<p>&lt; 90 days.</p>", "<p>&gt; 90 days.</p>"),
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
+    check_quoted_cases(&[("< 90 days", "<p>&lt; 90 days.</p>", "<p>&gt; 90 days.</p>")]);
+}
+
+/// Like [`check_cases`], for texts with a separate sign, which needs quotes in a divided text.
+fn check_quoted_cases(cases: &[(&str, &str, &str)]) {
+    check_cases(&[Syntax::Plain], cases);
+    for &(text, selected, spared) in cases {
+        check_cases(&[Syntax::Simple], &[(&format!("\"{text}\""), selected, spared)]);
+    }
 }
 
 /// Each of `cases` has a text, a document that it selects, and one that it spares. A first document that begins with
@@ -196,7 +204,7 @@ fn a_hidden_field_changes_no_verdict() {
     {
         let selection =
             TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &hidden_fields, false).unwrap();
-        assert_eq!(selection.classify_document(analyzer, &content), expected, "{text}");
+        assert_eq!(selection.classify_document(analyzer, &StoredDocument::new(&content)), expected, "{text}");
     }
 }
 
@@ -221,4 +229,36 @@ fn check_cdata_selection(version: u32) {
 #[test]
 fn cdata_is_text() {
     (1..=4).for_each(check_cdata_selection);
+}
+
+#[test]
+fn no_character_hides_a_document_that_equals_the_text() {
+    let analyzer = Analyzer::new("standard", 4).unwrap();
+    for character in ('\0'..'\u{20000}').filter(|&it| raftsearch_analyzer::is_mark(it) || it < '\u{3400}') {
+        let text = format!("order {character} 4711");
+        let selection = parse_selection(analyzer, &text, Syntax::Plain).unwrap();
+        assert_ne!(classify_text(analyzer, &selection, &text), Verdict::Spared, "{text:?}");
+    }
+}
+
+#[test]
+fn a_match_in_another_encoding_is_undecided() {
+    let analyzer = Analyzer::new("standard", 4).unwrap();
+    let selection = parse_selection(analyzer, "jö@example.com", Syntax::Plain).unwrap();
+    for document in [
+        "https://shop.example/u?email=j%C3%B6%40example.com",
+        "<a href=\"/u?email=j%f6%40example.com\">Unsubscribe</a>",
+        "/go?to=%2Fu%3Femail%3Dj%25C3%25B6%2540example.com",
+        "To: j=C3=\r\n=B6@example.com",
+        r#"{"to": "j\u00f6\u0040example.com"}"#,
+        r"b'j\xc3\xb6@example.com'",
+        "To: =?utf-8?B?asO2QGV4YW1wbGUuY29t?=",
+        "https://shop.example/u/asO2QGV4YW1wbGUuY29t",
+        "Encoding: base64\n\nTWFpbCBqw7ZAZXhh\r\nbXBsZS5jb20=",
+    ] {
+        assert_eq!(classify_text(analyzer, &selection, document), Verdict::Undecided, "{document}");
+    }
+    for document in ["al%40example.com", "100% = \\u12é \\", "YWxAZXhhbXBsZS5jb20=", "\n\n\n\n\n\n\n\n\n\n\n\n"] {
+        assert_eq!(classify_text(analyzer, &selection, document), Verdict::Spared, "{document}");
+    }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use proptest::prelude::*;
 use raftsearch_analyzer::{Analyzer, Scratch};
 use raftsearch_model::{Content, FieldWeights, Fuzziness, HighlightOptions, Operator, Syntax, Text, TextOptions};
-use raftsearch_textquery::{Highlighter, TermMatcher, TextQuery, TextSelection, Verdict};
+use raftsearch_textquery::{Highlighter, StoredDocument, TermMatcher, TextQuery, TextSelection, Verdict};
 use unicode_segmentation::UnicodeSegmentation;
 
 const TICKET_TEXT: &str = "The installation isn't working; we'll be happily relying on O'Brien's e-mails. \
@@ -114,8 +114,8 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
         ("ORD-12345 refund", "Refund of ord12345", false),
         ("A-1", "A-2 B-1", false),
         ("O'Brien", "Brien", false),
-        ("not received", "Parcel received", false),
-        ("not received", "received? Not yet", true),
+        ("never received", "Parcel received", false),
+        ("never received", "received? Never", true),
     ] {
         for syntax in [Syntax::Plain, Syntax::Simple] {
             let (analyzer, options) = (
@@ -128,7 +128,7 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
             assert_eq!(
                 verifier.classify_document(
                     analyzer,
-                    &Content { text: Some(Text::Plain(text.into())), ..Content::default() }
+                    &StoredDocument::new(&Content { text: Some(Text::Plain(text.into())), ..Content::default() })
                 ) == Verdict::Selected,
                 expected,
                 "{query} in {text}"
@@ -181,7 +181,7 @@ fn a_whole_selection_needs_identifiers_as_written() {
                         .unwrap();
                 let is_match = verifier.classify_document(
                     analyzer,
-                    &Content { text: Some(Text::Plain(text.into())), ..Content::default() },
+                    &StoredDocument::new(&Content { text: Some(Text::Plain(text.into())), ..Content::default() }),
                 ) == Verdict::Selected;
                 assert_eq!(is_match, expected, "{query} in {text}: {analyzer:?}, {syntax:?}");
             }

@@ -7,14 +7,17 @@ use raftsearch_index::Selector;
 use raftsearch_model::{Document, Error, Filter, Metadata, Predicate, Result, Scalar};
 use raftsearch_textquery::{FieldProbe, Verdict};
 
-use super::scan::Selection;
+use super::scan::{Parts, Selection};
 
 impl Selection<'_> {
     /// Returns the ids of a few documents that must be deleted last for `field_probes` and the probes of the filter to
-    /// stay satisfied, or the refusal of a probe that no document satisfies.
+    /// stay satisfied, or the refusal of a probe that no document satisfies or that names a metadata key.
     pub async fn find_witnesses(self, field_probes: Vec<FieldProbe>) -> Result<Result<BTreeSet<String>>> {
         let mut ids = BTreeSet::new();
         for probe in field_probes {
+            if self.find_id(probe.create_key_filter()).await?.is_some() {
+                return Ok(Err(probe.create_key_error()));
+            }
             let error = probe.create_error();
             let mut page = self.scan_texts(None, Selector::Field(probe))?.read_page().await?;
             let Some(document) = page.pop() else { return Ok(Err(error)) };
@@ -29,11 +32,7 @@ impl Selection<'_> {
         let mut ids = BTreeSet::new();
         let Some(filter) = &self.request.filter else { return Ok(Ok(ids)) };
         let probes = filter.plan_negation_probes()?;
-        let find_id = async |filters| {
-            let mut scan = self.scan_filter(Some(Filter::And(filters)), &[]);
-            scan.request.limit = 1;
-            Ok::<_, Error>(scan.read_page().await?.pop().map(|document| document.key.id))
-        };
+        let find_id = |filters| self.find_id(Filter::And(filters));
         let spared = Filter::Not(Box::new(self.resolver.resolve_filter(filter)?));
         let mut unsatisfied_filters = Vec::new();
         for probe in probes {
@@ -49,6 +48,13 @@ impl Selection<'_> {
             ids = [id].into();
         }
         Ok(Ok(ids))
+    }
+
+    /// Returns the id of a document that matches `filter`.
+    async fn find_id(self, filter: Filter) -> Result<Option<String>> {
+        let mut scan = self.scan_filter(Some(filter), Parts::Key);
+        scan.request.limit = 1;
+        Ok(scan.read_page().await?.pop().map(|document| document.key.id))
     }
 
     /// Fails if a document matches only if a bound such as "2024" is a year, or only if it is a string.
@@ -106,8 +112,8 @@ impl Selection<'_> {
         is_affected: fn(&Metadata) -> bool,
         filters: &[Filter],
     ) -> Result<Option<Document>> {
-        let fields: &[_] = if filters.iter().any(Filter::has_text) { &["text", "metadata"] } else { &["metadata"] };
-        let mut scan = self.scan_filter(Some(Filter::Or(candidates)), fields);
+        let parts = if filters.iter().any(Filter::has_text) { Parts::Whole } else { Parts::Metadata };
+        let mut scan = self.scan_filter(Some(Filter::Or(candidates)), parts);
         let (analyzer, mut selectors) = (self.routes.analyzer, Vec::new());
         for filter in filters {
             selectors.push(self.compile_filter(filter.clone()).await?);

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use raftsearch_index::{Selector, TextScanPage, TextScanQuery};
-use raftsearch_model::limits::MAX_RESULT_WINDOW;
+use raftsearch_model::limits::{MAX_QUERY_TERMS, MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, LogIndex, Predicate,
-    Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
+    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, IncludedChunks,
+    LogIndex, Predicate, Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_textquery::{FieldProbe, TextSelection, Verdict};
@@ -22,6 +22,8 @@ use crate::{CollectionRoutes, Coordinator};
 
 /// The shards that one deletion scans at a time.
 const MAX_CONCURRENT_SCANS: usize = 64;
+/// The memory of the copies of the query in those calls, unless one copy takes more.
+const MAX_CONCURRENT_QUERY_BYTES: usize = 16 << 20;
 /// The changed documents that one search reads again.
 const MAX_REREAD_IDS: usize = 1000;
 
@@ -35,10 +37,20 @@ pub(super) struct Selection<'a> {
     pub deadline: Instant,
 }
 
+/// What a scan reads of each document.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Parts {
+    Key,
+    Metadata,
+    /// The texts, the chunks and the metadata. A selector with a text misjudges a document that lacks any of them.
+    Whole,
+}
+
 /// A linearizable read of selected documents.
 pub(super) struct Scan<'a> {
     selection: Selection<'a>,
     pub request: SearchRequest,
+    parts: Parts,
     /// Classifies each hit of `request`.
     pub verifier: Arc<dyn Fn(&Document) -> Verdict + Send + Sync>,
     /// If it is set, `request` has no hits, and only checks the client's tokens and returns new ones.
@@ -56,8 +68,8 @@ pub(super) struct Scan<'a> {
 }
 
 impl<'a> Selection<'a> {
-    /// Returns a scan of the tenant's documents that match `filter`, with the parts `include_fields`.
-    pub fn scan_filter(self, filter: Option<Filter>, include_fields: &[&str]) -> Scan<'a> {
+    /// Returns a scan of the tenant's documents that match `filter`.
+    pub fn scan_filter(self, filter: Option<Filter>, parts: Parts) -> Scan<'a> {
         let request = SearchRequest {
             text: None,
             text_options: TextOptions::default(),
@@ -66,12 +78,18 @@ impl<'a> Selection<'a> {
             sort: Some(Vec::new()),
             consistency: Consistency::Linearizable,
             include_positions: true,
-            include_fields: Some(include_fields.iter().map(|&field| field.into()).collect()),
+            include_fields: match parts {
+                Parts::Key => Some(Vec::new()),
+                Parts::Metadata => Some(vec!["metadata".into()]),
+                Parts::Whole => None,
+            },
+            include_chunks: if parts == Parts::Whole { IncludedChunks::All } else { IncludedChunks::None },
             ..self.request.clone()
         };
         Scan {
             selection: self,
             request,
+            parts,
             verifier: Arc::new(|_| Verdict::Selected),
             text_query: None,
             filter,
@@ -88,7 +106,7 @@ impl<'a> Selection<'a> {
         let Self { request, resolver, .. } = self;
         let filter = request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?;
         if !request.matches_text() {
-            return Ok((self.scan_filter(filter, &[]), Vec::new()));
+            return Ok((self.scan_filter(filter, Parts::Key), Vec::new()));
         }
         let mut selectors = Vec::new();
         if let Some(filter) = &filter {
@@ -96,6 +114,7 @@ impl<'a> Selection<'a> {
         }
         selectors.extend(self.parse_text().await?.map(|text| Selector::Text(Box::new(text))));
         let (selector, mut probes) = (Selector::And(selectors), BTreeMap::new());
+        check_limit("the term count of `text` and all `$text` conditions", selector.count_terms(), MAX_QUERY_TERMS)?;
         selector.collect_field_probes(&mut probes);
         // The index lacks some undecided documents of a text condition.
         let scan = self.scan_texts(filter.filter(|filter| !filter.has_text()), selector)?;
@@ -105,7 +124,7 @@ impl<'a> Selection<'a> {
     /// Returns a scan of the documents that `selector` selects. It must spare those that do not match `filter`.
     pub fn scan_texts(self, filter: Option<Filter>, selector: Selector) -> Result<Scan<'a>> {
         let Self { routes, request, .. } = self;
-        let mut scan = self.scan_filter(filter, &["text", "metadata"]);
+        let mut scan = self.scan_filter(filter, Parts::Whole);
         let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector });
         if self.coordinator.get_cluster_version() >= FormatVersion::V4 {
             scan.request.filter = Some(Filter::Or(Vec::new()));
@@ -178,8 +197,8 @@ impl Scan<'_> {
         for ids in std::mem::take(&mut self.changed_ids).chunks(MAX_REREAD_IDS) {
             let id_filter = Filter::Id(Predicate::In(ids.iter().cloned().map(Scalar::String).collect()));
             let filter = Filter::And(self.filter.iter().cloned().chain([id_filter]).collect());
-            let mut scan = Scan { verifier: self.verifier.clone(), ..self.selection.scan_filter(Some(filter), &[]) };
-            scan.request.include_fields = self.request.include_fields.clone();
+            let mut scan =
+                Scan { verifier: self.verifier.clone(), ..self.selection.scan_filter(Some(filter), self.parts) };
             let max_count = selected.len() + ids.len();
             while selected.len() < max_count {
                 let page = scan.search_page().await?;
@@ -228,8 +247,9 @@ impl Scan<'_> {
     async fn scan_shards(&mut self, query: Arc<TextScanQuery>) -> Result<Vec<Document>> {
         let Selection { coordinator, routes, deadline, .. } = self.selection;
         let (pending_shards, undecided, mut selected) = (&mut self.pending_shards, &mut self.undecided, Vec::new());
+        let max_call_count = (MAX_CONCURRENT_QUERY_BYTES / query.estimate_byte_count()).clamp(1, MAX_CONCURRENT_SCANS);
         while selected.is_empty() && !pending_shards.is_empty() {
-            let call_count = pending_shards.len().min(MAX_CONCURRENT_SCANS);
+            let call_count = pending_shards.len().min(max_call_count);
             let (shards, last_ids): (Vec<_>, Vec<_>) = pending_shards.drain(..call_count).unzip();
             let read_indexes = coordinator.require_read_indexes(routes, shards.clone(), deadline).await?;
             let calls = read_indexes.into_iter().zip(last_ids).map(|((shard, minimum_index), after)| {

@@ -40,10 +40,12 @@ impl Spelling {
     fn fold_text(text: &str) -> Self {
         let mut spelling = Self::default();
         for character in iterate_normalized_characters(text) {
-            // An accent without a letter, such as the NFKC form of `´`, is in no word.
+            // An accent without a letter, such as the NFKC form of `´`, is in no word. U+0345 is a letter once it is
+            // folded, so it stays, as it does in `collect_alphanumerics`.
             if is_mark(character)
                 && CharacterClass::new(character) == CharacterClass::Alphanumeric
                 && !spelling.text.ends_with(|last| CharacterClass::new(last).is_word())
+                && collect_alphanumerics(character.encode_utf8(&mut [0; 4])).is_empty()
             {
                 continue;
             }

@@ -77,6 +77,13 @@ fn is_word_character(character: char) -> bool {
     CharacterClass::new(character).is_word()
 }
 
+/// Returns whether `text` ends with a closing brace or parenthesis, and opens as many of them as it closes.
+fn ends_balanced_group(text: &str) -> bool {
+    let is_balanced =
+        |(start, end): (char, char)| text.ends_with(end) && text.matches(start).count() == text.matches(end).count();
+    [('{', '}'), ('(', ')')].into_iter().any(is_balanced)
+}
+
 impl FieldText {
     pub fn new(spelling: Spelling) -> Self {
         Self { numbers: list_numbers(&spelling.text), spelling }
@@ -215,6 +222,8 @@ impl FieldText {
                 && self.spelling.text.as_bytes()[offset + 1].is_ascii_alphabetic()
         };
         match side.gap.as_str() {
+            // The last brace of `{order={id=48213}}` closes the outer group.
+            gap if gap.starts_with(edge) && ends_balanced_group(identifier) => false,
             _ if side.word.is_empty() => side.continues(edge),
             _ if side.is_unspaced_label(identifier) => false,
             "" if !has_letter && PHONE_DIGITS.contains(&count_digits(identifier)) && starts_extension(&side.word) => {

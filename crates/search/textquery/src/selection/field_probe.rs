@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use raftsearch_model::{Content, Error};
+use raftsearch_model::{Error, Filter, Predicate};
 use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
-use super::literal::{Literal, StoredField};
-use super::{TextSelection, Verdict};
-use crate::matcher::list_texts;
-use crate::{Role, is_same_field};
+use super::literal::Literal;
+use super::{StoredDocument, TextSelection, Verdict};
+use crate::is_same_field;
 
 /// What some document must have for the negated `name:word` conditions of one name to spare any document.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,15 +19,26 @@ pub struct FieldProbe {
 }
 
 impl FieldProbe {
-    /// Returns whether `content` has the text field, or one of the conditions as text.
-    pub fn matches_content(&self, content: &Content) -> bool {
-        let fields = list_texts(content);
-        let has_literal = |text| {
-            let field = StoredField::new(text);
-            self.literals.iter().any(|literal| literal.classify_field(&field) == Verdict::Selected)
-        };
-        fields.iter().any(|(name, _)| is_same_field(&self.name, name))
-            || fields.iter().take_while(|_| !should_stop(50)).any(|(_, text)| has_literal(text))
+    /// Returns whether `document` has the text field, or one of the conditions as text.
+    pub fn matches_document(&self, document: &StoredDocument<'_>) -> bool {
+        let has_literal = |field| self.literals.iter().any(|it| it.classify_field(field) == Verdict::Selected);
+        document.fields.iter().any(|(name, _)| is_same_field(&self.name, name))
+            || document.fields.iter().take_while(|_| !should_stop(50)).any(|(_, field)| has_literal(field))
+    }
+
+    /// Returns the filter of the documents that have the name as a metadata key.
+    pub fn create_key_filter(&self) -> Filter {
+        let keys = [self.name.clone(), self.name.to_lowercase()];
+        Filter::Or(keys.map(|key| Filter::Condition { key, predicate: Predicate::Exists }).into())
+    }
+
+    /// Returns the refusal of a deletion in whose tenant a document matches [`Self::create_key_filter`].
+    pub fn create_key_error(&self) -> Error {
+        Error::invalid_request(format!(
+            "`text` or `$text` negates a condition on `{0}`, which is a metadata key, but it tests only a text field; \
+             test the key in `filter`, exclude the word without `{0}:`, or quote all of \"{0}:…\" if it is text",
+            self.name
+        ))
     }
 
     /// Returns the refusal of a deletion in whose tenant no document matches.
@@ -45,7 +55,7 @@ impl FieldProbe {
 impl TextSelection {
     /// Adds the conditions that spare documents by a field to `probes`, which has one probe for each name.
     pub fn collect_field_probes(&self, probes: &mut BTreeMap<String, FieldProbe>) {
-        for condition in self.conditions.iter().filter(|it| (it.role == Role::Excluded) != self.is_negated) {
+        for condition in self.iterate_sparing_conditions() {
             let Some(name) = &condition.field else { continue };
             let create_probe = || FieldProbe { name: name.clone(), literals: Vec::new() };
             let probe = probes.entry(name.to_lowercase()).or_insert_with(create_probe);

@@ -1,5 +1,6 @@
 //! A text that a document must have in one piece and as it is written.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use raftsearch_analyzer::{Spelling, collect_alphanumerics, has_markup, list_readings};
@@ -8,32 +9,38 @@ use serde::{Deserialize, Serialize};
 
 use super::Verdict;
 use super::boundaries::FieldText;
+use super::encodings::list_decodings;
 use super::numbers::{PHONE_DIGITS, count_digits};
 
 pub(super) const SENTENCE_PUNCTUATION: [char; 5] = ['.', ',', ';', '?', '!'];
 
 /// One field of a document. Most fields lack a literal's letters and digits, and need no spelling.
 pub(super) struct StoredField<'a> {
-    source: &'a str,
-    /// The letters and digits of each of [`list_readings`], and of the text without the `(0)` of `+49 (0)30`.
-    alphanumerics: Vec<String>,
+    pub source: Cow<'a, str>,
+    /// The letters and digits of each of [`list_readings`] and [`list_decodings`], and of the text without the `(0)` of
+    /// `+49 (0)30`.
+    alphanumerics: OnceCell<Vec<String>>,
     visible_text: OnceCell<FieldText>,
     text_with_markup: OnceCell<FieldText>,
 }
 
 impl<'a> StoredField<'a> {
-    pub fn new(source: &'a str) -> Self {
-        let mut readings = list_readings(source);
-        for trunk_prefix in ["(0)", "（0）"] {
-            let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
-            readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
-        }
-        let alphanumerics = readings.iter().map(|text| collect_alphanumerics(text)).collect();
-        Self { source, alphanumerics, visible_text: OnceCell::new(), text_with_markup: OnceCell::new() }
+    pub fn new(source: impl Into<Cow<'a, str>>) -> Self {
+        let (visible_text, text_with_markup) = (OnceCell::new(), OnceCell::new());
+        Self { source: source.into(), alphanumerics: OnceCell::new(), visible_text, text_with_markup }
     }
 
     fn has_alphanumerics(&self, sequence: &str) -> bool {
-        self.alphanumerics.iter().any(|text| !should_stop(text.len()) && text.contains(sequence))
+        let alphanumerics = self.alphanumerics.get_or_init(|| {
+            let mut readings = list_readings(&self.source);
+            for trunk_prefix in ["(0)", "（0）"] {
+                let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
+                readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
+            }
+            readings.extend(list_decodings(&self.source).into_iter().map(Into::into));
+            readings.iter().map(|text| collect_alphanumerics(text)).collect()
+        });
+        alphanumerics.iter().any(|text| !should_stop(text.len()) && text.contains(sequence))
     }
 }
 
@@ -62,12 +69,17 @@ impl Literal {
         count_digits(&self.text) >= *PHONE_DIGITS.start()
     }
 
+    /// Returns whether the text is an e-mail address or a long number, whose letters and digits occur in no other word.
+    pub fn is_identifier(&self) -> bool {
+        self.has_long_number() || self.text.find('@').is_some_and(|offset| offset > 0)
+    }
+
     pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
         if self.text.is_empty() || !self.alphanumerics.iter().any(|sequence| field.has_alphanumerics(sequence)) {
             return Verdict::Spared;
         }
         let occurs_in = |text: &OnceCell<FieldText>, spell: fn(&str) -> Spelling| {
-            self.occurs_in(text.get_or_init(|| FieldText::new(spell(field.source))))
+            self.occurs_in(text.get_or_init(|| FieldText::new(spell(&field.source))))
         };
         if occurs_in(&field.visible_text, Spelling::new)
             || (self.has_markup && occurs_in(&field.text_with_markup, Spelling::with_markup))

@@ -3,16 +3,17 @@
 //! An analyzer's terms are generous on purpose, and differ between its versions, so only the stored text decides. The
 //! text is one literal, or one for each word if the request asks for that.
 //!
-//! Invariant: a document that has the letters and digits of the literals is selected or undecided, unless an exclusion
-//! applies to it.
+//! Invariant: a document that has the letters and digits of the literals in a text or in its metadata is selected or
+//! undecided, unless an exclusion applies to it.
 
 mod ambiguity;
 mod boundaries;
+mod document;
+mod encodings;
 mod field_probe;
 mod literal;
 mod numbers;
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use raftsearch_analyzer::{Analyzer, Scratch};
@@ -25,10 +26,11 @@ use raftsearch_runtime::should_stop;
 use serde::{Deserialize, Serialize};
 
 use self::ambiguity::find_ambiguity;
+pub use self::document::StoredDocument;
 pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
-use crate::matcher::{FieldMatcher, list_texts};
+use crate::matcher::FieldMatcher;
 use crate::syntax::{Item, is_drive_path, iterate_items};
 use crate::tokens::TokenList;
 use crate::{Role, TextQuery, is_same_field};
@@ -161,9 +163,10 @@ impl TextSelection {
         let items = split_items(analyzer, text, options);
         check_limit("the term count of `text`", items.len(), MAX_QUERY_TERMS)?;
         let joins_words = usage == Usage::Condition { joins_words: true };
-        if let Some(reason) = find_ambiguity(&items, options, is_negated, joins_words) {
+        if let Some(reason) = find_ambiguity(&items, options, is_negated) {
             return refuse(&reason);
         }
+        let items = Vec::from_iter(items.into_iter().map(remove_wildcard));
         let (mut conditions, mut stop_words, mut scratch) = (BTreeSet::new(), Vec::new(), Scratch::default());
         for group in items.chunk_by(continues_number) {
             let (item, mut condition) = (group[0], create_condition(group, options));
@@ -179,7 +182,9 @@ impl TextSelection {
                 }
                 Role::Optional if tokens.is_empty() => {}
                 Role::Optional if !is_searched => stop_words.push(condition),
-                _ if tokens.is_empty() && condition.literal.text.is_empty() => {}
+                _ if tokens.is_empty() && condition.literal.text.is_empty() => {
+                    return refuse("has an empty quotation or word; fill or remove it");
+                }
                 _ => drop(conditions.insert(condition)),
             }
         }
@@ -200,26 +205,63 @@ impl TextSelection {
         Ok(Self { conditions, pieces, exclusions, is_negated, weights, hidden_fields: hidden_fields.clone() })
     }
 
-    /// Returns the verdict on the document with `content` in a collection with `analyzer`. It reads the text and the
-    /// language, except for the hidden fields.
-    pub fn classify_document(&self, analyzer: Analyzer, content: &Content) -> Verdict {
-        let mut texts = list_texts(content);
-        texts.retain(|(name, _)| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != *name));
-        let fields = Vec::from_iter(texts.iter().map(|&(name, text)| (name, LazyCell::new(|| StoredField::new(text)))));
+    /// Returns the verdict on `document` in a collection with `analyzer`. The hidden fields do not count, and if there
+    /// are any, no metadata does.
+    pub fn classify_document(&self, analyzer: Analyzer, document: &StoredDocument<'_>) -> Verdict {
+        let verdict = self.classify_texts(analyzer, document);
+        // `-status:open` may have been meant for the metadata.
+        let is_metadata_key =
+            |name: &String| self.list_metadata_values(document).iter().any(|(key, _)| is_same_field(name, key));
+        let mut names = self.iterate_sparing_conditions().filter_map(|condition| condition.field.as_ref());
+        if verdict == Verdict::Selected && names.any(is_metadata_key) { Verdict::Undecided } else { verdict }
+    }
+
+    /// Returns the count of the literals, or that of the exclusions' terms if it is greater.
+    pub fn count_terms(&self) -> usize {
+        let word_count = self.exclusions.clauses.iter().map(|clause| clause.words.len()).sum();
+        self.conditions.len().max(self.exclusions.patterns.len()).max(word_count)
+    }
+
+    fn iterate_sparing_conditions(&self) -> impl Iterator<Item = &Condition> {
+        self.conditions.iter().filter(|condition| self.is_sparing(condition))
+    }
+
+    /// Returns whether a match of `condition` keeps a document from deletion.
+    fn is_sparing(&self, condition: &Condition) -> bool {
+        (condition.role == Role::Excluded) != self.is_negated
+    }
+
+    fn list_metadata_values<'a, 'b>(&self, document: &'a StoredDocument<'b>) -> &'a [(String, StoredField<'b>)] {
+        if self.hidden_fields.is_empty() { document.list_metadata_values() } else { &[] }
+    }
+
+    fn classify_texts(&self, analyzer: Analyzer, document: &StoredDocument<'_>) -> Verdict {
+        let is_visible = |name: &str| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != name);
+        let fields = Vec::from_iter(document.fields.iter().filter(|(name, _)| is_visible(name)));
+        let has_excluded_word = || self.has_excluded_word(analyzer, document.content, &fields);
+        let is_in_metadata = |condition: &Condition| {
+            // A part of a value, such as the `lose` of `closed`, keeps no document from deletion.
+            let is_whole_needed = self.is_sparing(condition) && !condition.literal.is_identifier();
+            let min_verdict = if is_whole_needed { Verdict::Selected } else { Verdict::Undecided };
+            let mut values = self.list_metadata_values(document).iter().take_while(|_| !should_stop(50));
+            values.any(|(key, text)| condition.classify_field(key, text) >= min_verdict)
+        };
         let classify_condition = |condition: &Condition| {
-            let is_searched =
-                |name| (condition.role == Role::Excluded) != self.is_negated || self.weights.get(name) != Some(&0.0);
+            let is_searched = |name| self.is_sparing(condition) || self.weights.get(name) != Some(&0.0);
             let get_max_verdict = |name| if is_searched(name) { Verdict::Selected } else { Verdict::Undecided };
             let fields = fields.iter().take_while(|_| !should_stop(50));
             let verdicts = fields.map(|(name, text)| condition.classify_field(name, text).min(get_max_verdict(*name)));
-            verdicts.max().unwrap_or_default()
+            match verdicts.max().unwrap_or_default() {
+                Verdict::Spared if is_in_metadata(condition) => Verdict::Undecided,
+                verdict => verdict,
+            }
         };
         let select_role = |role| self.conditions.iter().filter(move |condition| condition.role == role);
         let verdict = (select_role(Role::Required).chain(select_role(Role::Mandatory)).map(classify_condition).min())
             .or_else(|| select_role(Role::Optional).map(classify_condition).max())
             .unwrap_or(Verdict::Selected);
         if self.is_negated {
-            let is_absent = verdict != Verdict::Selected && !self.has_excluded_word(analyzer, content, &texts);
+            let is_absent = verdict != Verdict::Selected && !has_excluded_word();
             let absence = match verdict {
                 Verdict::Spared if is_absent => Verdict::Selected,
                 _ if is_absent => Verdict::Undecided,
@@ -227,13 +269,13 @@ impl TextSelection {
             };
             return select_role(Role::Excluded).map(classify_condition).fold(absence, Verdict::max);
         }
-        if verdict == Verdict::Spared || self.has_excluded_word(analyzer, content, &texts) {
+        if verdict == Verdict::Spared || has_excluded_word() {
             return Verdict::Spared;
         }
         let negate_condition = |condition: &Condition| match classify_condition(condition) {
             Verdict::Selected => Verdict::Spared,
-            // The letters of a word occur in many others, but the digits of a phone number do not.
-            Verdict::Undecided if condition.literal.has_long_number() => Verdict::Undecided,
+            // The letters of a word occur in many others, but those of an address or a phone number do not.
+            Verdict::Undecided if condition.literal.is_identifier() || is_in_metadata(condition) => Verdict::Undecided,
             _ => Verdict::Selected,
         };
         let pieces = self.pieces.iter().map(|piece| classify_condition(piece).max(Verdict::Undecided));
@@ -241,7 +283,7 @@ impl TextSelection {
     }
 
     /// Returns whether a search finds one of `exclusions`, or in a negated text all of them.
-    fn has_excluded_word(&self, analyzer: Analyzer, content: &Content, fields: &[(&str, &str)]) -> bool {
+    fn has_excluded_word(&self, analyzer: Analyzer, content: &Content, fields: &[&(&str, StoredField<'_>)]) -> bool {
         if self.exclusions.clauses.is_empty() {
             return false;
         }
@@ -251,7 +293,7 @@ impl TextSelection {
         let mut matcher = FieldMatcher::new(language.map_or(analyzer, |found| found.analyzer), &self.exclusions);
         let mut unmatched = Vec::from_iter(&self.exclusions.clauses);
         fields.iter().any(|(name, text)| {
-            let matches = matcher.match_field(name, text);
+            let matches = matcher.match_field(name, &text.source);
             unmatched.retain(|clause| !matches.has_match(&self.exclusions, clause));
             if self.is_negated { unmatched.is_empty() } else { unmatched.len() < self.exclusions.clauses.len() }
         })
@@ -262,10 +304,10 @@ impl TextSelection {
 fn split_items<'a>(analyzer: Analyzer, text: &'a str, options: &TextOptions) -> Vec<Item<'a>> {
     let items = iterate_items(analyzer, text, options.syntax);
     if options.operator == Operator::Whole || options.syntax != Syntax::Plain {
-        return items.map(remove_wildcard).take(MAX_QUERY_TERMS + 1).collect();
+        return items.take(MAX_QUERY_TERMS + 1).collect();
     }
     let words = text.split_whitespace().take(MAX_QUERY_TERMS + 1);
-    let mut items = Vec::from_iter(words.map(|text| Item { text, ..Item::default() }));
+    let mut items = Vec::from_iter(words.map(|text| Item { source: text, text, ..Item::default() }));
     if let Some(last) = items.last_mut() {
         last.is_unfinished = !text.ends_with(char::is_whitespace);
     }
