@@ -93,7 +93,7 @@ fn is_plain_group(group: &str) -> bool {
     }
 }
 
-/// Returns whether `word` is like `keep`, `PROJ-12`, `#keep`, `+4930123456` or `jo+shop@example.com`.
+/// Returns whether `word` is like `keep`, `PROJ-12`, `#keep`, `C#`, `+4930123456` or `jo+shop@example.com`.
 fn is_plain_word(word: &str) -> bool {
     let is_run = |run: &str| {
         run.starts_with(is_word_character) && run.chars().all(|next| is_word_character(next) || is_mark(next))
@@ -101,6 +101,7 @@ fn is_plain_word(word: &str) -> bool {
     let has_only_runs = |text: &str| text.split(INNER_PUNCTUATION).all(is_run);
     let number = word.strip_prefix('+').filter(|rest| rest.starts_with(char::is_numeric));
     let word = number.or(word.strip_prefix(LEADING_SIGNS)).unwrap_or(word);
+    let word = word.strip_suffix("++").or(word.strip_suffix('#')).unwrap_or(word);
     match word.split_once('@') {
         Some((local_part, domain)) => local_part.split('+').all(has_only_runs) && has_only_runs(domain),
         None => has_only_runs(word),

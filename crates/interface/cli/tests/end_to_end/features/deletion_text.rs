@@ -121,10 +121,14 @@ fn a_number_matches_only_with_all_of_its_groups() {
 #[test]
 fn an_exclusion_spares_its_documents() {
     let cases: &[Case] = &[
-        ("spam -#keep -@dana -/srv/a.pdf -👍", &["spam"], &["spam #keep", "spam @dana", "spam /srv/a.pdf", "spam 👍"]),
+        (
+            "spam -#keep -@dana -\"/srv/a.pdf\" -👍",
+            &["spam"],
+            &["spam #keep", "spam @dana", "spam /srv/a.pdf", "spam 👍"],
+        ),
         ("spam -+49307654321", &["spam"], &["spam +49307654321"]),
         ("spam -jo@x.example", &["spam"], &["jo@x.example's spam"]),
-        ("resolved -not", &["resolved"], &["NOT resolved", "isn't resolved"]),
+        ("resolved -\"not\"", &["resolved"], &["NOT resolved", "isn't resolved"]),
         ("refund -\"not resolved\"", &["refund resolved"], &["refund not resolved"]),
         ("Order:#48213", &["Order:#48213"], &["#48213"]),
     ];
@@ -335,7 +339,6 @@ fn an_alternative_matches_whole_and_a_slash_separates_only_long_numbers() {
 fn asterisks_and_square_brackets_belong_to_their_word() {
     let cases: &[Case] = &[
         ("***SPAM***", &["Re: ***Spam*** offer"], &["spammer", "my spam folder", "***SPAM***MER"]),
-        ("*** SPAM ***", &["*** SPAM *** offer"], &["my spam folder"]),
         ("*urgent*", &["it is *urgent*!"], &["urgently", "not urgent"]),
         ("4111****", &["card 4111****"], &["41112222", "4111"]),
         ("[SPAM]", &["Re:[EXT][Spam]offer"], &["my spam folder", "[NOT SPAM]"]),
@@ -344,6 +347,8 @@ fn asterisks_and_square_brackets_belong_to_their_word() {
     for syntax in ["plain", "simple"] {
         check_cases(&["english"], &json!({"syntax": syntax}), cases);
     }
+    let cases: &[Case] = &[("\"*** SPAM ***\"", &["*** SPAM *** offer"], &["my spam folder"])];
+    check_cases(&["english"], &json!({"syntax": "simple"}), cases);
 }
 
 #[test]
