@@ -8,6 +8,8 @@ from support.system import get_release_binary, poll_until, run_command, wait_unt
 
 # It outlasts every timeout of a start.
 START_SECONDS = 6
+FOUNDING_MESSAGE = "waiting for all founders, or for any member of an existing cluster"
+UNKNOWN_PEER_MESSAGE = "the settings name a peer that the data directory does not know"
 
 
 def grow_cluster(cluster, collection):
@@ -25,7 +27,9 @@ def grow_cluster(cluster, collection):
     cluster.wait_until_green()
 
 
-def is_put_acknowledged(cluster, path, body):
+def is_put_acknowledged(cluster, path, body, refusal):
+    """Wait until node 1 has logged `refusal`, and then repeat a put for `START_SECONDS`."""
+    wait_until(lambda: refusal in cluster.read_log(1))
     return poll_until(lambda: cluster.send(1, "PUT", path, body, timeout=5).status in (200, 201), START_SECONDS)
 
 
@@ -33,6 +37,7 @@ def test_node_that_could_found_another_cluster_accepts_no_join():
     with Cluster(1) as cluster:
         cluster.membership_arguments[2] = ["--join", cluster.get_peer_address(1)]
         cluster.start_node(2)
+        wait_until(lambda: "a handshake with a peer was refused" in cluster.read_log(2))
         assert poll_until(lambda: "restart node 1 with --join" in cluster.read_log(2), START_SECONDS)
         assert len(cluster.read_json("/v1/cluster")["nodes"]) == 1
 
@@ -44,6 +49,7 @@ def test_member_of_a_grown_cluster_exits_if_its_settings_could_found_another():
         cluster.stop_node(1)
         del cluster.membership_arguments[1]
         cluster.start_node(1)
+        wait_until(lambda: "the cluster has other members, but the settings name none" in cluster.read_log(1))
         assert poll_until(lambda: cluster.get_exit_codes() == {1: 1}, START_SECONDS)
         assert f"--join {cluster.get_peer_address(2)}" in cluster.read_log(1)
 
@@ -56,7 +62,7 @@ def test_copy_from_before_growth_does_not_serve_while_peers_are_down(tmp_path):
         cluster.stop_all_nodes()
         copy_directory(tmp_path / "copy", cluster.get_data_directory(1))
         cluster.start_node(1)
-        assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
+        assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {}, "the data directory is a copy")
 
 
 def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
@@ -67,7 +73,7 @@ def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
         for node in (2, 3):
             cluster.signal_node(node, signal.SIGSTOP)
         cluster.start_node(1)
-        assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1})
+        assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1}, FOUNDING_MESSAGE)
 
 
 def test_drained_sole_founder_founds_no_cluster_at_another_address():
@@ -116,4 +122,4 @@ def test_version_2_directory_of_another_cluster_does_not_serve_while_peers_are_d
         cluster.erase_directory(1)
         other_cluster.get_data_directory(1).rename(cluster.get_data_directory(1))
         cluster.start_node(1)
-        assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {})
+        assert not is_put_acknowledged(cluster, f"{collection}/documents/1", {}, UNKNOWN_PEER_MESSAGE)

@@ -30,6 +30,9 @@ pub async fn may_have_last_copy(service: &RecoveryService) -> bool {
     for (&node, record) in state.nodes.iter().filter(|&(&node, _)| node != member.config.id) {
         member.multiraft.get_identity().add_peer(node, &record.address);
     }
+    if state.index > own_inventory.state.index {
+        member.multiraft.get_identity().mark_members_complete();
+    }
     let find_log_end = |inventory: &Inventory, group| {
         inventory
             .replicas

@@ -1,5 +1,7 @@
 //! Decides which processes may join the cluster or act as one of its members.
 
+use raftsearch_model::FormatVersion;
+
 use crate::IdentityError;
 use crate::directory_state::DirectoryState;
 use crate::handshake_message::{ClusterStatus, HandshakeMessage};
@@ -35,8 +37,24 @@ impl State {
 
     /// Fails if only one of the two directories has left its recorded address without an adoption. Both sides check that,
     /// because a node on an empty directory has no recorded addresses.
-    pub fn check_sender_address(&self, message: &HandshakeMessage) -> Result<(), String> {
+    pub fn check_sender_address(&self, message: &HandshakeMessage, dialed_address: Option<&str>) -> Result<(), String> {
         match self.identity.addresses.get(&message.sender) {
+            // Before the first handshake with the sender, the recorded address may be an alias, so it is called back there.
+            Some(recorded)
+                if self.would_displace_member(message)
+                    && !self.identity.get_watermarks(message.sender).is_empty()
+                    && !self.is_sender_at_its_address(message, dialed_address) =>
+            {
+                let node = message.sender;
+                let remedy = if self.identity.cluster_version >= FormatVersion::V5 {
+                    format!("stop it and run `raftsearch adopt --data-dir DIR --address {}`", message.address)
+                } else {
+                    format!("start it on an empty directory with an unused id, and drain node {node}")
+                };
+                Err(format!(
+                    "node {node} has another data directory, at {recorded}; if this process replaces that node, {remedy}"
+                ))
+            }
             Some(recorded)
                 if !["", &message.address].contains(&recorded.as_str())
                     && message.is_from_waiting_copy()
@@ -64,7 +82,8 @@ impl State {
     pub fn is_sender_at_its_address(&self, message: &HandshakeMessage, dialed_address: Option<&str>) -> bool {
         let boot_id = message.history.current.boot_id;
         let is_its_address = |dialed| {
-            dialed == message.address || self.get_dial_address(message.sender).is_some_and(|address| dialed == *address)
+            (dialed == message.address && !self.would_displace_member(message))
+                || self.get_dial_address(message.sender).is_some_and(|address| dialed == *address)
         };
         dialed_address.is_some_and(is_its_address)
             || self.peers.get(&message.sender).is_some_and(|peer| peer.checking_boot == Some(boot_id))
@@ -73,6 +92,27 @@ impl State {
     /// Returns the address that `message` advertises, or the alias that the settings have for it.
     pub fn get_callback_address<'a>(&'a self, message: &'a HandshakeMessage) -> &'a str {
         let is_unchanged = self.peers.get(&message.sender).is_some_and(|peer| peer.address == message.address);
-        self.get_dial_address(message.sender).filter(|_| is_unchanged).unwrap_or(&message.address)
+        let keeps_address = is_unchanged || self.would_displace_member(message);
+        self.get_dial_address(message.sender).filter(|_| keeps_address).unwrap_or(&message.address)
+    }
+
+    /// Returns whether `message` has a member's id with another disk and another address, although nothing shows that the
+    /// member has moved or been replaced.
+    fn would_displace_member(&self, message: &HandshakeMessage) -> bool {
+        let (node, identity) = (message.sender, &self.identity);
+        let Some(recorded) = identity.addresses.get(&node) else { return false };
+        let has_other_address = !["", &message.address].contains(&recorded.as_str());
+        let has_other_disk =
+            identity.get_watermarks(node).last().is_none_or(|newest| newest.disk_id != message.history.current.disk_id);
+        let has_left_address = self.peers.get(&node).is_some_and(|peer| peer.has_left_address)
+            || (message.former_addresses.contains(recorded)
+                && !identity.address_history.former_addresses.contains(recorded));
+        let is_registered = self.are_members_complete && self.members.get(&node) == Some(&message.address);
+        let is_member = identity.is_confirmed && self.get_cluster_status() == message.status;
+        is_member
+            && has_other_address
+            && has_other_disk
+            && self.directory_state != DirectoryState::Moved
+            && !(message.is_from_waiting_copy() || message.extension.is_adopted || has_left_address || is_registered)
     }
 }

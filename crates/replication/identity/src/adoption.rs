@@ -1,5 +1,8 @@
-//! The operator's statement that a copied or moved directory is its node's current one.
+//! The operator's statement that a copied, moved or empty directory is its node's current one.
+//!
+//! The adopted address is in a file of its own until the metadata has it, because an empty directory has no identity.
 
+use std::io;
 use std::path::Path;
 
 use raftsearch_runtime::Runtime;
@@ -9,23 +12,67 @@ use crate::IdentityError;
 use crate::directory::{has_data, lock_directory};
 use crate::identity_file::IdentityFiles;
 
-/// Records the present files of `directory`, and `address` if there is one, as those of its node, whose id it returns.
-/// The next start is then an ordinary restart, so a peer that has seen later state still rejects it. This blocks.
-pub fn adopt_directory(runtime: &Runtime, directory: &Path, address: Option<String>) -> Result<NodeId, IdentityError> {
+const FILE_NAME: &str = "adopted-address";
+/// What a directory may contain if no node has used it.
+const EMPTY_DIRECTORY_NAMES: [&str; 3] = ["lost+found", "lock", FILE_NAME];
+
+/// Records the present files of `directory`, and `address` if there is one, as those of its node. It returns that node's
+/// id, or `None` for an empty directory, which needs `address`. The next start is then an ordinary one, so a peer that has
+/// seen later state still rejects it. This blocks.
+pub fn adopt_directory(
+    runtime: &Runtime,
+    directory: &Path,
+    address: Option<String>,
+) -> Result<Option<NodeId>, IdentityError> {
     let create_error = || IdentityError::NotAMember(directory.to_owned());
-    match has_data(runtime, directory) {
-        Ok(true) => {}
-        Err(error) if error.kind() != std::io::ErrorKind::NotFound => return Err(error.into()),
-        _ => return Err(create_error()),
+    let names = runtime.disk.list_directory(directory).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => create_error(),
+        _ => error.into(),
+    })?;
+    let is_empty = names.iter().all(|name| EMPTY_DIRECTORY_NAMES.contains(&name.as_str()));
+    if !(has_data(runtime, directory)? || is_empty && address.is_some()) {
+        return Err(create_error());
     }
     let _lock = lock_directory(runtime, directory)?;
-    let (mut files, identity) = IdentityFiles::open(runtime, directory)?;
-    let mut identity = identity.filter(|identity| identity.is_confirmed).ok_or_else(create_error)?;
-    identity.file_identity = files.file_identity;
-    let history = &mut identity.address_history;
-    if address.is_some() && address != history.own_address {
-        history.former_addresses.extend(std::mem::replace(&mut history.own_address, address));
+    let mut node_id = None;
+    if !is_empty {
+        let (mut files, identity) = IdentityFiles::open(runtime, directory)?;
+        let identity = identity.filter(|identity| identity.is_confirmed || address.is_some());
+        let mut identity = identity.ok_or_else(create_error)?;
+        identity.file_identity = files.file_identity;
+        let history = &mut identity.address_history;
+        if identity.is_confirmed && address.is_some() && address != history.own_address {
+            history.former_addresses.extend(std::mem::replace(&mut history.own_address, address.clone()));
+        }
+        files.save(&identity)?;
+        node_id = Some(identity.node_id);
     }
-    files.save(&identity)?;
-    Ok(identity.node_id)
+    if let Some(address) = address {
+        remove_adoption(runtime, directory)?;
+        let file = runtime.disk.create_file(&directory.join(FILE_NAME))?;
+        file.write_all_at(address.as_bytes(), 0)?;
+        file.sync()?;
+        runtime.disk.sync_directory(directory)?;
+    }
+    Ok(node_id)
+}
+
+/// Returns whether `directory` has been adopted at `address`, and the metadata may not have that address yet. This blocks.
+pub(crate) fn is_adopted(runtime: &Runtime, directory: &Path, address: &str) -> io::Result<bool> {
+    let file = match runtime.disk.open_file(&directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        result => result?,
+    };
+    let mut content = vec![0; address.len()];
+    Ok(file.get_length()? == content.len() as u64
+        && file.read_unless_damaged(&mut content, 0)?
+        && content == address.as_bytes())
+}
+
+/// Keeps `directory` from displacing a later adoption of its node. This blocks.
+pub(crate) fn remove_adoption(runtime: &Runtime, directory: &Path) -> io::Result<()> {
+    match runtime.disk.remove_file(&directory.join(FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| runtime.disk.sync_directory(directory)),
+    }
 }

@@ -45,7 +45,7 @@ impl Boot {
         transport: Transport,
         directory: OpenDirectory,
     ) -> Arc<Self> {
-        let OpenDirectory { files, identity, data_path, wal } = directory;
+        let OpenDirectory { files, identity, data_path, wal, is_adopted } = directory;
         let boot = Self {
             runtime,
             transport,
@@ -53,7 +53,7 @@ impl Boot {
             data_path,
             watermark: identity.history.current,
             file_identity: files.file_identity,
-            state: Mutex::new(State::new(Arc::clone(&config), identity, files.file_identity)),
+            state: Mutex::new(State { is_adopted, ..State::new(Arc::clone(&config), identity, files.file_identity) }),
             config,
             changed: Event::new(),
             listeners: Mutex::default(),

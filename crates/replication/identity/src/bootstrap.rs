@@ -82,6 +82,9 @@ impl State {
         match (&message.status, &message.description) {
             (ClusterStatus::Member(_), Some(ClusterDescription { bootstrap_record, addresses, .. })) => {
                 self.confirm_bootstrap_record(bootstrap_record.clone(), addresses.clone());
+                self.inherit_incarnation(message);
+                // Without its version, this node would not send the incarnation.
+                self.raise_cluster_version(message.get_versions().oldest.try_into().unwrap_or_default());
             }
             (ClusterStatus::Member(_), None) => {
                 self.bootstrap.has_seen_member = true;

@@ -3,6 +3,7 @@
 //! ```text
 //! lock                      held by the running process
 //! identity-a, identity-b    the disk id, its boots, the bootstrap record and the peers' watermarks
+//! adopted-address           the address of an adoption, until the metadata has it
 //! data/                     everything that belongs to the disk id
 //! data/wal/                 the write-ahead log
 //! data/reserve              space for the recovery from a full disk, which nothing reads
@@ -21,7 +22,7 @@ use raftsearch_wal::{Record, Wal, WalError};
 use crate::identity::{Identity, generate_id};
 use crate::identity_file::IdentityFiles;
 use crate::space::RESERVE_FILE_NAME;
-use crate::{IdentityConfig, IdentityError, RESERVED_RECORD_KIND, log};
+use crate::{IdentityConfig, IdentityError, RESERVED_RECORD_KIND, adoption, log};
 
 /// The subdirectory with the log and the replicas' files.
 pub const DATA_NAME: &str = "data";
@@ -40,6 +41,7 @@ pub(crate) struct OpenDirectory {
     pub identity: Identity,
     pub data_path: PathBuf,
     pub wal: Wal,
+    pub is_adopted: bool,
 }
 
 /// Creates `directory` durably if it is missing, and locks it.
@@ -129,7 +131,8 @@ pub(crate) fn open_directory(runtime: &Runtime, config: &IdentityConfig) -> Resu
     }
     identity.history.begin_boot(generate_id(runtime), wal.get_synced_sequence());
     files.save(&identity)?;
-    Ok(OpenDirectory { files, identity, data_path, wal })
+    let is_adopted = adoption::is_adopted(runtime, &config.data_directory, config.get_advertise_address())?;
+    Ok(OpenDirectory { files, identity, data_path, wal, is_adopted })
 }
 
 /// The identity is durable before `data` is created, so `data` without an identity is damage.

@@ -28,7 +28,7 @@ pub enum IdentityError {
     )]
     StandaloneMember(Vec<String>),
     /// The directory cannot be adopted, because no member has used it, or its identity files are damaged.
-    #[error("{0} is not the data directory of a cluster's member")]
+    #[error("{0} is not the data directory of a cluster's member; an empty directory must exist, and needs --address")]
     NotAMember(PathBuf),
     /// Another process has the data directory open.
     #[error("data directory {0} is in use by another process")]

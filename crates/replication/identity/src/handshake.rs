@@ -12,7 +12,7 @@ use raftsearch_transport::{NodeId, PeerEvent};
 use tokio::sync::Notify;
 
 use crate::boot::Boot;
-use crate::handshake_message::HandshakeMessage;
+use crate::handshake_message::{ClusterStatus, HandshakeMessage};
 use crate::history::Watermark;
 use crate::state::{NextStep, PeerState};
 
@@ -108,7 +108,7 @@ impl Boot {
                 if state.get_dial_address(node) == Some(&address) {
                     self.record_handshake_failure(&mut state, node, error.kind());
                 }
-                if state.are_members_complete && !state.members.contains(&node) {
+                if state.are_members_complete && !state.members.contains_key(&node) {
                     state.mark_departed(node);
                 }
                 if state.departed_peers.contains(&node) {
@@ -167,11 +167,22 @@ impl Boot {
         while self.state.lock().is_active() {
             let proposer = self.state.lock().find_departed_proposer();
             if let Some((node, address)) = proposer
-                && let Err(error) = self.exchange_messages(&address, Some(node), attempts.timeout).await
+                && let Err(error) = self.introduce_cluster(&address, node, attempts.timeout).await
             {
                 attempts.record_failure(&address, &error);
             }
             self.runtime.sleep(MAX_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Starts a handshake with `node` at `address` if it has no cluster. A member there may be the original of a clone that
+    /// was made below version 5, so the first request has no recipient, and changes nothing.
+    async fn introduce_cluster(self: &Arc<Self>, address: &str, node: NodeId, timeout: Duration) -> io::Result<()> {
+        let request = self.create_message(None, false).await.ok_or(io::ErrorKind::Interrupted)?;
+        let response = self.transport.call_address(address, request, self.runtime.now() + timeout).await?;
+        match HandshakeMessage::decode(&response).map(|message| message.status) {
+            Some(ClusterStatus::Forming { .. }) => self.exchange_messages(address, Some(node), timeout).await,
+            _ => Ok(()),
         }
     }
 
@@ -233,7 +244,8 @@ impl Boot {
         let mut state = self.state.lock();
         state.check_versions(message)?;
         state.check_join(message)?;
-        state.check_sender_address(message)?;
+        state.check_sender_address(message, dialed_address)?;
+        state.check_incarnation(message)?;
         state.check_sender_is_unique(message, self.transport.is_connected(message.sender), dialed_address)
     }
 

@@ -7,6 +7,8 @@ use raftsearch_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{BootId, History, Watermark};
+use crate::identity::take_optional;
+use crate::incarnation::Incarnation;
 use crate::version::VersionRange;
 use crate::{BootstrapRecord, ClusterId};
 
@@ -27,6 +29,16 @@ pub(crate) struct ClusterDescription {
     pub addresses: BTreeMap<NodeId, String>,
     /// The nodes that the sender knows to have left the cluster.
     pub departed_peers: BTreeSet<NodeId>,
+}
+
+/// The part of a handshake message that is sent from cluster version 5 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HandshakeExtension {
+    pub incarnation: Incarnation,
+    /// The cluster's addresses before it moved as a whole.
+    pub original_addresses: BTreeSet<String>,
+    /// The operator has adopted the sender's directory at its address.
+    pub is_adopted: bool,
 }
 
 /// What a node says about itself and about the recipient. Everything in it is durable when it is sent.
@@ -50,6 +62,8 @@ pub(crate) struct HandshakeMessage {
     /// The addresses that the sender knows nodes to have left. It is sent from cluster version 4 on.
     #[serde(skip)]
     pub former_addresses: BTreeSet<String>,
+    #[serde(skip)]
+    pub extension: HandshakeExtension,
 }
 
 impl HandshakeMessage {
@@ -60,6 +74,9 @@ impl HandshakeMessage {
 
     pub fn encode(&self) -> Bytes {
         match self.versions {
+            Some(versions) if self.extension != HandshakeExtension::default() => {
+                postcard::to_stdvec(&(self, versions, &self.former_addresses, &self.extension))
+            }
             Some(versions) if self.former_addresses.is_empty() => postcard::to_stdvec(&(self, versions)),
             Some(versions) => postcard::to_stdvec(&(self, versions, &self.former_addresses)),
             None => postcard::to_stdvec(self),
@@ -73,9 +90,8 @@ impl HandshakeMessage {
         if !rest.is_empty() {
             let (versions, rest) = postcard::take_from_bytes(rest).ok()?;
             message.versions = Some(versions);
-            if !rest.is_empty() {
-                message.former_addresses = postcard::from_bytes(rest).ok()?;
-            }
+            let (former_addresses, rest) = take_optional(rest).ok()?;
+            (message.former_addresses, message.extension) = (former_addresses, take_optional(rest).ok()?.0);
         }
         let format_version = message.get_founding_version();
         if let ClusterStatus::Forming { proposal: Some(bootstrap_record), .. } = &mut message.status {

@@ -6,11 +6,13 @@ use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{FileIdentity, Runtime};
 use raftsearch_transport::NodeId;
 use raftsearch_wal::Sequence;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::BootstrapRecord;
 use crate::directory_state::AddressHistory;
 use crate::history::{BootId, History, Watermark};
+use crate::incarnation::Incarnation;
 
 /// How many of a peer's disks keep their watermark, in case an earlier disk returns.
 const MAX_DISKS_PER_PEER: usize = 8;
@@ -43,6 +45,8 @@ pub(crate) struct Identity {
     pub cluster_version: FormatVersion,
     #[serde(skip)]
     pub address_history: AddressHistory,
+    #[serde(skip)]
+    pub incarnation: Incarnation,
 }
 
 impl Identity {
@@ -61,6 +65,7 @@ impl Identity {
             disk_version: FormatVersion::V1,
             cluster_version: FormatVersion::V1,
             address_history: AddressHistory::default(),
+            incarnation: Incarnation::default(),
         }
     }
 
@@ -73,9 +78,16 @@ impl Identity {
         match self.disk_version {
             FormatVersion::V1 => postcard::to_stdvec(self),
             FormatVersion::V2 => postcard::to_stdvec(&(self, self.cluster_version, bootstrap_record_version)),
-            FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => {
+            FormatVersion::V3 | FormatVersion::V4 => {
                 postcard::to_stdvec(&(self, self.cluster_version, bootstrap_record_version, &self.address_history))
             }
+            FormatVersion::V5 => postcard::to_stdvec(&(
+                self,
+                self.cluster_version,
+                bootstrap_record_version,
+                &self.address_history,
+                &self.incarnation,
+            )),
         }
     }
 
@@ -84,10 +96,11 @@ impl Identity {
             return postcard::from_bytes(value);
         }
         let ((identity, cluster_version, format_version), rest) = postcard::take_from_bytes::<(Self, _, _)>(value)?;
-        let address_history = if rest.is_empty() { AddressHistory::default() } else { postcard::from_bytes(rest)? };
+        let (address_history, rest) = take_optional(rest)?;
+        let (incarnation, _) = take_optional(rest)?;
         let bootstrap_record =
             identity.bootstrap_record.map(|bootstrap_record| BootstrapRecord { format_version, ..bootstrap_record });
-        Ok(Self { bootstrap_record, disk_version, cluster_version, address_history, ..identity })
+        Ok(Self { bootstrap_record, disk_version, cluster_version, address_history, incarnation, ..identity })
     }
 
     /// Takes a new disk id with an empty log, and keeps what is known about the cluster.
@@ -127,6 +140,11 @@ impl Identity {
         let stored = watermarks.find(|stored| stored.boot_id == boot_id && stored.sequence < sequence);
         stored.map(|stored| stored.sequence = sequence).is_some()
     }
+}
+
+/// Decodes a value that a later version has appended, or returns its default if `bytes` is empty.
+pub(crate) fn take_optional<T: DeserializeOwned + Default>(bytes: &[u8]) -> postcard::Result<(T, &[u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }
 
 /// Returns a random id other than 0.

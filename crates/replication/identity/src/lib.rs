@@ -13,8 +13,8 @@
 //! - Two processes exchange Raft frames only after each has checked the other's history and stored the other's boot.
 //! - Peers store the boot of a copied directory only once every member has checked it.
 //! - A process is verified only once it has answered at its address, and it replaces no connected one at another address.
-//! - A directory changes its address only by [`adopt_directory`], or together with every other member. In the latter case
-//!   it may be a clone, and never dials the earlier addresses.
+//! - A node changes its address only by [`adopt_directory`], or together with every other member. In the latter case the
+//!   cluster may be a clone. It gets a new incarnation, refuses nodes of any other, and never dials the earlier addresses.
 //! - A directory whose settings name an unknown peer is used only after a member has checked it.
 //! - In a cluster of several nodes, each node's settings name another node, so none can found a cluster alone.
 //! - A disk that has lost state is quarantined, and its id is never used again by this directory.
@@ -28,6 +28,7 @@
 //!
 //! The crate knows nothing of Raft groups or of what the log's records mean.
 
+mod addresses;
 mod admission;
 mod adoption;
 mod boot;
@@ -42,6 +43,7 @@ mod handshake_message;
 mod history;
 mod identity;
 mod identity_file;
+mod incarnation;
 mod log;
 mod node_identity;
 mod ping;

@@ -10,8 +10,10 @@ use raftsearch_model::FormatVersion;
 use raftsearch_runtime::Pool;
 use raftsearch_transport::{NodeId, Transport};
 
+use crate::adoption::remove_adoption;
 use crate::boot::Boot;
 use crate::directory::{DirectoryLock, format_cluster_suffix, list_quarantines};
+use crate::state::State;
 use crate::{BootstrapRecord, DiskId, Log, WATERMARK_BYTES};
 
 /// A member of a cluster that may take part in Raft. Its disk id and bootstrap record never change. Cloning is cheap.
@@ -193,34 +195,46 @@ impl NodeIdentity {
         Some(disk_id)
     }
 
-    /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself, and an `address`
-    /// from before a move of the whole cluster is ignored. So is that of the bootstrap record, if another is known.
+    /// Introduces a member of the cluster. A running peer keeps the address that it advertised itself. An `address` that a
+    /// node has left, or that of the bootstrap record, is used only for an unknown peer, after [`Self::mark_members_complete`].
     pub fn add_peer(&self, peer: NodeId, address: &str) {
-        let mut state = self.boot.state.lock();
-        state.departed_peers.remove(&peer);
-        state.members.insert(peer);
-        let revision = state.revision;
-        let known = state.peers.get(&peer);
-        let initial_address = self.bootstrap_record.initial_members.get(&peer).map(|member| member.address.as_str());
-        let is_outdated = state.identity.address_history.original_addresses.contains(address)
-            || (initial_address == Some(address) && known.is_some())
-            || known.is_some_and(|known| known.get_running_disk().is_some() || self.boot.transport.is_connected(peer));
-        let address = if is_outdated { known.map_or("", |known| &known.address) } else { address }.to_owned();
-        state.set_peer_address(peer, &address);
-        if state.revision != revision {
-            drop(state);
-            self.boot.publish_changes();
-        }
+        self.update_peers(|state| state.add_member(peer, address, self.boot.transport.is_connected(peer)));
     }
 
     /// Forgets a node that has left the cluster, as soon as it stops answering. Until then it can learn that it has.
     pub fn remove_peer(&self, peer: NodeId) {
-        self.boot.state.lock().mark_departed(peer);
+        self.update_peers(|state| state.mark_departed(peer));
     }
 
-    /// States that [`Self::add_peer`] has introduced every member. Any other peer is removed when it stops answering.
+    /// States that [`Self::add_peer`] has introduced every current member. Any other peer is removed when it stops answering.
     pub fn mark_members_complete(&self) {
-        self.boot.state.lock().are_members_complete = true;
+        self.update_peers(State::mark_members_complete);
+    }
+
+    /// Applies `change`, and saves its result in the background, because a copy of the directory waits for the stored peers.
+    fn update_peers(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.boot.state.lock();
+        let revision = state.revision;
+        change(&mut state);
+        if state.revision != revision {
+            drop(state);
+            self.boot.publish_changes();
+            let boot = Arc::clone(&self.boot);
+            self.boot.runtime.spawn(async move {
+                boot.flush_identity().await;
+            });
+        }
+    }
+
+    /// States that the metadata has this node's address and disk, so that no peer needs to learn of an adoption any more.
+    pub async fn finish_adoption(&self) {
+        if std::mem::take(&mut self.boot.state.lock().is_adopted) {
+            let boot = Arc::clone(&self.boot);
+            let remove_file = move || remove_adoption(&boot.runtime, &boot.config.data_directory);
+            if let Err(error) = self.boot.runtime.run_blocking(Pool::Disk, remove_file).await {
+                tracing::warn!(%error, "cannot remove the file of the finished adoption");
+            }
+        }
     }
 
     /// Completes when the disk has been rejected after start-up, because a peer that was unreachable then has

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 
 use crate::bootstrap::Bootstrap;
 use crate::directory_state::DirectoryState;
-use crate::handshake_message::{ClusterDescription, ClusterStatus, HandshakeMessage};
+use crate::handshake_message::{ClusterDescription, ClusterStatus, HandshakeExtension, HandshakeMessage};
 use crate::history::{BootId, Watermark};
 use crate::identity::Identity;
 use crate::{DiskId, IdentityConfig};
@@ -21,6 +21,8 @@ use crate::{DiskId, IdentityConfig};
 pub(crate) struct PeerState {
     /// The advertised address, or an empty string while it is unknown.
     pub address: String,
+    /// Another node has reported, since the peer's last handshake, that `address` is a former one.
+    pub has_left_address: bool,
     /// The process whose history passed and whose boot is stored here.
     pub verified: Option<(DiskId, BootId)>,
     /// The peer's process that has verified this boot.
@@ -72,12 +74,14 @@ pub(crate) struct State {
     pub unsaved_peers: BTreeSet<NodeId>,
     pub bootstrap: Bootstrap,
     pub peers: BTreeMap<NodeId, PeerState>,
-    /// The nodes that were introduced as members, and whether that includes all current ones.
-    pub members: BTreeSet<NodeId>,
+    /// The members with their addresses in the metadata, and whether that metadata is current.
+    pub members: BTreeMap<NodeId, String>,
     pub are_members_complete: bool,
     /// Nodes that have left the cluster. Each is answered while it runs, and forgotten when it stops.
     pub departed_peers: BTreeSet<NodeId>,
     pub directory_state: DirectoryState,
+    /// The directory has been adopted at its address, which the metadata may not have yet.
+    pub is_adopted: bool,
     /// The senders of handshake messages that are being dialed at their addresses, with the last attempt's start.
     pub pending_callbacks: BTreeMap<NodeId, Instant>,
     /// The other disks that peers have seen under this node's id.
@@ -109,36 +113,36 @@ impl State {
             addresses.extend(config.list_other_initial_members().map(|(node, address)| (node, address.clone())));
         }
         let create_peer = |(node, address)| (node, PeerState { address, ..PeerState::default() });
-        Self {
+        let mut state = Self {
             config,
             identity,
             revision: 0,
             unsaved_peers: BTreeSet::new(),
             bootstrap: Bootstrap::default(),
             peers: addresses.into_iter().map(create_peer).collect(),
-            members: BTreeSet::new(),
+            members: BTreeMap::new(),
             are_members_complete: false,
             departed_peers: BTreeSet::new(),
             directory_state,
+            is_adopted: false,
             pending_callbacks: BTreeMap::new(),
             other_disks: BTreeSet::new(),
             reported_departures: BTreeMap::new(),
             is_running: false,
             is_stopped: false,
-        }
+        };
+        state.update_pending_move();
+        state
     }
 
     /// Makes this boot's files, settings and peer addresses those that later boots compare theirs with.
     pub fn confirm_directory(&mut self, file_identity: FileIdentity) {
+        if self.directory_state == DirectoryState::Moved {
+            self.identity.address_history.original_addresses = self.list_original_addresses();
+            self.identity.incarnation.complete_move();
+        }
         let previous_state = std::mem::replace(&mut self.directory_state, DirectoryState::Confirmed);
         let own_address = self.config.get_advertise_address();
-        if previous_state == DirectoryState::Moved {
-            let recorded_addresses = self.identity.list_recorded_addresses();
-            let addresses = &mut self.identity.address_history.original_addresses;
-            addresses.extend(recorded_addresses);
-            addresses
-                .retain(|address| address != own_address && self.peers.values().all(|peer| peer.address != *address));
-        }
         if previous_state.waits_for_all_members() {
             for (&node, peer) in &self.peers {
                 self.identity.addresses.entry(node).and_modify(|address| address.clone_from(&peer.address));
@@ -216,6 +220,7 @@ impl State {
     /// Keeps later boots, and copies on other nodes, from waiting for `node`.
     pub fn mark_departed(&mut self, node: NodeId) {
         self.departed_peers.insert(node);
+        self.members.remove(&node);
         if let Some(address) = self.identity.addresses.remove(&node) {
             self.identity.address_history.former_addresses.insert(address);
             self.revision += 1;
@@ -265,10 +270,15 @@ impl State {
             recipient_watermarks: recipient.map_or(Vec::new(), |node| self.identity.get_watermarks(node).to_vec()),
             verified_boot: peer.and_then(|peer| peer.verified).map(|(_, boot_id)| boot_id),
             versions: Some(self.get_versions()),
-            former_addresses: if self.identity.cluster_version >= FormatVersion::V4 {
-                self.identity.address_history.former_addresses.clone()
+            former_addresses: self.list_former_addresses(),
+            extension: if self.identity.cluster_version >= FormatVersion::V5 {
+                HandshakeExtension {
+                    incarnation: self.identity.incarnation.clone(),
+                    original_addresses: self.list_original_addresses(),
+                    is_adopted: self.is_adopted,
+                }
             } else {
-                BTreeSet::new()
+                HandshakeExtension::default()
             },
         }
     }
@@ -286,6 +296,7 @@ impl State {
         if sender == self.config.node_id || message.recipient != Some(self.config.node_id) || !self.is_active() {
             return Ok(NextStep::None);
         }
+        self.check_incarnation(message)?;
         if let Some(evidence) =
             message.recipient_watermarks.iter().find(|stored| self.identity.history.is_contradicted_by(stored))
         {
@@ -315,15 +326,14 @@ impl State {
             // The watermark stays, and the sender finds it in this node's handshake message.
             return Err("its disk has lost state that this node has seen".to_owned());
         }
-        // A directory that has not seen a move cannot tell the former address in its settings from an alias.
-        for address in &message.former_addresses {
-            self.revision += u64::from(self.identity.address_history.former_addresses.insert(address.clone()));
-        }
+        self.merge_former_addresses(message);
         if !self.is_sender_at_its_address(message, dialed_address) {
             return Ok(NextStep::CallBack(self.get_callback_address(message).to_owned()));
         }
         self.raise_cluster_version(message.get_versions().oldest.try_into().unwrap_or_default());
+        self.merge_incarnation(message);
         let peer = self.track_peer(sender, &message.address);
+        peer.has_left_address = false;
         (peer.checking_disk, peer.last_error, peer.has_chosen_copy) = (Some(sender_boot.disk_id), None, false);
         (peer.checking_boot, peer.is_silent, peer.ping_start_time) = (Some(sender_boot.boot_id), false, None);
         (peer.newest_version, peer.unverified_request) = (Some(message.get_versions().newest), None);

@@ -79,6 +79,7 @@ impl State {
         if version > self.identity.cluster_version {
             self.identity.cluster_version = version;
             self.revision += 1;
+            self.update_pending_move();
         }
     }
 }

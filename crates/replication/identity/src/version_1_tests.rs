@@ -33,6 +33,7 @@ fn greetings_keep_their_bytes() {
         verified_boot: Some(311),
         versions: None,
         former_addresses: [].into(),
+        extension: Default::default(),
     };
     let create_forming = |proposal| HandshakeMessage {
         status: ClusterStatus::Forming { initial_members: vec![1, 2], proposal },

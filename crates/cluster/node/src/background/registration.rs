@@ -36,6 +36,7 @@ pub(super) async fn maintain_registration(member: &Member) {
                     }
                 }
                 Some(Outcome::NodeRemoved) if !was_needed && !is_needed_by_recovery(member) => break,
+                Some(Outcome::Done) => member.multiraft.get_identity().finish_adoption().await,
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;

@@ -17,7 +17,7 @@ pub(super) fn restrict_access(directory: &Path) {
     let is_node_entry = |entry: &DirEntry| {
         let name = entry.file_name().to_string_lossy();
         entry.depth() != 1
-            || ["data", "lock", "identity-a", "identity-b"].contains(&&*name)
+            || ["data", "lock", "identity-a", "identity-b", "adopted-address"].contains(&&*name)
             || name.starts_with("quarantine-")
     };
     for entry in WalkDir::new(directory).into_iter().filter_entry(is_node_entry) {

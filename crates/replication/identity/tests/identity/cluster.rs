@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_identity::{DiskId, IdentityConfig, IdentityError, NodeIdentity, Startup};
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::Runtime;
 use raftsearch_simulation::{Host, Simulation};
 use raftsearch_transport::{Lane, NodeId};
@@ -31,6 +32,7 @@ type Outcome = Arc<Mutex<Option<Result<Node, IdentityError>>>>;
 pub struct Cluster {
     pub simulation: Simulation,
     pub hosts: Vec<Host>,
+    pub founding_version: Option<FormatVersion>,
     initial_member_count: usize,
     outcomes: Vec<Outcome>,
 }
@@ -42,7 +44,7 @@ impl Cluster {
         let hosts: Vec<_> =
             (0..initial_member_count + joiner_count).map(|id| simulation.add_host(&format!("host{id}"))).collect();
         let outcomes = hosts.iter().map(|_| Outcome::default()).collect();
-        Self { simulation, hosts, initial_member_count, outcomes }
+        Self { simulation, hosts, founding_version: None, initial_member_count, outcomes }
     }
 
     pub fn create_config(&self, id: usize) -> IdentityConfig {
@@ -50,6 +52,7 @@ impl Cluster {
             node_id: id as NodeId,
             data_directory: "/var/node".into(),
             listen_address: "0.0.0.0:1".to_owned(),
+            max_founding_version: self.founding_version,
             wal: WalConfig { segment_bytes: 16 << 10, spare_segment_count: 1 },
             ..IdentityConfig::default()
         };

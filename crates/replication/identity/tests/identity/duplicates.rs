@@ -6,9 +6,9 @@ use raftsearch_simulation::LinkConditions;
 use crate::cluster::{Cluster, SECOND};
 
 /// The hosts of two founders and a joined node are followed by three hosts for their copies.
-const CLONE_OFFSET: usize = 3;
+pub const CLONE_OFFSET: usize = 3;
 
-async fn start_original(cluster: &Cluster) {
+pub async fn start_original(cluster: &Cluster) {
     (0..CLONE_OFFSET).for_each(|id| cluster.start_node(id));
     cluster.wait_until_linked(&[0, 1]).await;
     // The metadata introduces nodes that have joined at the same time.
@@ -18,7 +18,7 @@ async fn start_original(cluster: &Cluster) {
 }
 
 /// Copies the disk of node `id`, and returns settings that name only the hosts of the copies.
-fn create_clone(cluster: &Cluster, id: usize, is_file_copy: bool) -> IdentityConfig {
+pub fn create_clone(cluster: &Cluster, id: usize, is_file_copy: bool) -> IdentityConfig {
     let (image, disk) = (cluster.hosts[id].get_disk().create_image(), cluster.hosts[CLONE_OFFSET + id].get_disk());
     if is_file_copy {
         disk.restore_files(&image)
