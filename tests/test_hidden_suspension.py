@@ -17,7 +17,8 @@ SUSPENSION_SECONDS = 12
 
 
 @pytest.mark.skipif(not FAKETIME_PATHS, reason="needs libfaketime")
-def test_request_from_before_a_suspension_that_stops_the_clocks_is_discarded():
+@pytest.mark.parametrize("restarted_peers", [[], [1, 2]])
+def test_request_from_before_a_suspension_that_stops_the_clocks_is_discarded(restarted_peers):
     with Cluster(arguments=["--cores=2", "--client-timeout=1"]) as cluster:
         offset_path = cluster.directory / "offset"
         offset_path.write_text("-00\n")
@@ -33,9 +34,15 @@ def test_request_from_before_a_suspension_that_stops_the_clocks_is_discarded():
         time.sleep(1)
         connection = http.client.HTTPConnection("127.0.0.1", cluster.get_port(3), 60)
         cluster.signal_node(3, signal.SIGSTOP)
+        start_time = time.monotonic()
         time.sleep(SUSPENSION_SECONDS)
+        for node in restarted_peers:
+            cluster.stop_node(node)
+            cluster.start_node(node)
+        for node in restarted_peers:
+            wait_until(lambda node=node: cluster.send(node, "GET", f"{collection}/documents/stale").status == 404)
         connection.request("PUT", f"{collection}/documents/stale?timeout_ms=30000", "{}", {"Idempotency-Key": "old"})
-        offset_path.write_text(f"-{SUSPENSION_SECONDS - 1}\n")
+        offset_path.write_text(f"-{int(time.monotonic() - start_time) - 1}\n")
         cluster.signal_node(3, signal.SIGCONT)
         with contextlib.closing(connection), contextlib.suppress(ConnectionError):
             connection.getresponse()

@@ -73,7 +73,9 @@ def test_emptied_sole_founder_founds_no_cluster_while_members_are_paused():
         for node in (2, 3):
             cluster.signal_node(node, signal.SIGSTOP)
         cluster.start_node(1)
-        assert not is_put_acknowledged(cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1}, FOUNDING_MESSAGE)
+        assert not is_put_acknowledged(
+            cluster, "/v1/collections/other", {"dimensions": 2, "shards": 1}, FOUNDING_MESSAGE
+        )
 
 
 def test_drained_sole_founder_founds_no_cluster_at_another_address():

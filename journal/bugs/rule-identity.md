@@ -65,7 +65,7 @@ In 26 of them, three clients wrote and read meanwhile, and the record was checke
 |---|---|
 | Of two nodes, one restarted on an empty disk while the other was paused. It confirmed a waiting clone of that node, whose original then quarantined the only current data | Fixed: a moved directory itself refuses a peer that has not moved |
 | Founders that were adopted at new addresses, and then at their first ones, never found each other, because they ignored former addresses in their settings | Fixed: a failed handshake is repeated at the configured address. Sending the members' addresses to each moved node was a wrong guess, and was removed |
-| An empty directory takes the id of a stopped node at any address. The original of an adopted directory becomes such a directory if it starts again. Nothing was lost | Open, in `tests/known_issues/test_displaced_node.py`. A refusal needs a way to adopt an empty directory |
+| An empty directory takes the id of a stopped node at any address. The original of an adopted directory becomes such a directory if it starts again. Nothing was lost | [Fixed later](empty-directory-displaces-stopped-node.md) |
 
 Of 17 earlier reproduction scripts, 14 pass. Three grow a single node without restarting it, which the rule refuses. Their cases are in
 `test_copy_from_before_growth_does_not_serve_while_peers_are_down`, `test_emptied_sole_founder_founds_no_cluster_while_members_are_paused` and

@@ -55,7 +55,7 @@ enum Command {
     Status(status::Arguments),
     /// Show the progress of a rolling upgrade, or finish it.
     Upgrade(upgrade::Arguments),
-    /// Declare a copied or moved data directory to be its node's current one.
+    /// Declare a copied, moved or empty data directory to be its node's current one.
     Adopt(adopt::Arguments),
     /// Recover the shards that have lost a majority of their replicas for good. It may lose acknowledged writes.
     Recover(recover::Arguments),

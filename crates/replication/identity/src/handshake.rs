@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use raftsearch_model::FormatVersion;
 use raftsearch_transport::{NodeId, PeerEvent};
 use tokio::sync::Notify;
 
@@ -74,6 +75,13 @@ impl Boot {
         let mut state = self.state.lock();
         if let Some(bootstrap_record) = state.identity.get_confirmed_bootstrap_record() {
             self.transport.set_cluster_id(bootstrap_record.cluster_id);
+        }
+        // The first lanes of a process need the reports too.
+        if state.identity.cluster_version >= FormatVersion::V4 {
+            self.transport.get_silences().enable_reports();
+        }
+        if state.identity.cluster_version >= FormatVersion::V5 {
+            self.transport.get_silences().enable_unix_time();
         }
         for (&node, peer) in state.peers.iter_mut().filter(|(_, peer)| !peer.has_task) {
             peer.has_task = true;

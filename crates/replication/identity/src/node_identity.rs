@@ -122,6 +122,7 @@ impl NodeIdentity {
     /// Refuses every release without `version` as a peer from now on. Returns whether that is durable.
     pub async fn raise_cluster_version(&self, version: FormatVersion) -> bool {
         self.boot.state.lock().raise_cluster_version(version);
+        self.boot.publish_changes();
         self.boot.flush_identity().await
     }
 

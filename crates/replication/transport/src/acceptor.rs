@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 use crate::congestion::MAX_HANDSHAKE_TIMEOUT;
 use crate::handshake::{Answer, Hello, receive_handshake, send_handshake};
 use crate::relay::start_relay;
+use crate::suspension::SilenceReport;
 use crate::transport::Shared;
 
 /// Further connections wait in the listener's backlog.
@@ -44,7 +45,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
 
 async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>) -> io::Result<()> {
     let hello = receive_handshake(&mut *connection).await;
-    let reported_silence_ms = hello.as_ref().map_or(0, |&(_, silence_ms)| silence_ms);
+    let report = hello.as_ref().map(|&(_, report)| report).unwrap_or_default();
     let hello = hello.map(|(hello, _)| hello);
     let is_padded = hello.as_ref().is_ok_and(Hello::is_padded);
     let answer = match hello {
@@ -74,7 +75,7 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
             let peer = shared.peers.load().get(&sender).cloned();
             match peer {
                 Some(peer) if peer.should_install(&channel) => {
-                    shared.silences.compare_report(sender, reported_silence_ms);
+                    shared.silences.compare_report(sender, sender_process, report);
                     let answer = Answer::LaneAccepted { process: shared.process };
                     send_handshake(&mut *connection, &answer, Some(shared.silences.create_report(sender))).await?;
                     peer.install_channel(shared, channel, connection);
@@ -85,7 +86,7 @@ async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>)
             }
         }
     };
-    send_handshake(&mut *connection, &answer, is_padded.then_some(0)).await?;
+    send_handshake(&mut *connection, &answer, is_padded.then(SilenceReport::default)).await?;
     // The dialer closes first, so that the close cannot overtake the answer.
     while connection.receive().await.is_ok() {}
     Ok(())

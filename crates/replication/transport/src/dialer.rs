@@ -40,10 +40,12 @@ impl Route {
 
 async fn exchange_handshakes(shared: &Shared, connection: &mut dyn Connection, hello: &Hello) -> io::Result<Answer> {
     let peer = if let Hello::Lane { recipient, .. } = *hello { Some(recipient) } else { None };
-    let silence_ms = peer.map_or(0, |peer| shared.silences.create_report(peer));
-    send_handshake(connection, hello, hello.is_padded().then_some(silence_ms)).await?;
-    let (answer, reported_silence_ms) = receive_handshake(connection).await?;
-    peer.into_iter().for_each(|peer| shared.silences.compare_report(peer, reported_silence_ms));
+    let own_report = peer.map(|peer| shared.silences.create_report(peer)).unwrap_or_default();
+    send_handshake(connection, hello, hello.is_padded().then_some(own_report)).await?;
+    let (answer, report) = receive_handshake(connection).await?;
+    if let (Some(peer), &Answer::LaneAccepted { process }) = (peer, &answer) {
+        shared.silences.compare_report(peer, process, report);
+    }
     match answer {
         Answer::Refused(reason) => Err(io::Error::new(io::ErrorKind::PermissionDenied, reason)),
         answer => Ok(answer),

@@ -1,19 +1,22 @@
 //! The first frame in each direction of a connection: a magic, the protocol version, a `postcard` value, and optional
 //! padding. From cluster version 4 on, the last 8 bytes of the padding are a silence report (see [`crate::suspension`]).
+//! From version 5 on, the 8 bytes before them are the sender's wall-clock time.
 
 use std::io;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use raftsearch_runtime::Connection;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::suspension::SilenceReport;
 use crate::{Lane, NodeId};
 
 const MAGIC: &[u8; 4] = b"RSPR";
 const PROTOCOL_VERSION: u8 = 1;
 /// It exceeds a jumbo packet, so that a link which drops large packets completes no padded handshake.
 pub(crate) const MIN_HANDSHAKE_BYTES: usize = 9 << 10;
+const REPORT_BYTES: usize = 2 * size_of::<u64>();
 
 /// What the dialing side asks for.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,15 +49,16 @@ pub(crate) enum Answer {
     Refused(String),
 }
 
-/// Sends `value` as a handshake frame. It is padded if it has a `silence_ms`.
+/// Sends `value` as a handshake frame. It is padded if it has a `report`.
 pub(crate) async fn send_handshake(
     connection: &mut dyn Connection,
     value: &impl Serialize,
-    silence_ms: Option<u64>,
+    report: Option<SilenceReport>,
 ) -> io::Result<()> {
     let mut frame = encode_handshake(value);
-    if let Some(silence_ms) = silence_ms {
-        frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES - size_of::<u64>()), 0);
+    if let Some(SilenceReport { silence_ms, unix_time_ms }) = report {
+        frame.resize(frame.len().max(MIN_HANDSHAKE_BYTES - REPORT_BYTES), 0);
+        frame.extend(unix_time_ms.to_le_bytes());
         frame.extend(silence_ms.to_le_bytes());
     }
     connection.send(&[frame.into()]).await
@@ -65,16 +69,21 @@ pub(crate) fn encode_handshake(value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Receives a handshake frame. Fails with [`io::ErrorKind::InvalidData`] if the other side has another protocol.
-/// Also returns its `silence_ms`, which has a meaning only in the handshake of a lane.
-pub(crate) async fn receive_handshake<T: DeserializeOwned>(connection: &mut dyn Connection) -> io::Result<(T, u64)> {
+/// Also returns its report, which has a meaning only in the handshake of a lane.
+pub(crate) async fn receive_handshake<T: DeserializeOwned>(
+    connection: &mut dyn Connection,
+) -> io::Result<(T, SilenceReport)> {
     // A relay sends empty frames while it receives one.
     let mut frame = Bytes::new();
     while frame.is_empty() {
         frame = connection.receive().await?;
     }
     let value = decode_handshake(&frame).map_err(|reason| io::Error::new(io::ErrorKind::InvalidData, reason))?;
-    let report = frame.last_chunk().filter(|_| frame.len() >= MIN_HANDSHAKE_BYTES);
-    Ok((value, report.copied().map_or(0, u64::from_le_bytes)))
+    if frame.len() < MIN_HANDSHAKE_BYTES {
+        return Ok((value, SilenceReport::default()));
+    }
+    let mut fields = &frame[frame.len() - REPORT_BYTES..];
+    Ok((value, SilenceReport { unix_time_ms: fields.get_u64_le(), silence_ms: fields.get_u64_le() }))
 }
 
 pub(crate) fn decode_handshake<T: DeserializeOwned>(frame: &[u8]) -> Result<T, String> {

@@ -30,9 +30,6 @@ pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
         if version >= FormatVersion::V3 && member.config.tuning.uses_relays {
             member.multiraft.get_transport().enable_relays();
         }
-        if version >= FormatVersion::V4 {
-            member.multiraft.get_transport().get_silences().enable_reports();
-        }
         if recorded_version != Some(version) && identity.raise_cluster_version(version).await {
             tracing::info!("the cluster is at version {version}");
             recorded_version = Some(version);

@@ -1,0 +1,35 @@
+# A clone destroyed its original
+
+**Found by** a model that tested the replication core, and wrote none of the code.
+
+**How it showed.** A cluster was cloned by the documented steps, and its founders were replaced. When one of the new nodes restarted, the original quarantined all its disks,
+joined the clone, and was green with 50 of 150 documents.
+
+**Cause.** Each start took peers from the bootstrap record and from old metadata. Only moved directories knew that those addresses were the original's. The clone had the
+original's cluster id and disk ids, so its watermarks proved a rollback of the original's disks.
+
+**Fix.** Two rules, in `identity`:
+
+- **Addresses** (`addresses.rs`, from version 4 on). The addresses from before a move are sent with the former addresses of each handshake. A former address, or one of the
+  bootstrap record, never replaces a known one. For an unknown peer it is used only once the metadata is current.
+- **Incarnation** (`incarnation.rs`, from version 5 on). Each moved directory stores a random id, and the moved nodes collect each other's ids while they wait. Nodes without a
+  common id refuse each other before they compare watermarks.
+
+The request to a departed first founder now has no recipient, until the answer shows a node without a cluster.
+
+| Other idea | Why not |
+|---|---|
+| One node proposes an id, and all confirm it | It needs a second founding protocol, with a proposer that may be empty. Every moved node already hears from every other, so their sets of ids intersect |
+| Derive the id from the new addresses | Two drills on the same machines would be one incarnation |
+| Store the incarnation with each address in the metadata | It would not protect a clone at version 4, as in the drill of an upgrade |
+| Never use an original address again | Two nodes that join there at once would never find each other |
+
+**Tests.** `test_clone_that_replaces_a_founder_leaves_its_original_intact`, and `clones.rs` of the crate on simulated hosts, with power losses during a move.
+
+**Cost.** A handshake grows by the original addresses and by one id for each moved node. A directory from before a move can no longer join after it, and must be emptied.
+
+**What remains.** A clone that was made at version 4 has no incarnation, and relies on the first rule. While it is at that version and all of its founders have left, its new
+nodes still send that harmless request to the original's first founder. If the original's is empty just then, it can join the clone.
+
+Founders that are all emptied, and that no other member reaches, still found a second cluster. Their directories, settings and messages equal those of a first start, so only a
+separate founding command could tell the two apart.
