@@ -6,7 +6,7 @@
 
 **Cause.** A phrase counted as one more term of BM25, which the length outweighed.
 
-**Fix.** Chunks with more required phrases come first, after those with identifiers. Among the alternatives of an `OR`, BM25 still decides, as documented.
+**Fix.** Chunks with more of the query's phrases come first, after those with identifiers. Among single words, such as those of `(wifi router) OR modem`, BM25 still decides, as documented.
 
 **Tests.** `test_best_chunk_has_the_required_phrase` in `tests/test_hit_rules.py`.
 

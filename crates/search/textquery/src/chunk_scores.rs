@@ -5,7 +5,7 @@ use raftsearch_model::Chunk;
 use raftsearch_runtime::should_stop;
 
 use crate::matcher::{FieldMatcher, FieldMatches};
-use crate::{Role, TextQuery};
+use crate::{Clause, Role, TextQuery};
 
 /// The parameters `k1` and `b` of BM25.
 const SATURATION: f64 = 1.2;
@@ -18,7 +18,7 @@ pub struct ChunkScore {
     pub bm25: Option<f64>,
     /// The sum of the weights of the identifiers that the chunk has.
     pub identifier_weight: usize,
-    /// How many of the required phrases the chunk has.
+    /// How many of the query's phrases the chunk has.
     pub phrase_count: usize,
 }
 
@@ -36,7 +36,7 @@ impl TextQuery {
         let cost_ns = 200 + 20 * (self.patterns.len() + self.clauses.len());
         for (index, chunk) in chunks.iter().enumerate().take_while(|_| !should_stop(cost_ns)) {
             let matches = matcher.match_field(&chunk.field, chunk.get_text());
-            let phrases = self.clauses.iter().filter(|clause| clause.role == Role::Required && clause.words.len() > 1);
+            let phrases = self.iterate_phrases();
             scores[index].phrase_count = phrases.filter(|phrase| matches.find_ranges(phrase).next().is_some()).count();
             let mut frequencies = self.count_terms(&matches);
             let found_identifiers = identifiers.iter().filter(|(term, _)| frequencies.get(*term) > Some(&0.0));
@@ -66,6 +66,10 @@ impl TextQuery {
         scores
     }
 
+    fn iterate_phrases(&self) -> impl Iterator<Item = &Clause> {
+        self.clauses.iter().filter(|clause| clause.role != Role::Excluded && clause.words.len() > 1)
+    }
+
     /// Returns the frequency of each pattern, which is 0 unless it is scored, and then that of each phrase.
     fn count_terms(&self, matches: &FieldMatches) -> Vec<f64> {
         let mut counts = Vec::from_iter((0..self.patterns.len()).map(|pattern| matches.count_tokens(pattern)));
@@ -73,8 +77,7 @@ impl TextQuery {
             counts[group.pattern] = group.phrases.iter().flat_map(|phrase| matches.find_ranges(phrase)).count();
         }
         counts.iter_mut().zip(&self.is_scored).for_each(|(count, &is_scored)| *count *= usize::from(is_scored));
-        let phrases = self.clauses.iter().filter(|clause| clause.role != Role::Excluded && clause.words.len() > 1);
-        counts.extend(phrases.map(|phrase| matches.find_ranges(phrase).count()));
+        counts.extend(self.iterate_phrases().map(|phrase| matches.find_ranges(phrase).count()));
         counts.into_iter().map(|count| count as f64).collect()
     }
 }
