@@ -51,3 +51,13 @@ def test_import_resumes_after_a_second_interruption_although_its_appends_have_ex
         is_down = False
         assert "5 rows imported, 0 skipped, 1 rejected" in run_command(*arguments, cwd=tmp_path).stdout
         assert len(cluster.scroll_documents(collection)) == 5
+
+
+def test_commands_finish_although_their_standard_error_is_full():
+    with Cluster(1) as cluster, open("/dev/full", "w") as full_file:
+        cluster.create_collection()
+        url_option = f"--url={cluster.get_url()}"
+        run_checked_command(
+            "import", "tickets", "-", url_option, input="Tickets\ntext,status\na,open\n", stderr=full_file
+        )
+        assert '"text":"a"' in run_checked_command("export", "tickets", url_option, stderr=full_file).stdout

@@ -42,7 +42,7 @@ impl ClusterState {
     }
 
     /// Fails with the cause and the remedy if the key `id` is unconfirmed.
-    pub fn check_key_confirmed(&self, id: &str) -> Result<()> {
+    pub(crate) fn check_key_confirmed(&self, id: &str) -> Result<()> {
         self.list_unconfirmed_causes(id).first().map_or(Ok(()), |cause| {
             let message = format!(
                 "the API key is unconfirmed, because {cause}; an administrator confirms it with `POST /v1/keys/{id}/confirm`, \

@@ -8,6 +8,19 @@ use raftsearch_model::{ApiKey, Error, ErrorCode, FormatVersion, LogIndex, Result
 use crate::{ClusterState, Outcome, is_key_marker};
 
 impl ClusterState {
+    /// Fails unless the key `id` exists, has not expired at `unix_time_ms`, and is confirmed.
+    pub fn check_key(&self, id: &str, unix_time_ms: u64) -> Result<()> {
+        match self.api_keys.get(id) {
+            None => {
+                Err(Error::new(ErrorCode::Unauthenticated, "the API key was revoked while the request was in progress"))
+            }
+            Some(key) if key.grant.has_expired(unix_time_ms / 1000) => {
+                Err(Error::new(ErrorCode::Unauthenticated, "the API key has expired"))
+            }
+            Some(_) => self.check_key_confirmed(id),
+        }
+    }
+
     /// Stores `key`. A proposal from before the last revocation is outdated: it might bring a revoked key back.
     pub(crate) fn create_key(&mut self, key: ApiKey, base_index: LogIndex, index: LogIndex) -> Result<Outcome> {
         if self.api_keys.contains_key(&key.id) {

@@ -30,7 +30,7 @@ use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, Runtime};
 use raftsearch_shard::Stamper;
 
-pub use self::background::run_maintenance;
+pub use self::background::{remove_redundant_quarantines, run_maintenance};
 use self::export::ExportTable;
 use self::pins::PinTable;
 pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};

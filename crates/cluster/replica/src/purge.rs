@@ -15,6 +15,7 @@ use raftsearch_runtime::{Instant, SpaceLevel};
 use raftsearch_shard::Command;
 
 use super::Service;
+use crate::background::remove_dropped_groups;
 
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A round that takes this long checks whether its replicas lack space.
@@ -44,6 +45,7 @@ impl Service {
         // A generation that the current metadata lacks is dropped, and `remove_dropped_groups` removes its files.
         let groups = Vec::from_iter(entry.iter().flat_map(|it| it.routes.shard_map.iter_groups()).map(GroupId));
         let bounds = entry.as_ref().map_or(first_group..first_group, |it| it.routes.shard_map.get_group_bounds());
+        let name = entry.as_ref().map(|entry| entry.routes.name.clone());
         // The cursors of shards that a reindex has replaced have expired, so they have no reader to wait for.
         let entry = entry.filter(|entry| !entry.routes.generation.is_retired);
         let last_feed_read = entry.and_then(|entry| {
@@ -56,7 +58,7 @@ impl Service {
         }
         let purge = async |awaited: &mut String| {
             *awaited = "the metadata, and the removal of dropped shards".into();
-            self.remove_dropped_groups(deadline).await?;
+            self.purge_dropped_collections(name.as_deref().filter(|_| is_final), deadline).await?;
             let mut handles = Vec::new();
             for ((shard, &index), &group) in (0..).zip(indexes).zip(&groups) {
                 'replica: loop {
@@ -203,18 +205,46 @@ impl Service {
         has_other_quorum && (is_blocked || is_failing && LocalReplica::new(handle).is_some_and(is_too_large))
     }
 
-    /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex.
-    async fn remove_dropped_groups(&self, deadline: Instant) -> anyhow::Result<()> {
+    /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex, and
+    /// all documents of the dropped collections called `name`.
+    async fn purge_dropped_collections(&self, name: Option<&str>, deadline: Instant) -> anyhow::Result<()> {
         let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
         ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
-        let state = self.catalog.get_state();
-        for group in self.multiraft.list_stored_groups().await? {
-            if state.is_group_dropped(group) {
-                self.multiraft.destroy_group(group);
-                self.multiraft.discard_unused_files(group, 0).await?;
+        remove_dropped_groups(&member).await?;
+        let Some(name) = name else { return Ok(()) };
+        let snapshot = self.catalog.snapshot.load_full();
+        for generation in snapshot.state.collections.values() {
+            if generation.name == name
+                && snapshot.state.is_retained(generation)
+                && let Some(entry) = snapshot.entries.get(&generation.first_group)
+            {
+                self.purge_retained_generation(entry).await?;
             }
         }
+        while self.catalog.has_closed_index_files(name) {
+            self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+        }
         Ok(())
+    }
+
+    /// Waits until the empty shards that remain of a dropped collection for an alias's retries have no earlier file.
+    async fn purge_retained_generation(&self, entry: &CollectionEntry) -> anyhow::Result<()> {
+        self.catalog.close_combined_index(entry);
+        let (first_group, shard_map) = (entry.routes.first_group, &entry.routes.shard_map);
+        for (shard, group) in (0..).zip(shard_map.iter_groups().map(GroupId)) {
+            while let Some(handle) = self.multiraft.get_replica(group) {
+                if let Some(replica) = LocalReplica::new(handle).filter(|replica| replica.reader.is_dropped()) {
+                    self.evict_older_views((first_group, shard), &replica.reader.get_view());
+                    if !replica.reader.get_view().has_lingering_files() {
+                        break;
+                    }
+                }
+                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+            }
+            self.multiraft.discard_unused_files(group, 0).await?;
+        }
+        let bounds = shard_map.get_group_bounds();
+        self.multiraft.purge_log(GroupId(bounds.start)..GroupId(bounds.end)).await
     }
 
     /// Returns the local replica of `group` once it has applied `index`, and no snapshot before `index` is left. A replica

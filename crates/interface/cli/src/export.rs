@@ -128,7 +128,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         std::fs::File::open(directory)?.sync_all()?;
     }
     export.progress_bar.finish_and_clear();
-    eprintln!("{} documents exported in {:.1?}", export.progress_bar.position(), export.progress_bar.elapsed());
+    raftsearch_import::print_notice(format_args!(
+        "{} documents exported in {:.1?}",
+        export.progress_bar.position(),
+        export.progress_bar.elapsed()
+    ));
     Ok(())
 }
 

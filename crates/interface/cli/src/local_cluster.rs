@@ -63,7 +63,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 fn report_exits(cluster: &mut LocalCluster) -> Result<()> {
     for id in cluster.list_nodes() {
         if let Some(status) = cluster.poll_exit(id)? {
-            eprintln!("node {id} ended with {status}; its log is {}", cluster.get_log_path(id).display());
+            raftsearch_import::print_notice(format_args!(
+                "node {id} ended with {status}; its log is {}",
+                cluster.get_log_path(id).display()
+            ));
         }
     }
     ensure!(cluster.list_nodes().into_iter().any(|id| cluster.get_process_id(id).is_some()), "all nodes have ended");

@@ -74,7 +74,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         print_line(format_args!("\n{}", format_table([&facet.key, "COUNT"], rows)))?;
     }
     if !response.unreachable_shards.is_empty() {
-        eprintln!("warning: the result is partial; the unreachable shards are {:?}", response.unreachable_shards);
+        raftsearch_import::print_notice(format_args!(
+            "warning: the result is partial; the unreachable shards are {:?}",
+            response.unreachable_shards
+        ));
     }
     Ok(())
 }

@@ -77,7 +77,7 @@ impl JsonLayout {
         probe.candidates.retain(|_, rank| Some(*rank) == best_rank);
         let mut paths = Vec::from_iter(probe.candidates.into_keys());
         ensure!(paths.len() == 1, "the rows may be in any of the arrays {paths:?}; pass --rows-key");
-        eprintln!("The rows are read from the array {:?}.", paths[0]);
+        super::print_notice(format_args!("The rows are read from the array {:?}.", paths[0]));
         Ok(Self::Arrays(paths.remove(0)))
     }
 

@@ -130,7 +130,7 @@ fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {
             }
             Err(error) => {
                 rejected_count += 1;
-                eprintln!("{}", report::describe_rejection(row.line_number, &format!("{error:#}")));
+                print_notice(report::describe_rejection(row.line_number, &format!("{error:#}")));
             }
         }
         row_count += 1;
@@ -139,6 +139,11 @@ fn print_lines(source: Source, mapping: &Mapping) -> Result<()> {
     write_result.and_then(|()| output.flush())?;
     ensure!(rejected_count == 0, "{rejected_count} rows would be rejected");
     Ok(())
+}
+
+/// Prints `text` and a line break to the standard error. A failure must not end a command, as it does with `eprintln!`.
+pub fn print_notice(text: impl std::fmt::Display) {
+    writeln!(std::io::stderr(), "{text}").ok();
 }
 
 fn compile_pattern(pattern: &str) -> Regex {

@@ -196,7 +196,7 @@ impl Mapping {
                 "there is no column `id`; pass --id-column {name:?} if that column holds the ids, or else --generate-ids"
             );
         }
-        eprintln!("The file has no column `id`, so each id is derived from its row's content and position.");
+        super::print_notice("The file has no column `id`, so each id is derived from its row's content and position.");
         self.generate_ids = true;
         Ok(())
     }

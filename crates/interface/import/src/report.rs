@@ -116,7 +116,7 @@ impl Report {
             };
             counts.rejected += 1;
             if counts.rejected <= SHOWN_REJECTIONS {
-                self.progress_bar.suspend(|| eprintln!("{}", describe_rejection(row.line_number, &reason)));
+                self.progress_bar.suspend(|| super::print_notice(describe_rejection(row.line_number, &reason)));
             }
             rejections += &format!("{}\n", json!({"line": row.line_number, "reason": reason, "row": row.json}));
         }

@@ -45,7 +45,10 @@ impl Table {
             None => Dialect::detect(&prefix, mapping)?,
         };
         if arguments.header_line.is_none() && !prefix[..dialect.header_offset].trim_ascii().is_empty() {
-            eprintln!("The header is line {}, so the lines above it are skipped.", dialect.header_line_number);
+            super::print_notice(format_args!(
+                "The header is line {}, so the lines above it are skipped.",
+                dialect.header_line_number
+            ));
         }
         let mut records = Records::open(input.open_text(false)?, dialect)?;
         let header = records.read_record()?.context("the header is missing")?;

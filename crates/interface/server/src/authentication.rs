@@ -94,8 +94,7 @@ fn find_key_id(secret: &str) -> Option<&str> {
 
 fn check_key(key: Option<Arc<ApiKey>>, state: &ServerState) -> Result<Arc<ApiKey>> {
     match key {
-        Some(key) if key.grant.has_expired(get_unix_seconds()) => Err(create_refusal("the API key has expired")),
-        Some(key) => state.node.check_key_confirmed(&key.id).map(|()| key),
+        Some(key) => state.node.check_key(&key.id).map(|()| key),
         None => Err(create_refusal("the API key in `Authorization` is unknown or revoked")),
     }
 }

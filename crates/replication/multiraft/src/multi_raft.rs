@@ -160,6 +160,11 @@ impl MultiRaft {
         self.shared.get_group_directory(self.scratch_group)
     }
 
+    /// Returns whether `group` names the scratch directory of an earlier process.
+    pub fn is_former_scratch_group(&self, group: GroupId) -> bool {
+        group != self.scratch_group && group.0 >= u64::MAX - u64::from(u32::MAX)
+    }
+
     /// Returns the source of the bootstrap record, disk ids and peer addresses.
     pub fn get_identity(&self) -> &NodeIdentity {
         &self.identity

@@ -10,7 +10,7 @@ use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
 
 use super::Search;
-use super::query::select_analyzer;
+use super::query::{list_unsearched_fields, select_analyzer};
 
 impl Search<'_> {
     /// Returns what [`Self::present_hits`] needs of each document.
@@ -21,14 +21,15 @@ impl Search<'_> {
             IncludedChunks::None if request.highlight.is_none() => DocumentParts::new(request.include_vector, false),
             IncludedChunks::None | IncludedChunks::All => DocumentParts::new(request.include_vector, true),
             IncludedChunks::Best(count) => DocumentParts::Selected(Box::new(ChunkSelection {
-                count,
+                // Only this node applies `include_fields`, so it then needs the order of all chunks.
+                count: if includes_all_texts(request) { count } else { usize::MAX },
                 keeps_other_texts: request.highlight.is_some(),
                 include_vector: request.include_vector,
                 text: self.queries.text.clone(),
                 identifiers: self.queries.identifiers.iter().map(|it| (it.term, it.weight)).collect(),
                 vector: self.queries.get_vector().map(Vec::from),
                 weights: request.fusion_weights,
-                hidden_fields: request.hidden_fields.iterate_text_fields().map(String::from).collect(),
+                hidden_fields: list_unsearched_fields(self.routes, request),
             })),
         }
     }
@@ -64,26 +65,30 @@ impl Search<'_> {
                 .run_step(&mut hits, move |hits, _| highlight_hits(analyzer, &query, &options, max_bytes, hits))
                 .await?;
         }
-        match self.request.include_chunks {
-            IncludedChunks::None => hits.iter_mut().for_each(|hit| hit.document.content.chunks = Vec::new()),
-            IncludedChunks::Best(count) => hits.iter_mut().for_each(|hit| hit.document.content.chunks.truncate(count)),
-            IncludedChunks::All => {}
-        }
         if let Some(paths) = self.request.include_fields.clone() {
-            let remove_fields = move |hits: &mut Vec<Hit>, request: &SearchRequest| {
+            let remove_fields = move |hits: &mut Vec<Hit>, _: &SearchRequest| {
                 let contents = hits.iter_mut().map(|hit| &mut hit.document.content);
                 let cost_ns = |content: &Content| {
                     (content.metadata.as_json().len() + paths.len() * (1 + content.chunks.len())) * 10
                 };
                 contents
                     .take_while(|content| !should_stop(cost_ns(content)))
-                    .for_each(|content| retain_fields(content, &paths, request.include_chunks));
+                    .for_each(|content| retain_fields(content, &paths));
                 Ok(())
             };
             self.resources.run_step(&mut hits, remove_fields).await?;
         }
+        match self.request.include_chunks {
+            IncludedChunks::None => hits.iter_mut().for_each(|hit| hit.document.content.chunks = Vec::new()),
+            IncludedChunks::Best(count) => hits.iter_mut().for_each(|hit| hit.document.content.chunks.truncate(count)),
+            IncludedChunks::All => {}
+        }
         Ok(hits)
     }
+}
+
+fn includes_all_texts(request: &SearchRequest) -> bool {
+    request.include_fields.as_ref().is_none_or(|paths| paths.iter().any(|path| path == "text"))
 }
 
 fn highlight_hits(
@@ -103,13 +108,11 @@ fn highlight_hits(
 }
 
 /// It may be repeated after an interruption.
-fn retain_fields(content: &mut Content, paths: &[String], included_chunks: IncludedChunks) {
+fn retain_fields(content: &mut Content, paths: &[String]) {
     let paths: Vec<&str> = paths.iter().map(String::as_str).collect();
     if !paths.contains(&"text") {
         let names = strip_component(&paths, "text");
-        if included_chunks == IncludedChunks::All {
-            content.chunks.retain(|chunk| names.contains(&chunk.field.as_str()));
-        }
+        content.chunks.retain(|chunk| names.contains(&chunk.field.as_str()));
         content.text = match content.text.take() {
             Some(Text::Fields(mut fields)) if !names.is_empty() => {
                 fields.retain(|(name, _)| names.contains(&name.as_str()));

@@ -39,6 +39,14 @@ fn is_ranking_disabled(request: &SearchRequest, weight: f64, version: FormatVers
     weight == 0.0 && request.is_hybrid() && version >= FormatVersion::V4
 }
 
+/// Returns the text fields whose chunks a search neither matches nor returns as best ones: the hidden fields, and those of
+/// weight 0.
+pub(super) fn list_unsearched_fields(routes: &CollectionRoutes, request: &SearchRequest) -> Vec<String> {
+    let weights = request.text_options.field_weights.as_ref().unwrap_or(&routes.settings.field_weights);
+    let unweighted_fields = weights.iter().filter(|(_, weight)| **weight == 0.0).map(|(name, _)| name.as_str());
+    request.hidden_fields.iterate_text_fields().chain(unweighted_fields).map(String::from).collect()
+}
+
 /// Returns the analyzer of the text of `request`.
 pub(super) fn select_analyzer(routes: &CollectionRoutes, request: &SearchRequest) -> Result<Analyzer> {
     if routes.analyzer.is_multilingual() && request.matches_text() {
@@ -152,7 +160,8 @@ impl QueryBuilder {
                 tenants: None,
             });
         let language = request.language.as_deref().map(|tag| routes.analyzer.select_search_language(tag));
-        let hidden_fields = request.hidden_fields.iterate_text_fields().filter(|_| version >= FormatVersion::V4);
+        let hidden_fields =
+            list_unsearched_fields(routes, request).into_iter().filter(|_| version >= FormatVersion::V4);
         // The rarity of an identifier follows from the keyword statistics.
         let needs_keyword_query = !is_sorted || request.sorts_by_score() || !identifiers.is_empty();
         let mut query = Query {
@@ -167,7 +176,7 @@ impl QueryBuilder {
                 limit: window,
                 window,
                 exact: request.exact,
-                hidden_fields: hidden_fields.map(String::from).collect(),
+                hidden_fields: hidden_fields.collect(),
             }),
             filter: request.filter.as_ref().map(|filter| resolver.resolve_filter(filter)).transpose()?,
             language_term: language.transpose()?.map(|language| language.term),

@@ -6,6 +6,7 @@ use raftsearch_model::{
 };
 use raftsearch_runtime::Instant;
 
+use super::query::list_unsearched_fields;
 use crate::read::create_absence_error;
 use crate::{CollectionRoutes, Coordinator};
 
@@ -26,7 +27,7 @@ impl Coordinator {
             }
             result => result?,
         };
-        select_query_vector(document.content, request, routes.settings.metric)
+        select_query_vector(document.content, &list_unsearched_fields(routes, request), routes.settings.metric)
             .ok_or_else(|| Error::invalid_request(format!("`similar_to` is \"{id}\", which has no vector")))
     }
 
@@ -61,12 +62,12 @@ impl Coordinator {
     }
 }
 
-/// Returns the document's own vector, or else the mean of the vectors of the chunks that `request` may see.
-fn select_query_vector(mut content: Content, request: &SearchRequest, metric: Metric) -> Option<Vec<f32>> {
+/// Returns the document's own vector, or else the mean of the vectors of its chunks outside `unsearched_fields`.
+fn select_query_vector(mut content: Content, unsearched_fields: &[String], metric: Metric) -> Option<Vec<f32>> {
     if let Some(vector) = &content.vector {
         return Some(vector.to_f32().into_owned());
     }
-    request.hidden_fields.remove_from(&mut content);
+    content.chunks.retain(|chunk| !unsearched_fields.contains(&chunk.field));
     let (vector_count, mut mean) = (content.iterate_vectors().count() as f64, Vec::new());
     for vector in content.iterate_vectors().map(|vector| vector.to_f32()) {
         let compute_norm = || vector.iter().map(|&value| f64::from(value) * f64::from(value)).sum::<f64>().sqrt();

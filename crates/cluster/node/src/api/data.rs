@@ -120,14 +120,7 @@ impl Node {
         let (context, list_nodes) = (&context, || Vec::from_iter(member.catalog.get_state().nodes.keys().copied()));
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
-            if member.catalog.get_state().reindexes.contains_key(&routes.name) {
-                let message = format!(
-                    "collection \"{}\" is being reindexed, and the copy may hold deleted documents; purge after the \
-                     reindex, or cancel it",
-                    routes.name
-                );
-                return Err(Error::new(ErrorCode::AlreadyExists, message));
-            }
+            check_no_reindex(&member.catalog.get_state(), &routes.name)?;
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
@@ -136,6 +129,7 @@ impl Node {
                 let nodes = list_nodes();
                 member.coordinator.purge(routes, &nodes, deadline).await?;
                 context.sync_catalog().await?;
+                check_no_reindex(&member.catalog.get_state(), &routes.name)?;
                 // The children of a split that has begun meanwhile may have linked old files.
                 let is_splitting = member.catalog.get_state().iter_splits(routes.id).next().is_some();
                 context.check_shard_map(routes)?;
@@ -146,4 +140,16 @@ impl Node {
         };
         context.run_on_collection(collection, |_| false, purge).await
     }
+}
+
+/// Refuses a purge of the collection `name` during its reindex.
+fn check_no_reindex(state: &raftsearch_metadata::ClusterState, name: &str) -> Result<()> {
+    if !state.reindexes.contains_key(name) {
+        return Ok(());
+    }
+    let message = format!(
+        "collection \"{name}\" is being reindexed, and the copy may hold deleted documents; purge after the reindex, or \
+         cancel it"
+    );
+    Err(Error::new(ErrorCode::AlreadyExists, message))
 }

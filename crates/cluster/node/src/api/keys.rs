@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_columns::DocumentFilter;
 use raftsearch_metadata::{ClusterState, Command, is_key_marker};
-use raftsearch_model::{ApiKey, Error, ErrorCode, Filter, FormatVersion, Result, UnconfirmedCause};
+use raftsearch_model::{ApiKey, ErrorCode, Filter, FormatVersion, Result, UnconfirmedCause};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, RequestProgress};
 use crate::Node;
@@ -80,9 +80,10 @@ impl Node {
         Ok(DocumentFilter::new(&coordinator.resolve_filter(filter)?, coordinator.get_cluster_version()))
     }
 
-    /// Fails if the cluster cannot prove the grant of the key `id`, which [`Node::find_key`] has returned.
-    pub fn check_key_confirmed(&self, id: &str) -> Result<()> {
-        self.0.member.get().map_or(Ok(()), |member| member.catalog.snapshot.load().state.check_key_confirmed(id))
+    /// Fails unless the key `id`, which [`Node::find_key`] has returned, is valid now.
+    pub fn check_key(&self, id: &str) -> Result<()> {
+        let now = self.0.runtime.clock.get_unix_time_ms();
+        self.0.member.get().map_or(Ok(()), |member| member.catalog.snapshot.load().state.check_key(id, now))
     }
 
     /// Returns all keys in ascending order of id, each with the causes for which it is unconfirmed.
@@ -119,8 +120,4 @@ impl Node {
         }
         result
     }
-}
-
-pub(super) fn create_revocation_error() -> Error {
-    Error::new(ErrorCode::Unauthenticated, "the API key was revoked while the request was in progress")
 }

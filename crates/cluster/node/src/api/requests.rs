@@ -147,8 +147,7 @@ impl Context<'_> {
 
     fn check_api_key(&self, state: &ClusterState) -> Result<()> {
         let Some(id) = &self.scope.api_key_id else { return Ok(()) };
-        state.api_keys.get(id).ok_or_else(super::keys::create_revocation_error)?;
-        state.check_key_confirmed(id)
+        state.check_key(id, self.member.runtime.clock.get_unix_time_ms())
     }
 }
 

@@ -89,6 +89,9 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
         entry.routes.set_synonyms(state.synonyms.collections.get(&collection.name).cloned());
         entries.insert(collection.first_group, entry);
     }
+    for (_, entry) in previous.entries.iter().filter(|(first_group, _)| !entries.contains_key(first_group)) {
+        member.catalog.close_combined_index(entry);
+    }
     let snapshot = Arc::new(Snapshot { state, entries });
     member.catalog.snapshot.store(snapshot.clone());
     member.catalog.replaced.notify(usize::MAX);
@@ -207,7 +210,8 @@ fn update_entry(
             member.multiraft.get_scratch_directory(),
         )),
     };
-    Some(Arc::new(CollectionEntry { routes: Arc::new(routes), replicas: ArcSwap::default(), combined }))
+    let replicas = old_entry.map(|old| old.replicas.clone()).unwrap_or_default();
+    Some(Arc::new(CollectionEntry { routes: Arc::new(routes), replicas, combined }))
 }
 
 /// Searches prefer this node's failure domain, which usually holds one full copy. Votes and a failed node's searches go to

@@ -50,6 +50,7 @@ pub(super) async fn maintain_registration(member: &Member) {
             member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.get_leader().is_some());
         must_register = !has_leader || !is_registered(member, &state) || state.nodes[&member.config.id].is_draining;
     }
+    raftsearch_replica::remove_redundant_quarantines(member).await;
     if let Err(error) = crate::removal_marker::write_marker(&member.runtime, &member.config).await {
         tracing::warn!("cannot record in the data directory that the node has left: {error}");
     }

@@ -7,12 +7,15 @@ mod memory;
 mod quarantine;
 mod reclamation;
 mod scrub;
+mod unused_files;
 mod warmup;
 
 use std::convert::Infallible;
 
 use raftsearch_context::MemberContext;
 
+pub use self::quarantine::remove_redundant_quarantines;
+pub(crate) use self::unused_files::remove_dropped_groups;
 use crate::Service;
 
 /// Compacts, verifies, compares and warms up the local replicas, and keeps them within the budgets of memory and disk.
@@ -24,6 +27,7 @@ pub async fn run_maintenance(member: &MemberContext, service: &Service) -> Infal
         memory::expire_records(member),
         reclamation::reclaim_space(member),
         quarantine::reclaim_quarantines(member),
+        unused_files::remove_unused_files(member),
         scrub::scrub_replicas(member),
         cache::maintain_block_cache(member),
         warmup::warm_up_replicas(member),

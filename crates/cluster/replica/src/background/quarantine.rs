@@ -13,12 +13,23 @@ pub(super) async fn reclaim_quarantines(member: &MemberContext) -> Infallible {
     loop {
         member.runtime.sleep(CHECK_INTERVAL).await;
         if member.config.tuning.index.disk_budget.take_shortage()
-            && member.multiraft.get_identity().list_quarantines().await.is_ok_and(|paths| !paths.is_empty())
+            && has_quarantines(member).await
             && member.sync_catalog(member.runtime.now() + PROPOSAL_TIMEOUT).await
         {
             remove_redundant_files(member).await;
         }
     }
+}
+
+/// Removes the redundant quarantined data of a node that has left the cluster, since no later purge reaches it.
+pub async fn remove_redundant_quarantines(member: &MemberContext) {
+    if has_quarantines(member).await {
+        remove_redundant_files(member).await;
+    }
+}
+
+async fn has_quarantines(member: &MemberContext) -> bool {
+    member.multiraft.get_identity().list_quarantines().await.is_ok_and(|paths| !paths.is_empty())
 }
 
 /// A group that has a majority, and never had a forced recovery, has every entry that an earlier disk has acknowledged.
@@ -39,6 +50,6 @@ async fn remove_redundant_files(member: &MemberContext) {
     let groups = Vec::from_iter(results.iter().flatten().copied());
     let is_complete = groups.len() == results.len();
     if member.multiraft.remove_quarantined_files((!is_complete).then_some(&groups)).await.is_ok() && is_complete {
-        tracing::warn!("removed the quarantined data for lack of disk space; every shard has a majority without it");
+        tracing::warn!("removed the quarantined data; every shard has a majority without it");
     }
 }

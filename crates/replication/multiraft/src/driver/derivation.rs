@@ -41,6 +41,9 @@ impl Driver {
         {
             return;
         }
+        if index < self.fetches.get_min_index(id) {
+            return;
+        }
         let Some(parent) = self.groups.get_mut(&derivation.parent) else { return };
         let (handle, source) = (parent.handle.clone(), parent.get_checkpoint().clone());
         if handle.is_damaged()

@@ -54,6 +54,11 @@ pub(super) struct Fetches {
 }
 
 impl Fetches {
+    /// Returns the log index below which a checkpoint of `id` may hold purged data.
+    pub fn get_min_index(&self, id: GroupId) -> LogIndex {
+        self.min_indexes.get(&id).copied().unwrap_or(0)
+    }
+
     pub fn new(shared: &Arc<Shared>, transport: Transport) -> Self {
         Self {
             fetcher: Arc::new(Fetcher::new(shared.clone(), transport)),
@@ -179,7 +184,7 @@ impl Driver {
         if is_expired || self.fetches.running.contains_key(&id) || self.tombstones.is_removal_pending(id) {
             return None;
         }
-        let mut min_index = request.advice.min_index.max(self.fetches.min_indexes.get(&id).copied().unwrap_or(0));
+        let mut min_index = request.advice.min_index.max(self.fetches.get_min_index(id));
         let purge_index = self.context.shared.blocked_snapshots.find_purge_index(id, self.context.now);
         min_index = min_index.max(purge_index.unwrap_or(0));
         if let Some((group, index)) = self.groups.get(&id).zip(purge_index) {

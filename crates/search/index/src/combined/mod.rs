@@ -120,6 +120,11 @@ impl CombinedIndex {
         Suspension(self)
     }
 
+    /// Discards the index for good.
+    pub fn close(&self) {
+        std::mem::forget(self.suspend());
+    }
+
     /// Returns whether the index has a file, or a build that may still create or use one.
     pub fn has_files(&self) -> bool {
         let is_maintaining = self.schedule.lock().is_running || self.vector_copy.is_reading_segments();

@@ -128,7 +128,7 @@ fn key_is_refused_from_the_first_state_of_the_recovered_metadata_until_it_is_con
     run_scenario(0..1, (1, 3), async |harness| {
         let [source, lost @ ..] = [1, 2, 3].map(|id| harness.cluster.get_member(id));
         create_api_key(&source, "a").await;
-        let check_key = || source.get_node().unwrap().check_key_confirmed("a").map_err(|error| error.code);
+        let check_key = || source.get_node().unwrap().check_key("a").map_err(|error| error.code);
         let recover = async {
             interrupt_recovery(harness, &source, GroupId::METADATA, Duration::ZERO).await;
             harness.sleep_millis(15_000).await;
