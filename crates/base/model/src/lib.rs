@@ -76,7 +76,7 @@ pub use recovery::*;
 pub use reindex::*;
 pub use resource::get_resource_kind;
 pub use restore::*;
-pub use routing::{KeyRange, Routing, RoutingKey, SplitResult};
+pub use routing::{KeyRange, Routing, RoutingKey, SplitId, SplitResult};
 pub use search::*;
 pub use search_options::*;
 pub use shared_tenant::*;

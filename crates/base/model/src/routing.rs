@@ -7,6 +7,25 @@ use utoipa::ToSchema;
 
 use crate::{CollectionSettings, Error, FormatVersion, Result};
 
+/// The random id of a split. The numbers of its children can repeat after a rollback or a forced recovery, but this does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SplitId(pub(crate) u32);
+
+impl SplitId {
+    /// The width of an id. A token has it in the bits that no shard number uses.
+    pub(crate) const BITS: u32 = u32::BITS - crate::limits::MAX_SHARDS.ilog2();
+
+    /// Creates the id of a new split. It is never the default value.
+    pub fn from_random(random: u64) -> Self {
+        Self((random % ((1 << Self::BITS) - 1)) as u32 + 1)
+    }
+
+    /// Returns whether this is the default value, which founding shards and splits below format version 5 have.
+    pub fn is_absent(&self) -> bool {
+        self.0 == 0
+    }
+}
+
 /// How a collection assigns documents to shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

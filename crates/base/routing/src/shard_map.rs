@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use raftsearch_model::{DocumentKey, KeyRange, RoutingKey, ShardId};
+use raftsearch_model::{DocumentKey, KeyRange, RoutingKey, ShardId, SplitId};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::KeyLayout;
@@ -20,6 +20,9 @@ pub struct ShardEntry {
     /// The shard that owned the range before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parent: Option<ShardId>,
+    /// The split that has created it.
+    #[serde(default, skip_serializing_if = "SplitId::is_absent")]
+    pub split_id: SplitId,
 }
 
 /// Why a list of shards is no [`ShardMap`].
@@ -103,7 +106,8 @@ impl ShardMap {
 
     /// Creates a map without parents, whose groups are numbered from 0.
     pub fn from_ranges(layout: KeyLayout, ranges: impl IntoIterator<Item = KeyRange>) -> Result<Self, InvalidShardMap> {
-        Self::new(layout, (0..).zip(ranges).map(|(group, range)| ShardEntry { range, group, parent: None }).collect())
+        let create_entry = |(group, range)| ShardEntry { range, group, parent: None, split_id: SplitId::default() };
+        Self::new(layout, (0..).zip(ranges).map(create_entry).collect())
     }
 
     /// Creates the map that hashes documents over `shard_count` shards, which must be positive.
@@ -227,7 +231,7 @@ impl ShardMap {
 
     /// Returns whether `shard`, or a shard that it has been split into, stores the document with `key`.
     pub fn is_key_in_shard(&self, key: &DocumentKey, shard: ShardId) -> bool {
-        std::iter::successors(Some(self.find_shard(key)), |&it| self.entries[it as usize].parent).any(|it| it == shard)
+        self.iter_ancestry(self.find_shard(key)).any(|(ancestor, _)| ancestor == shard)
     }
 
     /// Prepares to find the shards of many documents of `tenant`.

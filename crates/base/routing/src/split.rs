@@ -1,6 +1,6 @@
 //! Replaces a shard by two children.
 
-use raftsearch_model::{KeyRange, RoutingKey, ShardId};
+use raftsearch_model::{KeyRange, RoutingKey, ShardId, SplitId};
 
 use crate::{InvalidShardMap, ShardEntry, ShardMap};
 
@@ -21,12 +21,16 @@ pub fn choose_cut(range: KeyRange, mut keys: Vec<RoutingKey>) -> RoutingKey {
 impl ShardMap {
     /// Returns the map in which the live shard that has `cut` is replaced by one child below `cut` and one from `cut` on. They
     /// get the next two ids, and the groups `first_group` and `first_group + 1`.
-    pub fn split_at(&self, cut: RoutingKey, first_group: u64) -> Result<Self, InvalidShardMap> {
+    pub fn split_at(&self, cut: RoutingKey, first_group: u64, split_id: SplitId) -> Result<Self, InvalidShardMap> {
         let &(range, shard) = self.sorted_ranges.get(self.find_rank(cut)).ok_or(InvalidShardMap::Ranges)?;
         let last = cut.0.checked_sub(1).map(RoutingKey).ok_or(InvalidShardMap::Ranges)?;
         let ranges = [KeyRange { last, ..range }, KeyRange { first: cut, ..range }];
-        let children =
-            (first_group..).zip(ranges).map(|(group, range)| ShardEntry { range, group, parent: Some(shard) });
+        let children = (first_group..).zip(ranges).map(|(group, range)| ShardEntry {
+            range,
+            group,
+            parent: Some(shard),
+            split_id,
+        });
         Self::new(self.get_layout(), self.entries.iter().copied().chain(children).collect())
     }
 
@@ -38,6 +42,16 @@ impl ShardMap {
     /// Returns the shard that `shard` was split from.
     pub fn get_parent(&self, shard: ShardId) -> Option<ShardId> {
         self.entries.get(shard as usize)?.parent
+    }
+
+    /// Returns the split that has created `shard`.
+    pub fn get_split_id(&self, shard: ShardId) -> SplitId {
+        self.entries[shard as usize].split_id
+    }
+
+    /// Returns `shard`, its parent, and so on up to a founding shard.
+    pub fn iter_ancestry(&self, shard: ShardId) -> impl Iterator<Item = (ShardId, ShardEntry)> {
+        std::iter::successors(Some(shard), |&it| self.get_parent(it)).map(|it| (it, self.entries[it as usize]))
     }
 
     /// Returns the shards that `shard` was split into, by ascending range.

@@ -51,12 +51,22 @@ fn children_replace_their_parent_in_lookups_spans_and_coverage() {
     let [left, right] = [0, 1].map(KeyRange::from_prefix);
     let middle = RoutingKey::new(0, 1 << 63);
     let mut entries = vec![
-        ShardEntry { range: left, group: 10, parent: None },
-        ShardEntry { range: right, group: 11, parent: None },
-        ShardEntry { range: KeyRange { last: RoutingKey(middle.0 - 1), ..left }, group: 40, parent: Some(0) },
+        ShardEntry { range: left, group: 10, parent: None, split_id: Default::default() },
+        ShardEntry { range: right, group: 11, parent: None, split_id: Default::default() },
+        ShardEntry {
+            range: KeyRange { last: RoutingKey(middle.0 - 1), ..left },
+            group: 40,
+            parent: Some(0),
+            split_id: Default::default(),
+        },
     ];
     assert_eq!(ShardMap::new(KeyLayout::Hash(2), entries.clone()), Err(InvalidShardMap::Ranges));
-    entries.push(ShardEntry { range: KeyRange { first: middle, ..left }, group: 41, parent: Some(0) });
+    entries.push(ShardEntry {
+        range: KeyRange { first: middle, ..left },
+        group: 41,
+        parent: Some(0),
+        split_id: Default::default(),
+    });
     let map = ShardMap::new(KeyLayout::Hash(2), entries).unwrap();
     assert!(!map.is_implied());
     assert_eq!(decode_tagged(&encode_tagged(&[], &map)), Ok(map.clone()));

@@ -29,11 +29,15 @@ fn cut_leaves_each_child_a_key_whatever_the_sample() {
 #[test]
 fn children_partition_their_parent_and_inherit_its_keys() {
     let founding_map = ShardMap::from_boundaries(&[RoutingKey(100)]).unwrap();
-    let map = founding_map.split_at(RoutingKey(50), 10).unwrap().split_at(RoutingKey(20), 12).unwrap();
+    let map = founding_map
+        .split_at(RoutingKey(50), 10, Default::default())
+        .unwrap()
+        .split_at(RoutingKey(20), 12, Default::default())
+        .unwrap();
     let bounds =
         Vec::from_iter(map.iter_successors(0).map(|it| (it, map.get_range(it).first.0, map.get_range(it).last.0)));
     assert_eq!(bounds, [(4, 0, 19), (5, 20, 49), (3, 50, 99)]);
     assert_eq!([0, 1, 2].map(|shard| map.find_children(shard)), [Some([2, 3]), None, Some([4, 5])]);
     assert_eq!(map.revert_splits(2), Some(founding_map));
-    assert!(map.split_at(RoutingKey(50), 14).is_err());
+    assert!(map.split_at(RoutingKey(50), 14, Default::default()).is_err());
 }

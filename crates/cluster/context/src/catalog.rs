@@ -22,7 +22,9 @@ pub fn create_descriptor(state: &ClusterState, collection: &Collection, shard: S
     let settings = state.get_founding_settings(collection).clone();
     let descriptor = ShardDescriptor { collection: collection.id, shard, settings, initial_version };
     let (name, range) = (collection.name.clone(), Some(collection.shard_map.get_range(shard)));
-    descriptor.encode_extended(&DescriptorExtension { name, first_epoch: collection.first_epoch, range })
+    let has_ancestry = !collection.shard_map.get_split_id(shard).is_absent();
+    let ancestry = collection.shard_map.iter_ancestry(shard).filter(|_| has_ancestry).collect();
+    descriptor.encode_extended(&DescriptorExtension { name, first_epoch: collection.first_epoch, range, ancestry })
 }
 
 /// Decodes the result of [`create_descriptor`].

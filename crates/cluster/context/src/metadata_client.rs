@@ -43,7 +43,13 @@ impl MemberContext {
         is_unresolved: &mut bool,
         deadline: Instant,
     ) -> Result<Result<Outcome>> {
-        let entry = command.encode_at(self.catalog.get_state().version);
+        let state = self.catalog.get_state();
+        if state.is_recovering() && command.allocates_groups() {
+            let message = "a forced recovery of the metadata group has not finished, so no shard can be created; repeat \
+                           `raftsearch recover` if it was interrupted";
+            return Err(Error::new(ErrorCode::NoQuorum, message));
+        }
+        let entry = command.encode_at(state.version);
         let (route, action) = (&self.metadata_route, LeaderAction::Propose(entry));
         let reply = self.coordinator.call_leader_with_callback(route, action, deadline, || *is_unresolved = true).await;
         let reply = reply.map_err(|failure| failure.into_error("the metadata group"))?;

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT, create_descriptor};
 use raftsearch_metadata::{Collection, Command as MetadataCommand, Split, SplitCommand};
-use raftsearch_model::{ReplicaState, get_epoch};
+use raftsearch_model::{FormatVersion, ReplicaState, SplitId, get_epoch};
 use raftsearch_multiraft::{Configuration, GroupId, Target};
 use raftsearch_replica::Service;
 use raftsearch_routing::choose_cut;
@@ -70,9 +70,13 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
     let (runtime, mut election_deadline) = (&member.runtime, None);
     let start = runtime.now();
     while let Some((replica, split)) = find_parent(member, group) {
-        // A record with other groups is that of a split which a forced recovery has lost or restarted.
-        let is_current =
-            |record: &SplitRecord| split.is_none_or(|it| GroupId(it.first_group) == record.plan.children[0].0);
+        let state = member.catalog.get_state();
+        let collection = state.find_generation(replica.reader.get_descriptor().collection);
+        // A record with other children is that of a split which a forced recovery has lost or restarted.
+        let is_current = |record: &SplitRecord| {
+            split.is_none_or(|it| GroupId(it.first_group) == record.plan.children[0].0)
+                && collection.is_none_or(|it| !record.contradicts(&it.shard_map))
+        };
         let record = replica.reader.get_split().filter(|record| is_current(record) && !replica.reader.is_disputed());
         if let Some(record) = record.as_ref().filter(|record| !record.is_released) {
             let derivations = record.list_derivations(group).map(|it| member.multiraft.derive_group(it));
@@ -80,6 +84,8 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
         }
         let is_leader = replica.handle.is_leader();
         match (split, record) {
+            // The recovery decides which children exist, and whether they need the parent's documents.
+            _ if state.is_recovering() => {}
             (Some(split), _) if split.is_routed && is_leader => {
                 _ = release_parent(member, service, &replica, split).await
             }
@@ -96,7 +102,9 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
                 route_to_children(member, split, &record, deadline).await;
             }
             (Some(split), None) if is_leader => _ = commit_split(member, service, &replica, split).await,
-            (None, Some(_)) if is_leader => _ = repeat_lost_split(member, &replica).await,
+            (None, _) if is_leader && !replica.reader.is_disputed() => {
+                _ = repeat_lost_step(member, service, &replica).await
+            }
             _ => {}
         }
         let is_switching = split.is_some_and(|it| !it.is_routed)
@@ -105,14 +113,21 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
     }
 }
 
-/// Begins the split of a retired parent again if the current metadata lacks it, because nothing else would serve its range.
-async fn repeat_lost_split(member: &MemberContext, replica: &LocalReplica) -> Option<()> {
+/// Continues with a retired parent whose split the current metadata lacks. If that routes to its children, a forced recovery
+/// of the parent has lost the release. Otherwise one of the metadata has lost the split, and nothing else would serve its range.
+async fn repeat_lost_step(member: &MemberContext, service: &Service, replica: &LocalReplica) -> Option<()> {
     let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
     member.sync_catalog(deadline).await.then_some(())?;
-    let (state, &ShardDescriptor { collection, shard, .. }) =
+    let (state, &ShardDescriptor { collection, shard: parent, .. }) =
         (member.catalog.get_state(), replica.reader.get_descriptor());
-    state.check_split(state.find_live_generation(collection)?, shard).is_ok_and(|it| it.is_none()).then_some(())?;
-    let command = MetadataCommand::Split(SplitCommand::Begin { collection, parent: shard });
+    let generation = state.find_live_generation(collection)?;
+    if let Some([first_shard, _]) = generation.shard_map.find_children(parent) {
+        let split =
+            Split { collection, parent, first_group: generation.shard_map.get_group(first_shard), is_routed: true };
+        return release_parent(member, service, replica, split).await;
+    }
+    state.check_split(generation, parent).is_ok_and(|it| it.is_none()).then_some(())?;
+    let command = MetadataCommand::Split(SplitCommand::Begin { collection, parent });
     member.propose_command(command, deadline).await.ok().map(drop)
 }
 
@@ -128,9 +143,15 @@ async fn commit_split(member: &MemberContext, service: &Service, replica: &Local
     let keys = member.runtime.run_blocking(Pool::Compute, move || view.sample_routing_keys(layout, SAMPLE_SIZE)).await;
     let keys = keys.inspect_err(|error| replica.report_error(error)).ok()?;
     let cut = choose_cut(collection.shard_map.get_range(split.parent), keys);
+    let split_id = match state.version >= FormatVersion::V5 {
+        true => SplitId::from_random(member.runtime.random.generate_u64()),
+        false => SplitId::default(),
+    };
     // The descriptors need the founding shard count, which is the modulus of hash routing.
-    let collection =
-        Collection { settings: collection.settings.clone(), ..collection.split_at(cut, split.first_group, 0)? };
+    let collection = Collection {
+        settings: collection.settings.clone(),
+        ..collection.split_at(cut, split.first_group, split_id, 0)?
+    };
     let describe =
         |shard| (GroupId(collection.shard_map.get_group(shard)), create_descriptor(&state, &collection, shard));
     let children = collection.shard_map.find_children(split.parent)?.map(describe);
@@ -168,6 +189,7 @@ async fn route_to_children(
         first_group,
         cut: *cut,
         epoch: get_epoch(*index),
+        split_id: record.plan.get_split_id(),
     };
     member.propose_command(MetadataCommand::Split(command), now + PROPOSAL_TIMEOUT).await.ok().map(drop)
 }

@@ -53,13 +53,13 @@ async fn execute_plan(
     // A recovery applies the uncommitted end of a log, which can add collections and nodes, or retire a shard.
     while plan.iter_steps().next().is_some() || !plan.commands.is_empty() {
         store_plan(service, &plan, deadline).await?;
-        if plan.metadata_step.is_none() {
-            for command in plan.commands {
-                propose_with_retries(service, command, deadline).await?;
-            }
-            join_all(plan.discards.into_iter().map(|(node, call)| call_node(service, node, call, deadline))).await;
+        for command in plan.commands.drain(..).filter(|_| plan.metadata_step.is_none()) {
+            propose_with_retries(service, command, deadline).await?;
         }
-        let steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
+        // The nodes report at different times, so a group that is changing can seem lost in one plan.
+        let next_plan = create_plan(service, request, deadline).await?;
+        let mut steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
+        steps.retain(|step| !step.is_deferred && next_plan.iter_steps().any(|next| next.is_repetition_of(step)));
         let results = join_all(steps.into_iter().map(|step| execute_step(service, step, deadline))).await;
         own_groups.extend(results.iter().flatten().flatten().cloned());
         results.into_iter().try_for_each(|result| result.map(drop))?;
@@ -134,9 +134,12 @@ async fn propose_with_retries(service: &RecoveryService, command: Command, deadl
 /// Returns `None` if the replica has turned out to be damaged, or has been created since the plan.
 async fn execute_step(
     service: &RecoveryService,
-    Step { description: group, call, .. }: Step,
+    Step { description: group, call, discard, .. }: Step,
     deadline: Instant,
 ) -> Result<Option<GroupRecovery>> {
+    if let Some(discard) = discard {
+        call_node(service, group.node, discard, deadline).await;
+    }
     let replanning_causes = [ForcedRecoveryError::Damaged, ForcedRecoveryError::ReplicaExists].map(|it| it.to_string());
     let cause = match call_node(service, group.node, call, deadline).await {
         Some(Reply::Recovered(Ok(_))) => return Ok(Some(group)),

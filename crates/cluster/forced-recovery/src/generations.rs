@@ -7,10 +7,16 @@ use raftsearch_context::decode_descriptor;
 use raftsearch_metadata::{ClusterState, Collection, plan_reindex};
 use raftsearch_model::{CollectionId, EPOCH_SHIFT, NodeId};
 use raftsearch_multiraft::GroupId;
+use raftsearch_protocol::recovery::ReplicaProgress;
 use raftsearch_routing::{KeyLayout, ShardMap};
 
 use super::splits::has_child_replica;
 use super::{Inventory, Progress};
+
+/// Returns whether `replica` is retired or dropped, other than by a split that can be repeated.
+pub(super) fn is_replaced(replica: &ReplicaProgress) -> bool {
+    replica.is_dropped && replica.split.as_ref().is_none_or(|split| split.is_released)
+}
 
 /// Returns whether a replica of `collection` is retired or dropped, and no metadata has a reindex, a split or a drop that explains it.
 pub(super) fn has_lost_replacement(
@@ -20,7 +26,7 @@ pub(super) fn has_lost_replacement(
 ) -> bool {
     let has_dropped_replica = |progress: &Progress| {
         collection.iter_live_groups().any(|(group, _)| {
-            !state.splits.contains_key(&group.0) && progress.replicas.get(&group).is_some_and(|it| it.is_dropped)
+            !state.splits.contains_key(&group.0) && progress.replicas.get(&group).is_some_and(is_replaced)
         })
     };
     state.find_live_collection(&collection.name).is_some_and(|live| live.id == collection.id)
@@ -39,12 +45,13 @@ pub(super) fn find_successor(
     replaced_ids: &BTreeSet<CollectionId>,
 ) -> Option<Collection> {
     let list_replicas = |(group, _)| progresses.values().filter_map(move |progress| progress.replicas.get(&group));
-    source.iter_live_groups().flat_map(list_replicas).find(|replica| replica.is_retired)?;
+    source.iter_live_groups().flat_map(list_replicas).find(|replica| replica.is_retired && is_replaced(replica))?;
     let (mut candidates, mut dropped_ids) = (BTreeMap::new(), BTreeSet::new());
     for (group, replica) in progresses.values().flat_map(|it| it.replicas.range(GroupId(state.next_group)..)) {
         let Some((descriptor, extension)) = decode_descriptor(&replica.descriptor) else { continue };
         // `restore_splits` adds the children of a split, which also explain why its parent is retired.
-        if replica.is_dropped && !has_child_replica(progresses, &descriptor, extension.range) {
+        if replica.is_dropped && replica.split.is_none() && !has_child_replica(progresses, &descriptor, extension.range)
+        {
             dropped_ids.insert(descriptor.collection);
         } else if extension.name == source.name && extension.first_epoch > source.first_epoch {
             let (shard, is_founding) = (descriptor.shard, descriptor.shard < descriptor.settings.shards);
@@ -55,6 +62,7 @@ pub(super) fn find_successor(
                 BTreeMap::new(),
             ));
             survivors.extend(is_founding.then_some((shard, (group.0, extension.range))));
+            survivors.extend(extension.ancestry.last().map(|&(root, entry)| (root, (entry.group, Some(entry.range)))));
             let count = counts.entry(group).or_insert(0);
             *count = replica.document_count.max(*count);
         }

@@ -84,6 +84,7 @@ pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
         is_retired: get_shard_reader(handle).is_some_and(|reader| reader.get_fence() == Fence::Retired),
         document_count: get_shard_reader(handle).map_or(0, |reader| reader.get_view().get_document_count()),
         descriptor: handle.get_descriptor().clone(),
+        split: get_shard_reader(handle).and_then(|reader| reader.get_split()),
     });
     let reindex_sources = state.reindexes.values().map(|reindex| reindex.source).collect();
     let first_groups = (state.first_version_2_group, state.first_version_3_group);
@@ -98,6 +99,7 @@ pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
         lineages,
         destroyed_groups: service.member.multiraft.list_destroyed_groups().await.into_iter().collect(),
         record: service.record_store.get_record(),
+        removed_groups: Some(service.member.multiraft.list_tombstones().await.into_keys().collect()),
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! It must work without the metadata group, so it asks every node for its replicas directly.
 
+mod ancestors;
 mod continuation;
 mod execution;
 mod generations;
@@ -28,7 +29,7 @@ use raftsearch_protocol::recovery::{
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::retire_checkpoint;
+use raftsearch_shard::{inherit_checkpoint, reactivate_checkpoint, retire_checkpoint};
 use raftsearch_transport::Lane;
 
 pub use self::execution::recover_groups;
@@ -107,10 +108,20 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
             multiraft.recreate_group(group, create_epoch_start(epoch, Some(&descriptor)), descriptor, target).await
         }
         Call::RecoverRetired { group, epoch, new_replica } => {
-            let start = EpochStart { convert_state: |state| Some(retire_checkpoint(state)), ..epoch.into() };
+            let start = EpochStart { convert_state: |state, _| Some(retire_checkpoint(state)), ..epoch.into() };
             match new_replica {
                 Some((descriptor, target)) => multiraft.recreate_group(group, start, descriptor, target).await,
                 None => multiraft.force_recovery(group, start).await,
+            }
+        }
+        Call::Revive { group, source, epoch, descriptor, target } => {
+            let mut start = create_epoch_start(epoch, Some(&descriptor));
+            if source == group {
+                start.convert_state = |state, _| state.map(reactivate_checkpoint);
+                multiraft.force_recovery(group, start).await
+            } else {
+                start.convert_state = |state, index| inherit_checkpoint(&state?, index);
+                multiraft.recreate_group_from(Some(source), group, start, descriptor, target).await
             }
         }
     };

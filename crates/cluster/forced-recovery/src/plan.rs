@@ -12,8 +12,8 @@ use raftsearch_multiraft::{Configuration, DiskId, GroupId, GroupMember};
 use raftsearch_protocol::recovery::{Participant, ReplicaProgress, StoredPlan};
 
 use super::continuation::{continue_stored_plan, find_current_epoch, is_leaving};
-use super::generations::{find_successor, has_lost_replacement, list_unknown_generations};
-use super::splits::{list_parent_holders, restore_splits};
+use super::generations::{find_successor, has_lost_replacement, is_replaced, list_unknown_generations};
+use super::splits::{has_split_ids, restore_splits};
 use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
 
 /// The recovery of one group.
@@ -22,6 +22,30 @@ pub(crate) struct Step {
     pub description: GroupRecovery,
     /// The call to the node of `description`.
     pub call: Call,
+    /// The call that first gives up the replica in whose place `call` creates one.
+    pub discard: Option<Call>,
+    /// Whether it has to wait for another step, and so runs in a later plan.
+    pub is_deferred: bool,
+}
+
+impl Step {
+    pub fn new(group: GroupId, description: GroupRecovery, call: Call) -> Self {
+        Self { group, description, call, discard: None, is_deferred: false }
+    }
+
+    /// Makes the step wait for that of its source, which begins `source_epoch`.
+    pub fn defer_after(&mut self, source_epoch: u64) {
+        (self.is_deferred, self.description.epoch) = (true, self.description.epoch.max(source_epoch + 1));
+    }
+
+    /// Returns whether the step, which is of a later plan, decides the same as `earlier`.
+    pub fn is_repetition_of(&self, earlier: &Self) -> bool {
+        let get_decision = |step: &Self| {
+            let GroupRecovery { node, epoch, .. } = step.description;
+            (step.group, node, epoch, std::mem::discriminant(&step.call), step.is_deferred)
+        };
+        get_decision(self) == get_decision(earlier)
+    }
 }
 
 #[derive(Default)]
@@ -29,8 +53,6 @@ pub(crate) struct Plan {
     pub metadata_step: Option<Step>,
     /// The changes of the recovered metadata that `shard_steps` presume.
     pub commands: Vec<Command>,
-    /// The calls that give up the replicas in whose place `shard_steps` create empty ones.
-    pub discards: Vec<(NodeId, Call)>,
     pub shard_steps: Vec<Step>,
     /// Its `groups` are those whose steps have run.
     pub report: RecoveryReport,
@@ -50,12 +72,14 @@ impl Plan {
     }
 }
 
-struct Planner<'a> {
-    request: &'a RecoveryRequest,
-    state: &'a ClusterState,
+pub(super) struct Planner<'a> {
+    pub request: &'a RecoveryRequest,
+    pub state: &'a ClusterState,
+    /// Whether a recovery of the metadata is due or unfinished.
+    pub is_metadata_outdated: bool,
     /// The nodes that answered.
-    inventories: &'a BTreeMap<NodeId, Inventory>,
-    progresses: &'a BTreeMap<NodeId, Progress>,
+    pub inventories: &'a BTreeMap<NodeId, Inventory>,
+    pub progresses: &'a BTreeMap<NodeId, Progress>,
 }
 
 pub(super) fn format_group(group: &GroupRecovery) -> String {
@@ -79,7 +103,7 @@ pub(super) fn plan_recovery(
     if let Some(node) = request.source_node.filter(|node| !inventories.contains_key(node)) {
         return Err(Error::invalid_request(format!("`source_node` is {node}, which is not a running node")));
     }
-    let is_unfinished = state.get_finished_epoch() < get_epoch(state.index);
+    let is_unfinished = state.is_recovering();
     // The metadata that this request has kept may lack a lost node, and a recovered group can complete its drain.
     let is_known = |node: &NodeId| state.nodes.contains_key(node) || state.removed_nodes.contains_key(node);
     if let Some(node) = request.lost_nodes.iter().find(|node| !is_unfinished && !is_known(node)) {
@@ -95,26 +119,31 @@ pub(super) fn plan_recovery(
             "the nodes {undecided_nodes:?} do not answer; start them, or list them in `lost_nodes` if their disks never return"
         )));
     }
-    let planner = Planner { request, state, inventories, progresses };
+    let planner = Planner { request, state, is_metadata_outdated: false, inventories, progresses };
     let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
     let recording_nodes = progresses.keys().copied().collect();
     let mut plan = Plan { metadata_step, is_unfinished, recording_nodes, ..Plan::default() };
     let state = plan.metadata_step.as_ref().map_or(state, |step| &inventories[&step.description.node].state);
     let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |step| step.description.epoch);
+    let is_metadata_outdated = plan.metadata_step.is_some() || is_unfinished;
     let mut split_state = ClusterState::clone(state);
-    plan.commands = restore_splits(&mut split_state, progresses)?;
+    plan.commands = restore_splits(&mut split_state, progresses, is_metadata_outdated)?;
     let state = &split_state;
-    let is_replaced = |state: &ClusterState, collection: &Collection| {
+    let is_lost = |state: &ClusterState, collection: &Collection| {
         get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
     };
-    for source in state.collections.values().filter(|it| is_replaced(state, it)) {
+    for source in state.collections.values().filter(|it| is_lost(state, it)) {
         if let Some(target) = find_successor(state, source, inventories, progresses, &replaced_ids) {
             plan.commands.push(Command::Reindex(ReindexCommand::RestoreGeneration { source: source.id, target }));
         }
     }
-    // There are participants from version 4 on, and only a generation of version 3 has a name. So every node was prepared
-    // for a raise that `state` may have missed.
-    let version = if participants.is_empty() { FormatVersion::V3 } else { FormatVersion::V4 };
+    // There are participants from version 4 on, only a generation of version 3 has a name, and only a split of version 5 has
+    // an id. So every node was prepared for a raise that `state` may have missed.
+    let version = match participants.is_empty() {
+        true => FormatVersion::V3,
+        false if has_split_ids(progresses) => FormatVersion::V5,
+        false => FormatVersion::V4,
+    };
     if state.version < version && !(participants.is_empty() && plan.commands.is_empty()) {
         let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
         plan.commands.insert(0, Command::RaiseVersion { version, prepared_nodes });
@@ -124,19 +153,17 @@ pub(super) fn plan_recovery(
         restored_state.apply_command(state.index, command.clone())?;
     }
     // A restored generation may have splits too.
-    plan.commands.extend(restore_splits(&mut restored_state, progresses)?);
-    if plan.metadata_step.is_some() || is_unfinished {
+    plan.commands.extend(restore_splits(&mut restored_state, progresses, is_metadata_outdated)?);
+    if is_metadata_outdated {
         plan.report.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
     }
-    let planner = Planner { state: &restored_state, ..planner };
+    let planner = Planner { state: &restored_state, is_metadata_outdated, ..planner };
     for collection in restored_state.collections.values() {
-        let excludes_dropped = is_replaced(&restored_state, collection);
-        for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
-            match planner.plan_group(group, Some((collection, shard, placement)), excludes_dropped) {
-                Ok(step) => plan.shard_steps.extend(step),
-                Err(error) => plan.report.skipped.push(error.message),
-            }
-        }
+        planner.plan_collection(collection, is_lost(&restored_state, collection), &mut plan);
+    }
+    if !is_metadata_outdated && plan.shard_steps.is_empty() && plan.report.skipped.is_empty() {
+        // These splits are running, and finish by themselves.
+        plan.commands.retain(|command| !matches!(command, Command::Split(_)));
     }
     replaced_ids.retain(|&id| restored_state.find_generation(id).is_none());
     plan.record.replaced_ids = replaced_ids;
@@ -144,10 +171,13 @@ pub(super) fn plan_recovery(
         let GroupRecovery { node, epoch, .. } = step.description;
         plan.record.reserve_epoch((node, inventories[&node].disk), step.group, epoch);
     }
-    for Step { group, description: GroupRecovery { node, .. }, call } in &mut plan.shard_steps {
-        if let (Call::Recreate { .. }, Some(replica)) = (&call, inventories[node].replicas.get(group)) {
-            plan.discards.push((*node, Call::Discard(*group, replica.replica)));
-        }
+    for Step { group, description: GroupRecovery { node, .. }, call, discard, .. } in &mut plan.shard_steps {
+        let creates_replica = match call {
+            Call::Revive { source, .. } => source != group,
+            _ => matches!(call, Call::Recreate { .. }),
+        };
+        let replica = inventories[node].replicas.get(group).filter(|_| creates_replica);
+        *discard = replica.map(|replica| Call::Discard(*group, replica.replica));
         preserve_retirement(&restored_state, call);
     }
     let readmissions =
@@ -177,7 +207,32 @@ fn preserve_retirement(state: &ClusterState, call: &mut Call) {
 }
 
 impl Planner<'_> {
-    fn has_disk(&self, node: NodeId, disk: DiskId) -> bool {
+    /// Adds the steps and the skipped shards of `collection` to `plan`. See [`Self::plan_group`] for `excludes_dropped`.
+    fn plan_collection(&self, collection: &Collection, excludes_dropped: bool, plan: &mut Plan) {
+        let (mut steps, mut skipped_shards) = (Vec::new(), Vec::new());
+        let shard_map = &collection.shard_map;
+        // The live shards decide whether their ancestors are needed.
+        let split_shards = (0..collection.shards.len() as ShardId).filter(|&shard| !shard_map.has_shard(shard));
+        for shard in shard_map.iter_shards().chain(split_shards) {
+            let (group, placement) = (GroupId(shard_map.get_group(shard)), &collection.shards[shard as usize]);
+            let is_live = shard_map.has_shard(shard);
+            match self.plan_group(group, Some((collection, shard, placement)), excludes_dropped && is_live) {
+                Ok(Some(step)) if !is_live => {
+                    let step = self.order_ancestor_step(collection, shard, step, &skipped_shards, &mut steps);
+                    steps.extend(step);
+                }
+                Ok(step) => steps.extend(step),
+                Err(error) => {
+                    skipped_shards.push(shard);
+                    plan.report.skipped.push(error.message);
+                }
+            }
+        }
+        steps.sort_by_key(|step| step.group);
+        plan.shard_steps.extend(steps);
+    }
+
+    pub(super) fn has_disk(&self, node: NodeId, disk: DiskId) -> bool {
         self.inventories.get(&node).is_some_and(|inventory| inventory.disk == disk)
     }
 
@@ -189,7 +244,7 @@ impl Planner<'_> {
 
     /// Returns the epoch that `group` begins on `node`. It is above those that an earlier attempt has reserved for other
     /// disks, which may have begun theirs before they were lost, or may be about to.
-    fn compute_next_epoch(&self, group: GroupId, node: NodeId) -> u64 {
+    pub(super) fn compute_next_epoch(&self, group: GroupId, node: NodeId) -> u64 {
         let reservations = self.progresses.values().flat_map(|progress| &progress.record.reserved_epochs);
         let other_reservations =
             reservations.filter(|&(&(owner, disk), _)| owner != node || !self.has_disk(node, disk));
@@ -218,23 +273,22 @@ impl Planner<'_> {
             })
     }
 
-    fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
+    pub(super) fn find_progress(&self, node: NodeId, group: GroupId) -> Option<&ReplicaProgress> {
         self.progresses.get(&node)?.replicas.get(&group)
     }
 
     /// Returns whether the running `replicas` of `group` can elect a leader under `configuration`, as a majority or as the
-    /// survivor of a pair. While `is_initial`, a voter that lacks its replica still creates it.
+    /// survivor of a pair. `will_create` tells whether a voter that lacks its replica still creates it.
     fn can_elect_leader(
         &self,
         group: GroupId,
         configuration: &Configuration,
         replicas: &[(NodeId, &ReplicaInventory)],
-        is_initial: bool,
+        will_create: impl Fn(&GroupMember) -> bool,
     ) -> bool {
         let can_vote = |voter: &GroupMember| {
             self.has_disk(voter.node, voter.disk)
-                && ((is_initial && self.can_create_replica(voter.node, group))
-                    || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
+                && (will_create(voter) || replicas.iter().any(|(_, replica)| replica.replica == voter.replica))
         };
         let is_confirmed = |voter: &GroupMember| {
             can_vote(voter)
@@ -279,12 +333,18 @@ impl Planner<'_> {
         };
 
         let has_replicas = !replicas.is_empty();
-        replicas
-            .retain(|&(node, _)| !excludes_dropped || self.find_progress(node, group).is_none_or(|it| !it.is_dropped));
+        replicas.retain(|&(node, _)| {
+            !excludes_dropped || self.find_progress(node, group).is_none_or(|it| !is_replaced(it))
+        });
         let configurations = replicas.iter().map(|(_, replica)| &replica.configuration);
         let is_dropping = shard.is_some_and(|(collection, ..)| collection.is_dropping);
+        // No request reaches the documents of a split shard. `order_ancestor_step` keeps them while a descendant needs them.
+        let is_split = shard.is_some_and(|(collection, shard, _)| !collection.shard_map.has_shard(shard));
         let may_give_up = |node: &NodeId| {
-            is_dropping || self.request.damaged_nodes.contains(node) || self.request.lost_nodes.contains(node)
+            is_dropping
+                || is_split
+                || self.request.damaged_nodes.contains(node)
+                || self.request.lost_nodes.contains(node)
         };
         // A removed replica can be of any age, so only the operator may choose it for lack of a member.
         let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
@@ -308,13 +368,12 @@ impl Planner<'_> {
                     "no running node has a replica of the metadata group; restore a backup into a new cluster",
                 )
             })?;
-            let holders = list_parent_holders(collection, shard, self.progresses);
-            if !holders.iter().all(may_give_up) {
-                return Err(Error::invalid_request(format!(
-                    "{} has no replica, and cannot be recovered from the shard that it was split from, which has older \
-                     documents on the nodes {holders:?}; give those up by listing these nodes in `damaged_nodes`",
-                    format_group(&describe(RecoveryCause::AllReplicasLost, 0, 0))
-                )));
+            if !has_replicas && self.is_being_derived(collection, shard) {
+                return Ok(None);
+            }
+            let is_current = !is_split && self.state.find_live_generation(collection.id).is_some();
+            if is_current && let Some(step) = self.plan_revival(collection, shard, may_give_up)? {
+                return Ok(Some(step));
             }
             let initial = Configuration::create_initial(&placement.initial_members, None);
             let is_being_created = !has_replicas
@@ -329,7 +388,7 @@ impl Planner<'_> {
             return Ok(node.map(|&node| {
                 let description = describe(RecoveryCause::AllReplicasLost, node, 0);
                 let (epoch, target) = (description.epoch, placement.target.clone());
-                Step { group, description, call: Call::Recreate { group, epoch, descriptor, target } }
+                Step::new(group, description, Call::Recreate { group, epoch, descriptor, target })
             }));
         };
 
@@ -338,6 +397,10 @@ impl Planner<'_> {
         };
         let first_index = shard.map_or(0, |(collection, ..)| self.state.compute_first_index(collection));
         let is_initial = is_unreported && configuration.index == first_index;
+        let will_create = |voter: &GroupMember| {
+            (is_initial && self.can_create_replica(voter.node, group))
+                || shard.is_some_and(|(collection, shard, _)| self.can_derive(collection, shard, voter))
+        };
         let has_usable_replica = !replicas.iter().all(is_unusable);
         // A damaged replica votes, but sends no snapshot to an intact one that lags behind its log.
         let intact_index = replicas.iter().filter(|(_, it)| !it.is_damaged).map(|(_, it)| it.last_index).max();
@@ -348,7 +411,7 @@ impl Planner<'_> {
         let has_lost_entries = !needed_nodes.is_empty() && needed_nodes.iter().all(may_give_up);
         let cause = if !has_usable_replica
             || has_lost_entries
-            || !self.can_elect_leader(group, configuration, &replicas, is_initial)
+            || !self.can_elect_leader(group, configuration, &replicas, will_create)
         {
             RecoveryCause::MajorityLost
         } else if replicas.iter().any(is_halted) {
@@ -390,6 +453,7 @@ impl Planner<'_> {
             )));
         };
         let description = describe(cause, node, self.find_last_kept_index(group, node, replica));
-        Ok(Some(Step { group, call: Call::Recover { group, epoch: description.epoch }, description }))
+        let call = Call::Recover { group, epoch: description.epoch };
+        Ok(Some(Step::new(group, description, call)))
     }
 }

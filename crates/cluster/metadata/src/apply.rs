@@ -11,6 +11,14 @@ impl ClusterState {
     /// Applies the entry at `index`. An error changes nothing but the record of its request.
     pub fn apply_command(&mut self, index: LogIndex, command: Command) -> Result<Outcome> {
         match command {
+            // Its proposer had not heard of the recovery. A request's own command gets here after the check for duplicates.
+            _ if self.version >= FormatVersion::V5
+                && self.is_recovering()
+                && command.allocates_groups()
+                && !matches!(command, Command::Request(_)) =>
+            {
+                return Ok(Outcome::Outdated);
+            }
             Command::RegisterNode { node, address, zone, disk } => {
                 return Ok(self.register_node(node, address, zone, disk));
             }

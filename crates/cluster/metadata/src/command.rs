@@ -10,7 +10,7 @@ use raftsearch_model::{
 use raftsearch_multiraft::{DiskId, GroupId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, ReindexCommand};
+use crate::{Collection, ReindexCommand, SplitCommand};
 
 /// A new target for one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,7 +166,7 @@ pub enum Command {
         disk: DiskId,
     },
     /// Begins or advances the split of a shard. It needs version 4.
-    Split(crate::SplitCommand),
+    Split(SplitCommand),
 }
 
 /// The output of a command that was not an error.
@@ -187,6 +187,19 @@ impl Command {
         match extension.find_used_field().is_none() {
             true => Self::CreateKey { key, base_index },
             false => Self::CreateExtendedKey { key, extension, base_index },
+        }
+    }
+
+    /// Returns whether the command takes new group ids. See [`crate::ClusterState::is_recovering`].
+    pub fn allocates_groups(&self) -> bool {
+        match self {
+            Self::Request(request) => request.get_command().is_some_and(Self::allocates_groups),
+            Self::CreateCollection { .. }
+            | Self::BeginRestore { .. }
+            | Self::Reindex(ReindexCommand::Begin { .. })
+            | Self::Split(SplitCommand::Begin { .. } | SplitCommand::Restart(_)) => true,
+            Self::Restore(crate::RestoreCommand::Begin { generations, .. }) => !generations.is_empty(),
+            _ => false,
         }
     }
 

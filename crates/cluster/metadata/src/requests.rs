@@ -35,6 +35,13 @@ pub struct RequestCommand {
     caller: String,
 }
 
+impl RequestCommand {
+    /// Returns the change that the request makes, if any.
+    pub(crate) fn get_command(&self) -> Option<&Command> {
+        self.plan.as_ref().ok()?.as_ref()
+    }
+}
+
 /// The results of the latest requests, oldest first. That of a success is the number of documents that it deleted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RequestRecords {

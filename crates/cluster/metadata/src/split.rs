@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use raftsearch_model::limits::MAX_SHARDS;
 use raftsearch_model::{
-    CollectionId, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, Result, RoutingKey, ShardId, get_epoch,
+    CollectionId, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, Result, RoutingKey, ShardId, SplitId,
+    get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,9 @@ pub enum SplitCommand {
         cut: RoutingKey,
         /// The recovery epoch in which the children began.
         epoch: u64,
+        /// The id in the children's descriptors, from version 5 on.
+        #[serde(default, skip_serializing_if = "SplitId::is_absent")]
+        split_id: SplitId,
     },
     /// Ends the split of the parent with this group, which has removed its documents.
     Release(GroupId),
@@ -57,8 +61,8 @@ pub enum SplitCommand {
 
 impl Collection {
     /// Returns the collection after a [`SplitCommand::Finish`] with these values, unless they do not fit its shard map.
-    pub fn split_at(&self, cut: RoutingKey, first_group: u64, epoch: u64) -> Option<Self> {
-        let shard_map = self.shard_map.split_at(cut, first_group).ok()?;
+    pub fn split_at(&self, cut: RoutingKey, first_group: u64, split_id: SplitId, epoch: u64) -> Option<Self> {
+        let shard_map = self.shard_map.split_at(cut, first_group, split_id).ok()?;
         let mut placement = self.shards[shard_map.get_parent(self.shards.len() as ShardId)? as usize].clone();
         // Initial members would found empty groups.
         placement.initial_members.clear();
@@ -116,8 +120,8 @@ impl ClusterState {
     pub(crate) fn apply_split_command(&mut self, index: LogIndex, command: SplitCommand) -> Outcome {
         let result = match command {
             SplitCommand::Begin { collection, parent } => self.begin_split(collection, parent, index),
-            SplitCommand::Finish { collection, first_shard, first_group, cut, epoch } => {
-                self.finish_split(collection, first_shard, first_group, cut, epoch)
+            SplitCommand::Finish { collection, first_shard, first_group, cut, epoch, split_id } => {
+                self.finish_split(collection, first_shard, first_group, cut, split_id, epoch)
             }
             SplitCommand::Restart(group) => self.restart_split(group, index),
             SplitCommand::Release(group) => {
@@ -161,10 +165,12 @@ impl ClusterState {
         first_shard: ShardId,
         first_group: u64,
         cut: RoutingKey,
+        split_id: SplitId,
         epoch: u64,
     ) -> Option<()> {
         let old = self.find_live_generation(id).filter(|it| it.shards.len() == first_shard as usize)?;
-        let new = old.split_at(cut, first_group, epoch).filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
+        let new =
+            old.split_at(cut, first_group, split_id, epoch).filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
         let (parent, settings) = (new.shard_map.get_parent(first_shard)?, Arc::new(old.settings.clone()));
         self.founding_settings.entry(id).or_insert(settings);
         if let Some(lineage) = self.lineages.get_mut(&new.name).map(Arc::make_mut)

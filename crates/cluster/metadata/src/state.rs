@@ -271,6 +271,12 @@ impl ClusterState {
         get_epoch(self.next_group)
     }
 
+    /// Returns whether a forced recovery of this group has begun and not finished. No group may be allocated meanwhile: that
+    /// makes all groups that the state lacks count as dropped, although the recovery has yet to restore some of them.
+    pub fn is_recovering(&self) -> bool {
+        self.get_finished_epoch() < get_epoch(self.index)
+    }
+
     /// Returns whether `group` belonged to a collection that is gone.
     pub fn is_group_dropped(&self, group: GroupId) -> bool {
         group != GroupId::METADATA

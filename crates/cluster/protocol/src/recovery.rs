@@ -8,6 +8,7 @@ use raftsearch_metadata::ClusterState;
 use raftsearch_model::{CollectionId, CollectionSettings, FormatVersion, GroupRecovery, LogIndex, NodeId};
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, ReplicaId, Target};
 use raftsearch_routing::Lineage;
+use raftsearch_shard::SplitRecord;
 use serde::{Deserialize, Serialize};
 
 /// The state of one replica's log.
@@ -48,12 +49,15 @@ pub struct ReplicaProgress {
     pub is_confirmed_current: bool,
     /// Whether it has applied its shard's retirement or drop.
     pub is_dropped: bool,
-    /// Whether it has applied its shard's retirement, which only a reindex causes.
+    /// Whether it has applied its shard's retirement, which a reindex or a split causes.
     pub is_retired: bool,
     /// The documents that it has applied.
     pub document_count: u64,
     /// The group's descriptor.
     pub descriptor: Bytes,
+    /// The split that it has applied. Release 0.4.0 neither sends nor reads it.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
+    pub split: Option<Arc<SplitRecord>>,
 }
 
 /// What a later recovery must know of an interrupted one. Every running node gets it before any group is recovered.
@@ -162,6 +166,10 @@ pub struct Progress {
     pub destroyed_groups: BTreeSet<GroupId>,
     /// What the node has received in [`Call::ExtendRecord`].
     pub record: RecoveryRecord,
+    /// The groups of which the node's disk has deleted a replica. A node that sends it understands [`Call::Revive`], and
+    /// release 0.4.0 does neither.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
+    pub removed_groups: Option<BTreeSet<GroupId>>,
 }
 
 /// A request to one node.
@@ -206,6 +214,19 @@ pub enum Call {
     GetParticipant,
     /// Like [`Call::ExtendRecord`], and adds to the node's [`Participant::plan`]. It needs version 4.
     StorePlan(RecoveryRecord, StoredPlan),
+    /// Like [`Call::Recreate`], with the documents that the node's replica of `source` has in the shard's range.
+    Revive {
+        /// The group.
+        group: GroupId,
+        /// An ancestor of the shard, or `group` itself if a reindex that the metadata has lost has retired it.
+        source: GroupId,
+        /// The new recovery epoch, which is also above that of `source`.
+        epoch: u64,
+        /// The group's descriptor.
+        descriptor: Bytes,
+        /// The membership that the group then moves to.
+        target: Target,
+    },
 }
 
 /// The response to a [`Call`].

@@ -4,9 +4,10 @@ use anyhow::Context;
 use bytes::Bytes;
 use raftsearch_model::tagged::{decode_tagged, encode_tagged};
 use raftsearch_model::{
-    CollectionId, CollectionSettings, FormatError, FormatVersion, KeyRange, ShardId, encode_with_extensions,
+    CollectionId, CollectionSettings, FormatError, FormatVersion, KeyRange, ShardId, SplitId, encode_with_extensions,
     split_version,
 };
+use raftsearch_routing::ShardEntry;
 use serde::{Deserialize, Serialize};
 
 /// The immutable identity and settings of a shard. All of its replicas have the same one.
@@ -33,6 +34,16 @@ pub struct DescriptorExtension {
     /// The shard's routing keys, from version 4 on.
     #[serde(default, with = "raftsearch_model::tagged")]
     pub range: Option<KeyRange>,
+    /// The shard, its parent, and so on up to a founding shard. Only the child of a split of version 5 has it.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
+    pub ancestry: Vec<(ShardId, ShardEntry)>,
+}
+
+impl DescriptorExtension {
+    /// Returns the split that has created the shard.
+    pub fn get_split_id(&self) -> SplitId {
+        self.ancestry.first().map(|(_, entry)| entry.split_id).unwrap_or_default()
+    }
 }
 
 impl ShardDescriptor {

@@ -49,5 +49,6 @@ pub use reindex::{Fence, Import};
 pub use retries::WriteOrigin;
 pub use split::{SplitPlan, SplitRecord};
 pub use state_machine::{
-    MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, is_split_checkpoint, retire_checkpoint,
+    MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, inherit_checkpoint,
+    is_split_checkpoint, reactivate_checkpoint, retire_checkpoint,
 };

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use raftsearch_model::{DocumentKey, KeyRange, LogIndex, RoutingKey, ShardId, compute_tenant_digest};
+use raftsearch_model::{DocumentKey, KeyRange, LogIndex, RoutingKey, ShardId, SplitId, compute_tenant_digest};
 use raftsearch_multiraft::{Configuration, Derivation, GroupId};
-use raftsearch_routing::KeyLayout;
+use raftsearch_routing::{KeyLayout, ShardMap};
 use serde::{Deserialize, Serialize};
+
+use crate::ShardDescriptor;
 
 /// Everything that a replica needs to found the children without the metadata group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +19,13 @@ pub struct SplitPlan {
     pub children: [(GroupId, Bytes); 2],
     /// The founding members of both children. Its index is ignored.
     pub configuration: Configuration,
+}
+
+impl SplitPlan {
+    /// Returns the id in the children's descriptors.
+    pub fn get_split_id(&self) -> SplitId {
+        ShardDescriptor::decode_extended(&self.children[0].1).map(|(_, it)| it.get_split_id()).unwrap_or_default()
+    }
 }
 
 /// The replicated state of a shard that has been split.
@@ -37,6 +46,23 @@ impl SplitRecord {
     /// for one parent only after a forced recovery that has found no replica of the first split's children.
     pub fn is_superseded_by(&self, first_group: GroupId) -> bool {
         !self.is_released && self.plan.children[0].0 < first_group
+    }
+
+    /// Returns whether `shard_map` has other children of the parent. A forced recovery can apply an uncommitted split, in
+    /// whose place the lost replicas have committed another.
+    pub fn contradicts(&self, shard_map: &ShardMap) -> bool {
+        let SplitPlan { cut, children: [_, (GroupId(group), _)], .. } = self.plan;
+        shard_map.find_children(self.parent).is_some_and(|[_, upper]| {
+            (shard_map.get_group(upper), shard_map.get_range(upper).first, shard_map.get_split_id(upper))
+                != (group, cut, self.plan.get_split_id())
+        })
+    }
+
+    /// Returns the record by which a descendant recognizes the state of any ancestor as inherited at `index`.
+    pub(crate) fn create_inherited(index: LogIndex) -> Self {
+        let children = [(); 2].map(|()| (GroupId::METADATA, Bytes::new()));
+        let plan = SplitPlan { cut: RoutingKey(0), children, configuration: Configuration::default() };
+        Self { parent: ShardId::MAX, index, plan, is_released: false }
     }
 
     /// Returns the derivation of each child from the Raft group `parent`.

@@ -1,5 +1,7 @@
 //! Applies a shard's log to its index.
 
+mod conversions;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +20,7 @@ use raftsearch_routing::KeyLayout;
 use raftsearch_runtime::{BoxFuture, CpuMeter, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub use self::conversions::{inherit_checkpoint, is_split_checkpoint, reactivate_checkpoint, retire_checkpoint};
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id, get_stamp_bytes};
@@ -286,26 +289,6 @@ pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'
     deserializer: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(deserializer).unwrap_or_default())
-}
-
-/// Returns `checkpoint` as that of a retired shard. It is empty if `checkpoint` is absent, or predates fences.
-pub fn retire_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
-    let decode = |Checkpoint { data, files }| {
-        let (version, manifest, extension, histories) =
-            decode_with_extensions::<Manifest, ManifestExtension, StoredHistories>(&data).ok()?;
-        (version >= FormatVersion::V2).then_some((version, manifest, extension, histories, files))
-    };
-    let (version, manifest, mut extension, histories, files) = checkpoint.and_then(decode).unwrap_or_default();
-    extension.reindex.advance_fence(Fence::Retired);
-    let data = encode_with_extensions(version.max(FormatVersion::V2), &manifest, &extension, &histories);
-    Checkpoint { data: data.into(), files }
-}
-
-/// Returns whether `checkpoint` has the state of its shard at a split, so that a child can open it.
-pub fn is_split_checkpoint(checkpoint: &Checkpoint) -> bool {
-    decode_with_extensions::<Manifest, ManifestExtension, StoredHistories>(&checkpoint.data).is_ok_and(
-        |(_, manifest, _, histories)| !manifest.is_dropped && histories.split.is_some_and(|it| !it.is_released),
-    )
 }
 
 /// The state of one replica of a shard.

@@ -62,6 +62,9 @@ pub enum ForcedRecoveryError {
     /// The replica's state machine is damaged.
     #[error("the replica is damaged")]
     Damaged,
+    /// The state of the source group cannot be converted, or its files cannot be linked.
+    #[error("the replica of the source group is unusable")]
+    UnusableSource,
     /// The epoch is not above the replica's, or is too large.
     #[error("the epoch {epoch} cannot follow the replica's epoch {current_epoch}")]
     InvalidEpoch {

@@ -1,5 +1,6 @@
 //! The entry point: starts the driver, and gives access to the replicas.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,6 +13,7 @@ use raftsearch_runtime::{DiskBudget, Instant, Pool, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::driver::{ALL_REPLICAS, Recreation, RecreationStage};
 use crate::driver::{Command, Driver, Inbox, NodeProblems};
 use crate::replay::replay_log;
 use crate::shared::{ByteBudget, Registry, Shared};
@@ -249,8 +251,14 @@ impl MultiRaft {
 
     /// Returns the groups that [`Self::destroy_group`] has removed from this disk, or none if the node has stopped.
     pub async fn list_destroyed_groups(&self) -> Vec<GroupId> {
+        let tombstones = self.list_tombstones().await.into_iter();
+        tombstones.filter(|&(_, replica)| replica == ALL_REPLICAS).map(|(group, _)| group).collect()
+    }
+
+    /// Returns the highest replica of each group that this disk has deleted, or none if the node has stopped.
+    pub async fn list_tombstones(&self) -> BTreeMap<GroupId, crate::ReplicaId> {
         let (sender, receiver) = oneshot::channel();
-        self.shared.send(Command::ListDestroyedGroups(sender));
+        self.shared.send(Command::ListTombstones(sender));
         receiver.await.unwrap_or_default()
     }
 
@@ -287,8 +295,23 @@ impl MultiRaft {
         descriptor: Bytes,
         target: Target,
     ) -> Result<LogIndex, ForcedRecoveryError> {
+        self.recreate_group_from(None, group, start, descriptor, target).await
+    }
+
+    /// Like [`Self::recreate_group`]. With `source`, the replica begins with the applied state of the local replica of that
+    /// group, as `start` converts it, and shares its files. The epoch must then be above that replica's.
+    pub async fn recreate_group_from(
+        &self,
+        source: Option<GroupId>,
+        group: GroupId,
+        start: EpochStart,
+        descriptor: Bytes,
+        target: Target,
+    ) -> Result<LogIndex, ForcedRecoveryError> {
         let (sender, receiver) = oneshot::channel();
-        self.shared.send(Command::RecreateGroup { group, start, descriptor, target: Box::new(target), sender });
+        let stage = source.map_or(RecreationStage::Empty, RecreationStage::Requested);
+        self.shared
+            .send(Command::RecreateGroup(Box::new(Recreation { group, start, descriptor, target, sender }), stage));
         receiver.await.unwrap_or(Err(ForcedRecoveryError::NoReplica))
     }
 

@@ -31,13 +31,13 @@ pub struct EpochStart {
     pub epoch: u64,
     /// The offset of the first log index in the epoch.
     pub index_offset: LogIndex,
-    /// Returns the epoch's first state for the one that is kept.
-    pub convert_state: fn(Option<Checkpoint>) -> Option<Checkpoint>,
+    /// Returns the epoch's first state for the one that is kept, and the epoch's first log index.
+    pub convert_state: fn(Option<Checkpoint>, LogIndex) -> Option<Checkpoint>,
 }
 
 impl From<u64> for EpochStart {
     fn from(epoch: u64) -> Self {
-        Self { epoch, index_offset: 0, convert_state: std::convert::identity }
+        Self { epoch, index_offset: 0, convert_state: |state, _| state }
     }
 }
 

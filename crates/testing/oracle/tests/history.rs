@@ -518,7 +518,7 @@ fn create_split_history() -> (Builder, [&'static str; 2]) {
     ids.sort_by_key(|id| create_key(id).compute_hash());
     let shard_map = ShardMap::create_hashed(1);
     let cut = shard_map.get_layout().compute_key(None, create_key(ids[1]).compute_hash()).unwrap();
-    let shard_map = shard_map.split_at(cut, 10).unwrap();
+    let shard_map = shard_map.split_at(cut, 10, Default::default()).unwrap();
     let mut history = Builder::new();
     history.0.splits.insert(0, [(0, [1, 2].map(|child| (child, shard_map.get_range(child))))].into());
     (history, ids)

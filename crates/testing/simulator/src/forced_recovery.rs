@@ -43,11 +43,9 @@ impl Workload<'_> {
             self.interrupt_recovery(&plan, &intact_members).await;
         }
         let recover = async || self.request_recovery(&cluster.choose_member(), true).await;
-        let report = cluster.wait_until(PROGRESS_TIMEOUT, recover).await?;
-        // A child has lost all replicas before its parent's release, so the operator has to decide about the parent's documents.
-        if report.skipped.iter().any(|message| message.contains("the shard that it was split from")) {
-            metrics::counter!("simulator_skipped_children_total").increment(1);
-            return Ok(());
+        let mut report = cluster.wait_until(PROGRESS_TIMEOUT, recover).await?;
+        if !report.skipped.is_empty() {
+            report = self.recover_skipped_children(&report, parent).await?;
         }
         if let Some(parent) = parent {
             client.split_shard(parent, PROGRESS_TIMEOUT).await?;
@@ -69,16 +67,69 @@ impl Workload<'_> {
             cluster.report_violation("recovery", format!("the documents are {actual:?}, expected {expected:?}"));
         }
         let new_tokens = self.write_to_every_shard(&cluster.choose_member()).await?;
-        for (old_token, new_token) in tokens.into_iter().filter(|token| Some(token.shard) != parent).zip(new_tokens) {
-            let epoch = get_epoch(new_token.index);
-            let is_reported = groups.iter().any(|group| (group.shard, group.epoch) == (Some(new_token.shard), epoch));
-            if epoch != get_epoch(old_token.index) && !is_reported {
+        let find_old_token = |shard| tokens.iter().find(|token| Some(token.shard) == shard);
+        let pairs =
+            new_tokens.iter().map(|new| Some((*find_old_token(Some(new.shard)).or(find_old_token(parent))?, *new)));
+        let pairs: Vec<_> = pairs.collect::<Option<_>>().ok_or(format!("{new_tokens:?} do not follow {tokens:?}"))?;
+        let collection = cluster.find_collection().ok_or("no node has the collection")?;
+        let has_new_epoch = |(old, new): &(Token, Token)| get_epoch(old.index) != get_epoch(new.index);
+        for pair @ &(old_token, new_token) in &pairs {
+            // A child begins in the epoch of its parent.
+            let is_reported = groups.iter().any(|group| {
+                [Some(old_token.shard), Some(new_token.shard)].contains(&group.shard)
+                    && group.epoch == get_epoch(new_token.index)
+            });
+            if has_new_epoch(pair) && !is_reported {
                 cluster.report_violation("recovery", format!("{groups:?} omit the new epoch of {new_token:?}"));
             }
-            self.check_old_token(old_token, new_token, &emptied_shards).await?;
+            // The token of a parent must hold in each child that the search asks.
+            let request = SearchRequest {
+                tokens: vec![old_token],
+                ..self.create_covering_search(&self.find_key(new_token.shard))
+            };
+            let span = collection.shard_map.find_search_span(&request);
+            let is_lost = |it: &(Token, Token)| it.0 == old_token && span.has_shard(it.1.shard) && has_new_epoch(it);
+            let is_accepted = self.is_token_accepted(request).await?;
+            if new_token.index <= old_token.index
+                || is_accepted == pairs.iter().any(is_lost)
+                || (is_accepted && emptied_shards.contains(&new_token.shard))
+            {
+                let message =
+                    format!("{old_token:?} precedes {new_token:?} and the recovery, and is accepted: {is_accepted}");
+                cluster.report_violation("recovery", message);
+            }
         }
         metrics::counter!("simulator_forced_recoveries_total").increment(1);
         Ok(())
+    }
+
+    /// Checks on the disks that `report` has skipped only children of `parent` that have no replica. Then either keeps the
+    /// parent's documents or gives them up, and returns the new report.
+    async fn recover_skipped_children(
+        &self,
+        report: &RecoveryReport,
+        parent: Option<ShardId>,
+    ) -> Result<RecoveryReport, String> {
+        let (cluster, first_child) = (self.client.cluster, self.client.list_shards().last().map_or(0, |last| last + 1));
+        let members = cluster.list_members();
+        let has_replica = |members, shard| cluster.find_shard_configuration(members, shard).is_some();
+        let is_lost_child = |message: &String| {
+            let is_named = |child| message.starts_with(&format!("shard {child} of collection \"{COLLECTION_NAME}\""));
+            (first_child..first_child + 2).any(|child| is_named(child) && !has_replica(&members, child))
+        };
+        let mut holders = members.chunks(1).filter(|member| parent.is_some_and(|parent| has_replica(member, parent)));
+        let holder = holders.next().filter(|_| report.skipped.iter().all(is_lost_child));
+        let holder =
+            holder.ok_or_else(|| format!("{report:?} skips a shard that is no lost child of a surviving parent"))?;
+        let mut request = self.create_recovery_request(true);
+        match cluster.sample_event(0.5) {
+            true => request.source_node = Some(holder[0].id),
+            false => request.damaged_nodes = members.iter().map(|member| member.id).collect(),
+        }
+        metrics::counter!("simulator_skipped_children_total").increment(1);
+        let recover = async || send_recovery_request(&cluster.choose_member(), request.clone()).await;
+        let report = cluster.wait_until(PROGRESS_TIMEOUT, recover).await?;
+        if report.skipped.is_empty() { Ok(report) } else { Err(format!("{request:?} results in {report:?}")) }
     }
 
     /// In some runs with splits, requests one more, and returns its shard at a random step of it.
@@ -120,13 +171,15 @@ impl Workload<'_> {
         }
     }
 
-    async fn request_recovery(&self, member: &SimulatedNode, accept_data_loss: bool) -> Result<RecoveryReport, String> {
+    fn create_recovery_request(&self, accept_data_loss: bool) -> RecoveryRequest {
         let is_lost = |member: &Rc<SimulatedNode>| member.is_retired.get() && !member.is_leaving.get();
         let lost_members = self.client.cluster.list_all_members().into_iter().filter(is_lost);
         let lost_nodes = lost_members.map(|member| member.id).collect();
-        let request = RecoveryRequest { lost_nodes, accept_data_loss, ..Default::default() };
-        let call = |node: Node| async move { node.force_recovery(&request).await };
-        require_success(member.call(ADMINISTRATION_TIMEOUT, call).await).inspect(|report| tracing::info!(?report))
+        RecoveryRequest { lost_nodes, accept_data_loss, ..Default::default() }
+    }
+
+    async fn request_recovery(&self, member: &SimulatedNode, accept_data_loss: bool) -> Result<RecoveryReport, String> {
+        send_recovery_request(member, self.create_recovery_request(accept_data_loss)).await
     }
 
     /// Cuts the power of a node during an attempt, whose response counts as lost. If several of `intact_members` remain,
@@ -166,24 +219,18 @@ impl Workload<'_> {
         intact_members
     }
 
-    async fn check_old_token(&self, old: Token, new: Token, emptied_shards: &BTreeSet<ShardId>) -> Result<(), String> {
+    /// Returns whether the search `request` succeeds, rather than fails with `invalid_token`.
+    async fn is_token_accepted(&self, request: SearchRequest) -> Result<bool, String> {
         let cluster = self.client.cluster;
-        let search = async || {
-            let request = SearchRequest { tokens: vec![old], ..self.create_covering_search(&self.find_key(old.shard)) };
-            match self.client.search(&cluster.choose_member(), request).await {
-                Some(Err(error)) if error.code == ErrorCode::InvalidToken => Ok(false),
-                result => require_success(result).map(|_| true),
-            }
+        let search = async || match self.client.search(&cluster.choose_member(), request.clone()).await {
+            Some(Err(error)) if error.code == ErrorCode::InvalidToken => Ok(false),
+            result => require_success(result).map(|_| true),
         };
-        let is_accepted = cluster.wait_until(PROGRESS_TIMEOUT, search).await?;
-        let is_same_epoch = get_epoch(old.index) == get_epoch(new.index);
-        if new.index <= old.index
-            || is_accepted != is_same_epoch
-            || (is_accepted && emptied_shards.contains(&old.shard))
-        {
-            let message = format!("{old:?} precedes {new:?} and the recovery, and is accepted: {is_accepted}");
-            cluster.report_violation("recovery", message);
-        }
-        Ok(())
+        cluster.wait_until(PROGRESS_TIMEOUT, search).await
     }
+}
+
+async fn send_recovery_request(member: &SimulatedNode, request: RecoveryRequest) -> Result<RecoveryReport, String> {
+    let call = |node: Node| async move { node.force_recovery(&request).await };
+    require_success(member.call(ADMINISTRATION_TIMEOUT, call).await).inspect(|report| tracing::info!(?report))
 }

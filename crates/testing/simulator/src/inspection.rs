@@ -58,6 +58,13 @@ impl Cluster {
         state.is_some_and(|state| state.collections.contains_key(COLLECTION_NAME))
     }
 
+    /// Returns the checked collection in the newest metadata of the running nodes.
+    pub(crate) fn find_collection(&self) -> Option<Arc<raftsearch_metadata::Collection>> {
+        let members = self.list_members();
+        let replicas = members.iter().filter_map(|member| self.find_replica(member.id, GroupId::METADATA));
+        replicas.filter_map(read_state).max_by_key(|state| state.index)?.collections.get(COLLECTION_NAME).cloned()
+    }
+
     /// Returns the newest configuration of `shard` of the checked collection that one of `members` has.
     pub(crate) fn find_shard_configuration(
         &self,
@@ -65,10 +72,7 @@ impl Cluster {
         shard: ShardId,
     ) -> Option<Arc<Configuration>> {
         let list_replicas = |group| members.iter().filter_map(move |member| self.find_replica(member.id, group));
-        let all_members = self.list_members();
-        let replicas = all_members.iter().filter_map(|member| self.find_replica(member.id, GroupId::METADATA));
-        let state = replicas.filter_map(read_state).max_by_key(|state| state.index)?;
-        let collection = state.collections.get(COLLECTION_NAME)?;
+        let collection = self.find_collection()?;
         let (group, _) =
             collection.iter_groups().find(|(it, _)| collection.shard_map.find_group_shard(it.0) == Some(shard))?;
         list_replicas(group).map(|replica| replica.get_configuration()).max_by_key(|configuration| configuration.index)

@@ -63,6 +63,7 @@ fn recovery_messages_keep_their_bytes() {
         is_retired: true,
         document_count: 440,
         descriptor: descriptor.clone(),
+        split: None,
     };
     let progress = Progress {
         replicas: [(group, replica)].into(),
@@ -74,6 +75,7 @@ fn recovery_messages_keep_their_bytes() {
         lineages: [("a".into(), Arc::new(Lineage { ancestors: Vec::new(), import_indexes: vec![446] }))].into(),
         destroyed_groups: [GroupId(447)].into(),
         record: record.clone(),
+        removed_groups: None,
     };
     let new_replica = Some((descriptor, create_target()));
     let mut fixtures = load_fixtures();

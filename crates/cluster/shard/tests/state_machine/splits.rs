@@ -28,7 +28,7 @@ fn plan_split(parent: &Replica<'_>, first_group: u64) -> SplitPlan {
     let ranges = [KeyRange { last: RoutingKey(cut.0 - 1), ..full_range }, KeyRange { first: cut, ..full_range }];
     let children = [0, 1].map(|rank: u32| {
         let extension =
-            DescriptorExtension { name: "tickets".into(), first_epoch: 0, range: Some(ranges[rank as usize]) };
+            DescriptorExtension { name: "tickets".into(), range: Some(ranges[rank as usize]), ..Default::default() };
         let descriptor = ShardDescriptor { shard: 4 + rank, initial_version: FormatVersion::V4, ..descriptor.clone() };
         (GroupId(first_group + u64::from(rank)), descriptor.encode_extended(&extension))
     });

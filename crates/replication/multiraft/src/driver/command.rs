@@ -1,5 +1,6 @@
 //! What other tasks ask of the driver.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -70,7 +71,7 @@ pub(crate) enum Command {
         _sender: oneshot::Sender<()>,
     },
     DestroyGroup(GroupId),
-    ListDestroyedGroups(oneshot::Sender<Vec<GroupId>>),
+    ListTombstones(oneshot::Sender<BTreeMap<GroupId, ReplicaId>>),
     HaltSupersededReplica(GroupId, ReplicaId),
     SetTarget(GroupId, Box<Target>),
     ForceRecovery {
@@ -78,13 +79,7 @@ pub(crate) enum Command {
         start: EpochStart,
         sender: ForcedRecoverySender,
     },
-    RecreateGroup {
-        group: GroupId,
-        start: EpochStart,
-        descriptor: Bytes,
-        target: Box<Target>,
-        sender: ForcedRecoverySender,
-    },
+    RecreateGroup(Box<super::Recreation>, super::RecreationStage),
     /// `None` if the checkpoint failed.
     FinishCheckpoint(Arc<ReplicaHandle>, Option<Arc<StoredCheckpoint>>),
     FinishWalRead(WalRead),

@@ -9,11 +9,11 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::Driver;
 use super::command::ForcedRecoverySender;
-use crate::group::{check_next_epoch, create_epoch_checkpoint};
+use crate::group::create_epoch_checkpoint;
 use crate::record::StoredCheckpoint;
 use crate::snapshot::Snapshot;
 use crate::wire::{Body, Envelope};
-use crate::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle, Target};
+use crate::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
 
 /// A recovery that waits for its checkpoint, and then for the verification of that checkpoint's files.
 pub(super) struct ForcedRecovery {
@@ -24,7 +24,10 @@ pub(super) struct ForcedRecovery {
 }
 
 /// Starts to verify the files of `checkpoint`. The new epoch deletes all other replicas, so none could repair them later.
-fn start_verification(handle: Arc<ReplicaHandle>, checkpoint: Arc<StoredCheckpoint>) -> oneshot::Receiver<()> {
+pub(super) fn start_verification(
+    handle: Arc<ReplicaHandle>,
+    checkpoint: Arc<StoredCheckpoint>,
+) -> oneshot::Receiver<()> {
     let ((sender, receiver), tasks) = (oneshot::channel(), handle.shared.runtime.tasks.clone());
     let job = move || {
         let (shared, group) = (&handle.shared, handle.get_group());
@@ -58,7 +61,9 @@ impl Driver {
         for (id, mut identity) in std::mem::take(&mut self.forced_recoveries) {
             let Some(group) = self.groups.get(&id).filter(|group| group.handle.is_halted()) else { continue };
             let start = || start_verification(group.handle.clone(), group.get_checkpoint().clone());
+            // The files of a derived or fetched checkpoint are in the incoming directory until the state machine opens.
             let is_verified = group.is_fully_checkpointed()
+                && group.handle.get_reader().is_some()
                 && identity.verification.get_or_insert_with(start).try_recv() != Err(TryRecvError::Empty);
             if group.handle.is_damaged() {
                 let _ = identity.sender.send(Err(ForcedRecoveryError::Damaged));
@@ -71,24 +76,6 @@ impl Driver {
                 self.forced_recoveries.insert(id, identity);
             }
         }
-    }
-
-    pub(super) fn recreate_group(
-        &mut self,
-        id: GroupId,
-        start: EpochStart,
-        descriptor: Bytes,
-        target: Target,
-        sender: ForcedRecoverySender,
-    ) {
-        let has_intact_replica = self.groups.get(&id).is_some_and(|group| !group.handle.is_damaged());
-        let is_vacant = if has_intact_replica { Err(ForcedRecoveryError::ReplicaExists) } else { Ok(()) };
-        if let Err(error) = is_vacant.and(check_next_epoch(0, start.epoch)) {
-            let _ = sender.send(Err(error));
-            return;
-        }
-        let checkpoint = create_epoch_checkpoint(&self.context.shared, start, None, target);
-        self.start_epoch(id, descriptor, checkpoint, 0, sender);
     }
 
     pub(super) fn halt_superseded_replica(&mut self, id: GroupId) {
@@ -113,7 +100,7 @@ impl Driver {
         }
     }
 
-    fn start_epoch(
+    pub(super) fn start_epoch(
         &mut self,
         id: GroupId,
         descriptor: Bytes,

@@ -24,7 +24,7 @@ use crate::snapshot::Snapshot;
 use crate::{Configuration, GroupId, ReplicaId};
 
 /// The tombstone of a group that no longer exists anywhere.
-const ALL_REPLICAS: ReplicaId = ReplicaId::MAX;
+pub(crate) const ALL_REPLICAS: ReplicaId = ReplicaId::MAX;
 
 /// The replicas that this disk has deleted. Creating one again would make it forget its votes.
 #[derive(Default)]
@@ -43,8 +43,8 @@ impl Tombstones {
         self.highest_replicas.get(&group).is_some_and(|&highest| replica <= highest)
     }
 
-    pub fn list_destroyed_groups(&self) -> Vec<GroupId> {
-        self.highest_replicas.keys().copied().filter(|&group| self.contains(group, ALL_REPLICAS)).collect()
+    pub fn get_highest_replicas(&self) -> &BTreeMap<GroupId, ReplicaId> {
+        &self.highest_replicas
     }
 
     pub fn is_removal_pending(&self, group: GroupId) -> bool {

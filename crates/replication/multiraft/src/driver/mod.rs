@@ -9,6 +9,7 @@ mod lifecycle;
 mod maintenance;
 mod pacing;
 mod problems;
+mod recreation;
 mod shared_round;
 mod wal_limits;
 
@@ -28,11 +29,13 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::command::{Command, Inbox, Proposal, ReadSender, WalRead};
 use self::fetches::Fetches;
 use self::forced_recovery::ForcedRecovery;
+pub(crate) use self::lifecycle::ALL_REPLICAS;
 use self::lifecycle::Tombstones;
 pub(crate) use self::lifecycle::remove_directories;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub use self::problems::NodeProblems;
+pub(crate) use self::recreation::{Recreation, RecreationStage};
 use self::shared_round::SharedRound;
 use crate::group::{Action, Context, Group, GroupMetrics, is_superseded_by};
 use crate::log_writer::{LogWriter, RecordOwner};
@@ -247,7 +250,7 @@ impl Driver {
                 self.finish_derivation(group, replica, snapshot, log_proof)
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
-            Command::ListDestroyedGroups(sender) => _ = sender.send(self.tombstones.list_destroyed_groups()),
+            Command::ListTombstones(sender) => _ = sender.send(self.tombstones.get_highest_replicas().clone()),
             Command::HaltSupersededReplica(id, replica) => {
                 if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
                     self.halt_superseded_replica(id);
@@ -255,9 +258,7 @@ impl Driver {
             }
             Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
             Command::ForceRecovery { group, start, sender } => self.begin_forced_recovery(group, start, sender),
-            Command::RecreateGroup { group, start, descriptor, target, sender } => {
-                self.recreate_group(group, start, descriptor, *target, sender);
-            }
+            Command::RecreateGroup(recreation, stage) => self.recreate_group(recreation, stage),
             Command::FinishCheckpoint(handle, checkpoint) => {
                 if let Some(group) = self.groups.get_mut(&handle.get_group()).filter(|_| !handle.is_closed()) {
                     group.finish_checkpoint(&mut self.context, checkpoint);

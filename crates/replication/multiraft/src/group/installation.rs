@@ -116,5 +116,5 @@ pub(crate) fn create_epoch_checkpoint(
     let voters = vec![GroupMember { replica, node: shared.node, disk: shared.disk }];
     let configuration = Configuration { index, voters, target, next_replica: replica + 1, ..Configuration::default() };
     // Like the index, the term starts above any that the old epoch can have reached.
-    StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state: convert_state(state) }
+    StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state: convert_state(state, index) }
 }

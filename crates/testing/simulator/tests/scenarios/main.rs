@@ -35,6 +35,8 @@ mod restore;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
+mod split_recovery;
+mod split_support;
 mod stalls;
 mod text_settings;
 mod time_slots;
