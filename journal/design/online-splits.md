@@ -95,7 +95,7 @@ So the simulator is no evidence for those six rules. It has no fault that delays
 Verification:
 
 1. The six mistakes above. The simulated disk also copies a file where the real one links it, so it does not show damage that siblings share.
-2. The simulator's forced recovery accepts a skipped child, and ends the run there. The oracle's changes need an independent review.
+2. The oracle's changes need an independent review.
 3. No test has limited API keys, imports or `empty_at` across a split. `verify` refuses `--split` together with `--reindex`.
 4. Not measured: the pause at 70% load, a suddenly busy tenant, and loading without hints.
 5. Under `--split --chunks`, seed 413 gets `overloaded` instead of `no_quorum` after a hung log, also from a shard that was never split. Its limit of 2 KiB of unapplied entries is the likely cause; this was not confirmed.
@@ -103,7 +103,7 @@ Verification:
 Paths that refuse:
 
 6. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority. A read whose deadline passes then names the metadata group, whatever delays the split.
-7. A forced recovery does not restart a lost child from a surviving parent. It skips the child and names `damaged_nodes`. It fails if the metadata lacks two splits and no child of the earlier one survives.
+7. A forced recovery uses an ancestor's documents only on request. See [its rule](../bugs/rule-recovery-of-splits.md).
 8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A collection has at most `MAX_SHARDS` ids.
 
 Not built:

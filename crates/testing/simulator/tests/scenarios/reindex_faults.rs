@@ -191,14 +191,48 @@ fn recover_after_missed_switch(knows_reindex: bool) {
 }
 
 #[test]
-fn retired_shards_without_a_surviving_successor_start_empty() {
-    run_recovery_scenario(3, async |cluster, _| {
-        let survivor = cluster.get_member(1);
-        let leader = cluster.get_multiraft(1).unwrap().get_replica(GroupId(1)).unwrap().get_leader().unwrap();
-        let handle = cluster.get_multiraft(leader).unwrap().get_replica(GroupId(1)).unwrap();
-        handle.propose(Command::SetFence(Fence::Retired).encode()).await.unwrap();
-        recover_from_loss(cluster, &survivor, &[2, 3]).await;
-        assert_eq!(count_tickets(&survivor, write_tickets(cluster).await).await, Ok(60));
+fn retired_shards_without_a_surviving_successor_are_kept_or_emptied_on_request() {
+    for (source_node, damaged_nodes, expected_count) in [(Some(1), vec![], 60), (None, vec![1], 0)] {
+        run_recovery_scenario(3, async |cluster, tokens| {
+            let survivor = cluster.get_member(1);
+            let leader = cluster.get_multiraft(1).unwrap().get_replica(GroupId(1)).unwrap().get_leader().unwrap();
+            let handle = cluster.get_multiraft(leader).unwrap().get_replica(GroupId(1)).unwrap();
+            handle.propose(Command::SetFence(Fence::Retired).encode()).await.unwrap();
+            cluster.simulation.sleep(Duration::from_millis(100)).await;
+            recover_from_loss(cluster, &survivor, &[2, 3]).await;
+            cluster.simulation.sleep(Duration::from_secs(10)).await;
+            assert_eq!(recover_groups(&survivor, &[], true).await.unwrap().skipped.len(), 1);
+            let damaged_nodes = damaged_nodes.clone();
+            let request = RecoveryRequest { source_node, damaged_nodes, accept_data_loss: true, ..Default::default() };
+            let force = |node: Node| async move { node.force_recovery(&request).await };
+            assert_eq!(retry_call(cluster, &survivor, force).await.skipped, [""; 0]);
+            assert_eq!(count_tickets(&survivor, Vec::new()).await, Ok(expected_count));
+            assert_eq!(count_tickets(&survivor, tokens).await, Err(ErrorCode::InvalidToken));
+            assert_eq!(count_tickets(&survivor, write_tickets(cluster).await).await, Ok(60));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the retry has applied again")]
+fn retry_from_before_a_switch_does_not_apply_after_its_old_shard_is_lost() {
+    run_recovery_scenario(1, async |cluster, _| {
+        let [lost, survivor, _] = list_replica_roles(cluster);
+        let put_tickets = async |status, idempotency_key: Option<&str>| {
+            let options = WriteOptions { idempotency_key: idempotency_key.map(Into::into), ..WriteOptions::default() };
+            let lines = Vec::from_iter((0..60).map(|id| create_put(id, status)));
+            let write = async |node: Node| node.write_bulk(COLLECTION, lines, options).await;
+            survivor.call(TIMEOUT, write).await.unwrap()
+        };
+        put_tickets("open", Some("key")).await.unwrap();
+        finish_reindex(cluster, &survivor, 3).await;
+        recover_from_loss(cluster, &survivor, &[lost.id]).await;
+        let edits = put_tickets("closed", None).await.unwrap();
+        let retries = put_tickets("open", Some("key")).await.unwrap_or_default();
+        for (edit, retry) in edits.into_iter().zip(retries) {
+            let edit_index = edit.unwrap().token.index;
+            assert!(!retry.is_ok_and(|retry| retry.token.index > edit_index), "the retry has applied again");
+        }
     });
 }
 
