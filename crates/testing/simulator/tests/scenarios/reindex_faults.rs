@@ -204,7 +204,10 @@ fn retired_shards_without_a_surviving_successor_are_kept_or_emptied_on_request()
             assert_eq!(recover_groups(&survivor, &[], true).await.unwrap().skipped.len(), 1);
             let damaged_nodes = damaged_nodes.clone();
             let request = RecoveryRequest { source_node, damaged_nodes, accept_data_loss: true, ..Default::default() };
-            let force = |node: Node| async move { node.force_recovery(&request).await };
+            let force = |node: Node| {
+                let request = request.clone();
+                async move { node.force_recovery(&request).await }
+            };
             assert_eq!(retry_call(cluster, &survivor, force).await.skipped, [""; 0]);
             assert_eq!(count_tickets(&survivor, Vec::new()).await, Ok(expected_count));
             assert_eq!(count_tickets(&survivor, tokens).await, Err(ErrorCode::InvalidToken));
