@@ -55,18 +55,25 @@ impl Workload<'_> {
         let mut groups = [report.previous_groups, report.groups].concat();
         groups.retain(|group| group.collection.as_deref() == Some(COLLECTION_NAME));
         let emptied_groups = groups.iter().filter(|group| group.cause == RecoveryCause::AllReplicasLost);
-        let emptied_shards = BTreeSet::from_iter(emptied_groups.filter_map(|group| group.shard));
+        let mut emptied_shards = BTreeSet::from_iter(emptied_groups.clone().filter_map(|group| group.shard));
+        let new_tokens = self.write_to_every_shard(&cluster.choose_member()).await?;
+        // A child that the report omits and that is in the epoch of its emptied parent was split from that afterwards.
+        let parent_epoch = emptied_groups.filter(|group| group.shard == parent).map(|group| group.epoch).max();
+        let is_later_child = |token: &&Token| {
+            tokens.iter().all(|old| old.shard != token.shard)
+                && groups.iter().all(|group| group.shard != Some(token.shard))
+                && parent_epoch == Some(get_epoch(token.index))
+        };
+        emptied_shards.extend(new_tokens.iter().filter(is_later_child).map(|token| token.shard));
         let is_kept = |document: &Document| {
             let shards = client.history.borrow().list_shards(&document.key, u64::MAX);
-            let mut holders = shards.iter().filter(|&shard| Some(shard) == shards.last() || Some(*shard) == parent);
-            holders.all(|shard| !emptied_shards.contains(shard))
+            shards.last().is_none_or(|shard| !emptied_shards.contains(shard))
         };
         let expected: Vec<_> = documents.into_iter().filter(is_kept).collect();
         let actual = self.read_documents().await?;
         if actual != expected {
             cluster.report_violation("recovery", format!("the documents are {actual:?}, expected {expected:?}"));
         }
-        let new_tokens = self.write_to_every_shard(&cluster.choose_member()).await?;
         let find_old_token = |shard| tokens.iter().find(|token| Some(token.shard) == shard);
         let pairs =
             new_tokens.iter().map(|new| Some((*find_old_token(Some(new.shard)).or(find_old_token(parent))?, *new)));
