@@ -4,38 +4,17 @@ import glob
 
 import pytest
 
+from support.clocks import FAKETIME_PATTERN, advance_log_time
 from support.cluster import TRANSIENT_CODES, Cluster
 from support.requests import encode_lines
 from support.system import poll_until, wait_until
 
-FAKETIME_PATTERN = "/usr/lib/*/faketime/libfaketimeMT.so.1"
 # The second release trimmed within this many seconds of memory pressure.
 TRIM_DELAY = 6
 
 
 def create_deletes(ids):
     return [{"op": "delete", "id": str(id), "external_version": 10} for id in ids]
-
-
-def advance_log_time(cluster, collection, minute_count):
-    """Step the nodes' clocks, by 1 minute for each write because a shard limits larger steps."""
-    offset_path = cluster.directory / "offset"
-    offset_path.write_text("+000m\n")
-    for node in cluster.nodes:
-        cluster.environments[node] = {
-            "LD_PRELOAD": glob.glob(FAKETIME_PATTERN)[0],
-            "FAKETIME_TIMESTAMP_FILE": str(offset_path),
-            "FAKETIME_NO_CACHE": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "0",
-        }
-        cluster.restart_node(node)
-    for minute in range(minute_count):
-        with open(offset_path, "r+") as file:
-            file.write(f"+{minute:03}m\n")
-        wait_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/clock", {}).status == 200)
-    for node in cluster.nodes:
-        cluster.environments[node] = {}
-        cluster.restart_node(node)
 
 
 def put_lower_version(cluster, node, path):

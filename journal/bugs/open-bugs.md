@@ -16,7 +16,12 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | 429 from a node without a majority | `known_issue_isolated_node_reports_no_overload_under_ordinary_load` |
+| The console | The expected failures of `python/tests/test_console.py` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
+
+Among the expected failures that are not strict, because they depend on a race or on the machine's speed, are
+[a splitting shard that queues writes](splitting-shard-queues-writes.md), [the write allowance](tenant-takes-write-allowance.md), [a slow restore](light-load-stalls-restore.md),
+[a proxy's early 413](typescript-bulk-misses-early-413.md), and the false reports of damage by a removed replica's [snapshot](removed-replica-deletes-snapshot.md) and [reads](read-of-removed-replica-reports-damage.md).
 
 A bug with several triggers or symptoms has a test for at least one: a reindex on slow disks only for 500 ms.
 
@@ -29,7 +34,11 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
 | `no_quorum` for a search that passes its deadline | Recorded histories under load | It showed in 4 of 68,000 searches, with a timeout of 20 ms |
-| The three known issues of splits | Wrote or tested the splits | None was written |
+| The pause of a split, the commands of 0.3.0 after one, and the recovery of a lost child | Wrote or tested the splits | None was written |
+| A purge that each split restarts; a slow search in one field | Tested daily use | They take about a million documents, or continuous splits |
+| The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
+| Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
+| A node that loses 5% of its packets | Measured lossy nodes | None was written |
 | A slow `status` beside a missing founder | Followed the manual as a new user | It would wait 30 s |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
 | 507 for overwrites that fit | Changed the timing of metadata reads | `overwrites_that_fit_wait_for_a_follower_with_slow_builds` showed it at seed 3, only with a change that was not kept |

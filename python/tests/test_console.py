@@ -353,3 +353,79 @@ def test_refused_bulk_lines_count_as_failed_writes(page: Page, client: Client, n
     expect(failures).to_have_text("Failed writes: 0/s peak 0/s")
     assert page.request.post(f"/v1/collections/{name}/bulk", data='{"id": "1", "vector": [1]}\n' * 20).ok
     expect(failures).not_to_contain_text("peak 0/s", timeout=15_000)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the page reads only the document's own vector")
+def test_id_of_a_document_with_only_chunk_vectors_finds_neighbors(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    client.open_collection(name).write_bulk(
+        [{"id": "a", "chunks": [{"id": "1", "text": "refund", "vector": [1, 0]}]}, {"id": "b", "vector": [1, 1]}]
+    )
+    open_console(page, name, "/console#search")
+    submit_search(page, vector="a")
+    page.locator("#search-error:not(:empty), #rankings section").wait_for()
+    assert page.inner_text("#search-error") == ""
+    assert "b" in [text.strip() for text in page.locator("#rankings strong").all_inner_texts()]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the page checks its access with a search every 2 s")
+def test_polls_of_the_page_do_not_count_as_searches(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    open_console(page, name, "/console#search")
+    submit_search(page, text="refund")
+    page.locator("#rankings section").wait_for()
+
+    def count_searches() -> int:
+        pattern = r'^raftsearch_http_requests_total\{operation="search".* (\d+)$'
+        return sum(map(int, re.findall(pattern, page.request.get("/metrics").text(), re.MULTILINE)))
+
+    initial_count = count_searches()
+    for _ in range(4):
+        with page.expect_response("**/metrics"):
+            pass
+    assert count_searches() == initial_count
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="any input without a bracket counts as an id")
+def test_vector_without_brackets_gets_a_message_on_vectors(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    open_console(page, name, "/console#search")
+    submit_search(page, vector="0.1, 0.2")
+    assert "vector" in page.locator("#search-error:not(:empty)").inner_text().lower()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="every full page enables the button")
+def test_full_last_page_has_no_next_page(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    client.open_collection(name).write_bulk(BulkLine(id=str(index), text="refund") for index in range(10))
+    open_console(page, name, "/console#search")
+    submit_search(page, text="refund")
+    page.locator("#rankings h2", has_text="10 of 10").wait_for()
+    assert page.get_by_role("button", name="Next").is_disabled()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the page does not store the selected collection")
+def test_reload_keeps_the_selected_collection(page: Page) -> None:
+    page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": ["articles", "tickets"]}))
+    open_console(page, "tickets")
+    page.reload()
+    page.locator("#collections option").first.wait_for(state="attached")
+    assert page.get_by_label("Collection").input_value() == "tickets"
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the path without a trailing slash has a route")
+def test_path_with_a_trailing_slash_opens_the_page(page: Page) -> None:
+    assert page.request.get("/console/").status == 200
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="every recovering replica counts as a move")
+def test_recovering_replica_of_a_restarted_node_is_not_shown_as_moving(page: Page) -> None:
+    states = {1: "ready", 2: "ready", 3: "recovering"}
+    replicas = [{"node": node, "state": state, "applied_index": 7} for node, state in states.items()]
+    page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": ["tickets"]}))
+    page.route(
+        "**/shards", lambda route: route.fulfill(json={"shards": [{"shard": 0, "leader": 1, "replicas": replicas}]})
+    )
+    page.goto("/console")
+    page.locator("#shards button").wait_for()
+    assert "1 moving" not in page.inner_text("#legend")

@@ -145,7 +145,10 @@ def attach_strace(cluster, node, *options):
             yield trace
         finally:
             process.terminate()
-            process.communicate()
+            # strace can hang while it detaches from a stopped or dead thread whose call it delays.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.communicate(timeout=2)
+            process.kill()
 
 
 @contextlib.contextmanager

@@ -1,0 +1,11 @@
+# The console's charts count its own polls
+
+**Found by** a model that used the console in Chromium. It wrote none of the code.
+
+**How it showed.** After one search, the charts showed further searches, failures and latencies on an idle cluster.
+
+**Cause,** from reading. While hits are shown, the page checks its access with a search every 2 s.
+
+**Open:** no fix has been tried yet.
+
+**Test.** `test_polls_of_the_page_do_not_count_as_searches`, an expected failure.

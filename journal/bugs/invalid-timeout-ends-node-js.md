@@ -1,0 +1,11 @@
+# An invalid `timeout_ms` ends the Node.js process
+
+**Found by** a model that tested the clients, and one that reviewed the code. Neither wrote any of the code.
+
+**How it showed.** A timeout below -1000, `NaN` or a string caused an uncaught exception, despite `try` and `catch`.
+
+**Cause,** from reading. The client passes the value to `request.setTimeout` in a socket's event listener, outside the call's promise.
+
+**Open:** no fix has been tried yet.
+
+**Test.** `test_invalid_timeout_does_not_end_the_typescript_process`, an expected failure.

@@ -1,0 +1,11 @@
+# One paused node delays half of a client's calls
+
+**Found by** a model that tested the clients. It wrote none of the code.
+
+**How it showed.** With one of three nodes paused, about half of 100 reads per second took over 1 s, in Python and in TypeScript. With that node killed, none did.
+
+**Cause,** from reading. After each cooldown, the silent node gets every third request, until it holds all 16 slots for a whole timeout.
+
+**Open:** no fix has been tried yet.
+
+**Test.** `test_paused_node_delays_few_reads_of_a_client`, an expected failure.

@@ -1,0 +1,11 @@
+# A split's parent keeps its idempotency keys for good
+
+**Found by** a model that tested resource limits, and one that tested splits. Neither wrote any of the code.
+
+**How it showed.** After 4,500 keyed writes and 200 splits on a node of 2 GiB, 84 MiB of keys outlasted their retention and a restart. Another collection then accepted 37 of 300 keyed writes. The test measures the keys of one parent.
+
+**Cause,** from reading. A retired shard returns from `apply_write` before it advances its time, and its release keeps the table of keys.
+
+**Open:** no fix has been tried yet.
+
+**Test.** `test_idempotency_keys_of_a_parent_expire`, an expected failure.

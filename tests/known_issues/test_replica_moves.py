@@ -1,0 +1,127 @@
+"""Open bugs of moves that never end, and of removed replicas that report damage."""
+
+import contextlib
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.attachments import load_attachments, shrink_until_full
+from support.cluster import Cluster
+from support.disks import MemoryVolume, attach_strace
+from support.shard_operations import (
+    count_damaged_replicas,
+    create_filled_collection,
+    drain_node,
+    get_replica_states,
+    has_left_cluster,
+    purge_collection,
+    stall_checkpoints,
+)
+from support.system import poll_until, require_programs, require_root, wait_until
+
+
+def set_replica_count(cluster, collection, replica_count):
+    wait_until(lambda: cluster.send(1, "PATCH", collection, {"replicas": replica_count}).status == 200)
+
+
+def drain_beside_full_node(cluster):
+    """Fill the disk of node 3, and drain the last node. Each new replica needs a snapshot."""
+    collection = cluster.create_collection(shards=2 * len(cluster.nodes))
+    load_attachments(cluster, collection, 1000)
+    purge_collection(cluster, collection)
+    cluster.wait_until_green()
+    shrink_until_full(cluster, 3)
+    wait_until(lambda: "disk_full" in str(cluster.get_health()))
+    drain_node(cluster, cluster.nodes[-1])
+    return collection
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the planner counts a dead learner as a dead voter")
+def test_drain_ends_for_a_node_that_died_while_it_received_a_second_replica():
+    with Cluster(4) as cluster:
+        collection = create_filled_collection(cluster, replicas=1)
+        purge_collection(cluster, collection)
+        cluster.wait_until_green()
+        [leader] = get_replica_states(cluster, collection)
+        with stall_checkpoints(cluster, set(cluster.nodes) - {leader}):
+            set_replica_count(cluster, collection, 2)
+            [learner] = wait_until(lambda: list(get_replica_states(cluster, collection, leader))[1:])
+            time.sleep(3)  # The leader reports its learner to the metadata group.
+            cluster.signal_node(learner, signal.SIGSTOP)
+        cluster.stop_node(learner)
+        wait_until(lambda: cluster.send(leader, "PUT", f"{collection}/documents/1", {"text": "closed"}).status == 200)
+        drain_node(cluster, learner, leader)
+        assert poll_until(lambda: has_left_cluster(cluster, learner, leader), 15)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the choice of a destination excludes only nodes that are down")
+def test_drain_avoids_a_node_with_a_full_disk():
+    with Cluster(5, volumes={3: MemoryVolume(512)}) as cluster:
+        collection = drain_beside_full_node(cluster)
+        assert poll_until(lambda: has_left_cluster(cluster, 5), 15), cluster.list_shards(collection)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="readiness exempts only voters whose data does not fit")
+def test_restarted_node_becomes_ready_beside_a_learner_without_space():
+    with Cluster(4, volumes={3: MemoryVolume(512)}) as cluster:
+        collection = drain_beside_full_node(cluster)
+
+        def has_learner():
+            replicas = (replica for shard in cluster.list_shards(collection) for replica in shard["replicas"])
+            return any(replica["node"] == 3 and replica["state"] != "ready" for replica in replicas)
+
+        poll_until(has_learner, 30)
+        time.sleep(3)  # Node 3 stores the metadata that names its learner.
+        cluster.stop_node(3)
+        cluster.start_node(3)
+        # Readiness waits 20 s for a shard whose data does not fit.
+        assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200, 30), cluster.send(3, "GET", "/ready")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a removed replica races with its successor's snapshot")
+def test_removed_replica_leaves_the_snapshot_of_its_successor():
+    require_root()
+    require_programs("strace")
+    with Cluster() as cluster:
+        collection = create_filled_collection(cluster, 20_000)
+        purge_collection(cluster, collection)
+        [directory] = {path.parent for path in cluster.get_data_directory(3).glob("data/groups/*/*.segment")}
+        cluster.stop_node(3)
+        wait_until(lambda: "node_down" in str(cluster.get_health()))
+        set_replica_count(cluster, collection, 2)
+        wait_until(lambda: 3 not in get_replica_states(cluster, collection))
+        cluster.prefixes[3] = ["strace", "-Df", "-o/dev/null", "-emkdir,mkdirat", f"-P{directory}"]
+        cluster.prefixes[3] += ["-einject=mkdir,mkdirat:delay_enter=3s"]  # The removed replica opens slowly.
+        cluster.start_node(3)
+        set_replica_count(cluster, collection, 3)
+        wait_until(lambda: get_replica_states(cluster, collection).get(3) == "ready", 120)
+        assert count_damaged_replicas(cluster) == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the read races with the removal of its replica's files")
+def test_feed_read_reports_no_damage_of_a_removed_replica():
+    with Cluster() as cluster, ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        collection, ids = cluster.create_collection(), [f"{id}-{'x' * 100}" for id in range(5000)]
+        cluster.write_bulk(collection, [{"id": id} for id in ids])
+        cursor = cluster.send_checked(1, "POST", f"{collection}/changes", {"cursor": "now"})["cursor"]
+        cluster.write_bulk(collection, [{"op": "delete", "id": id} for id in ids])
+
+        def list_deletion_files(node):
+            return list(cluster.get_data_directory(node).glob("data/groups/*/deletions-*"))
+
+        load_attachments(cluster, collection, 2500)  # These writes cause a checkpoint, which stores the deletions.
+        wait_until(lambda: all(map(list_deletion_files, cluster.nodes)))
+        time.sleep(2)  # The checkpoint ends.
+        for node in cluster.nodes:
+            options = ["-eopenat", "-einject=openat:delay_enter=1s", *map("-P{}".format, list_deletion_files(node))]
+            stack.enter_context(attach_strace(cluster, node, *options))
+        request = {"cursor": cursor, "limit": 5000, "timeout_ms": 20_000}
+        pages = [
+            executor.submit(cluster.send, node, "POST", f"{collection}/changes", request) for node in cluster.nodes
+        ]
+        time.sleep(0.3)
+        set_replica_count(cluster, collection, 2)
+        wait_until(lambda: all(page.done() for page in pages), 90)
+        assert not poll_until(lambda: count_damaged_replicas(cluster), 3)

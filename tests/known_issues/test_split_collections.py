@@ -1,0 +1,58 @@
+"""Open bugs of requests that misread a collection whose shards have split."""
+
+from collections import Counter
+
+import pytest
+
+from support.backups import back_up, restore_backup
+from support.cluster import Cluster
+from support.disks import inject_fault
+from support.requests import encode_lines
+from support.shard_operations import count_documents, create_filled_collection, purge_collection, split_shards
+from support.system import poll_until, wait_until
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a refused line has the placeholder of a line with a stored result")
+def test_retry_of_a_keyed_bulk_request_with_an_invalid_line_finishes_after_a_split():
+    lines = [{"id": str(id), "metadata": {"padding": "x" * 20_000}} for id in range(700)]  # Two log entries.
+    body = encode_lines([*lines, {"op": "patch", "id": "0", "append": "", "vector": [1, 0]}])
+    with Cluster(1) as cluster:
+        collection = create_filled_collection(cluster, 1)
+
+        def send_bulk(timeout_ms):
+            path = f"{collection}/bulk?timeout_ms={timeout_ms}"
+            return cluster.send(1, "POST", path, body, headers={"Idempotency-Key": "key"})
+
+        with inject_fault(cluster, [1], "fdatasync", "delay_enter=300s"):
+            send_bulk(10_000)  # The deadline passes during the sync of the first entry.
+        wait_until(lambda: 1 < (count_documents(cluster, collection) or 0) < 700)
+        split_shards(cluster, collection)
+        wait_until(lambda: count_documents(cluster, collection))
+        items = send_bulk(30_000).require_success()["items"]
+        assert Counter(item["error"]["code"] for item in items if "error" in item) == {"invalid_request": 1}
+        assert count_documents(cluster, collection, timeout_ms=30_000) == 700
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="equal settings count as an equal layout")
+def test_reindex_to_the_current_shard_count_renumbers_split_shards():
+    with Cluster(1) as cluster:
+        collection = create_filled_collection(cluster)
+        split_shards(cluster, collection)
+        purge_collection(cluster, collection)
+        wait_until(lambda: cluster.send(1, "POST", f"{collection}/reindex", {"shards": 2}).status in (200, 202))
+        assert poll_until(lambda: {shard["shard"] for shard in cluster.list_shards(collection)} == {0, 1}, 10)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a backup stores only the current shard count")
+def test_creation_request_stays_valid_after_the_restore_of_a_split_collection(tmp_path):
+    settings = {"multi_tenant": True, "routing": "tenant", "dimensions": 2, "shards": 1}
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(**settings)
+        cluster.write_bulk(collection, [{"tenant": f"t{id % 10}", "id": id} for id in range(100)])
+        split_shards(cluster, collection)
+        cluster.create_collection(**settings)
+        back_up(cluster, tmp_path)
+        cluster.send_checked(1, "DELETE", collection)
+        restore_backup(cluster, tmp_path)
+        response = cluster.send(1, "PUT", collection, settings)
+        assert response.status == 200, response

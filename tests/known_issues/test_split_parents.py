@@ -1,0 +1,145 @@
+"""Open bugs of the parent that a split leaves."""
+
+import glob
+import itertools
+import re
+import shutil
+
+import pytest
+
+from support.attachments import delete_groups, fill_with_attachments, load_attachments, put_attachments
+from support.clocks import FAKETIME_PATTERN, advance_log_time
+from support.cluster import Cluster
+from support.disks import MemoryVolume, copy_directory
+from support.requests import encode_lines
+from support.shard_operations import (
+    create_filled_collection,
+    get_replica_states,
+    purge_collection,
+    send_split,
+    split_shards,
+)
+from support.system import poll_until, wait_until
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the parent's release and the full follower wait for each other")
+def test_deletions_free_a_full_follower_after_a_split():
+    with Cluster(volumes={1: MemoryVolume(1024), 2: MemoryVolume(1024), 3: MemoryVolume(256)}) as cluster:
+        collection = cluster.create_collection()
+        fill_with_attachments(cluster, collection)
+        put_attachments(cluster, collection, range(100_000, 100_300), 250_000)  # Node 3 falls behind.
+        send_split(cluster, collection)  # A refusal is correct too.
+        delete_groups(cluster, collection, 9)
+        assert poll_until(lambda: cluster.get_health().get("status") == "green", 20), cluster.get_health()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the parent ignores the entries that would free its memtable")
+def test_unreleased_parent_leaves_memory_for_other_collections():
+    with Cluster(arguments=("--cores", "2", "--memory-limit", "256MiB")) as cluster:
+        tickets, articles = cluster.create_collection(), cluster.create_collection("articles", shards=16)
+        for start in range(0, 120_000, 5000):
+            cluster.write_bulk(tickets, [{"id": id, "text": "refund"} for id in range(start, start + 5000)])
+        purge_collection(cluster, tickets)
+        patch, ids = {"op": "patch", "metadata": {"labels": list(range(150))}}, itertools.count(0, 7)
+
+        def patch_documents():
+            """The share of memtables is 32 MiB, and a node reclaims memory from 24 MiB."""
+            cluster.write_bulk(tickets, [{**patch, "id": next(ids) % 120_000} for _ in range(200)])
+            return cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="memtables"') > 21 << 20
+
+        wait_until(patch_documents, 180)
+        cluster.stop_node(3)
+        wait_until(lambda: cluster.read_json(f"{tickets}/documents/0") and cluster.read_json("/v1/collections"))
+        split_shards(cluster, tickets)
+        for start in range(0, 2000, 50):
+            body = encode_lines({"id": id, "text": "refund " * 3000} for id in range(start, start + 50))
+
+            def write_articles(body=body):
+                response = cluster.send(1, "POST", f"{articles}/bulk?timeout_ms=2000", body)
+                return response.status == 200 and not response.body["errors"]
+
+            assert poll_until(write_articles, 10), cluster.send(1, "POST", f"{articles}/bulk?timeout_ms=2000", body)
+
+
+@pytest.mark.skipif(not glob.glob(FAKETIME_PATTERN), reason="needs libfaketime")
+@pytest.mark.xfail(raises=AssertionError, reason="a released parent keeps its keys, and its time never advances")
+def test_idempotency_keys_of_a_parent_expire():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+
+        def read_key_bytes():
+            return cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="idempotency_keys"')
+
+        for id in range(500):
+            headers = {"Idempotency-Key": f"key-{id}"}
+            cluster.send_checked(1, "PUT", f"{collection}/documents/{id}", {"text": "refund"}, headers=headers)
+        initial_bytes = wait_until(read_key_bytes)
+        split_shards(cluster, collection)
+        purge_collection(cluster, collection)
+        advance_log_time(cluster, collection, 35, ids=range(10))  # These ids cover both children.
+        assert poll_until(lambda: read_key_bytes() < initial_bytes / 2, 5), (read_key_bytes(), initial_bytes)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a parent answers with `Dropped`, which readiness does not expect")
+def test_restarted_node_becomes_ready_beside_a_parent_without_a_majority():
+    with Cluster(5) as cluster:
+        collection = cluster.create_collection(multi_tenant=True, routing="tenant")
+        cluster.write_bulk(collection, [{"tenant": "acme", "id": id} for id in range(100)])
+        cluster.wait_until_green()
+        restarted_node, *stopped_nodes = get_replica_states(cluster, collection)
+        split_shards(cluster, collection)
+        purge_collection(cluster, collection)
+        for node in (*stopped_nodes, restarted_node):
+            cluster.stop_node(node)
+        cluster.start_node(restarted_node)
+        wait_until(lambda: cluster.read_json("/v1/collections", restarted_node))
+        # Readiness waits 20 s for a shard without a leader.
+        assert poll_until(lambda: cluster.send(restarted_node, "GET", "/ready").status == 200, 30)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a parent answers the probe for a majority with `Dropped`")
+def test_node_without_space_deletes_the_quarantined_files_of_a_parent():
+    with Cluster(volumes={3: MemoryVolume(512)}) as cluster:
+        collection = cluster.create_collection()
+        load_attachments(cluster, collection, 1000)
+        purge_collection(cluster, collection)
+        directory, disk_snapshot = cluster.get_data_directory(3), cluster.directory / "disk-snapshot"
+        cluster.stop_node(3)
+        copy_directory(directory, disk_snapshot)
+        cluster.start_node(3)
+        cluster.wait_until_green()
+        split_shards(cluster, collection)
+        purge_collection(cluster, collection)
+        cluster.stop_node(3)
+        cluster.erase_directory(3)
+        copy_directory(disk_snapshot, directory)
+        cluster.volumes[3].resize(shutil.disk_usage(directory).used + (32 << 20))
+        cluster.start_node(3)
+        wait_until(lambda: "quarantin" in cluster.read_log(3))
+        assert poll_until(lambda: not list(directory.glob("quarantine-*/**/*.segment")), 20), cluster.get_health()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="released parents count as load, and move first")
+def test_joined_node_receives_a_live_shard_after_splits():
+    with Cluster() as cluster:
+        collection = create_filled_collection(cluster, shards=3, replicas=1)
+        split_shards(cluster, collection, range(3))
+        purge_collection(cluster, collection)
+        cluster.join_node(4)
+        cluster.wait_until_ready()
+
+        def list_replica_nodes():
+            return [replica["node"] for shard in cluster.list_shards(collection) for replica in shard["replicas"]]
+
+        assert poll_until(lambda: 4 in list_replica_nodes(), 10), list_replica_nodes()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the health counts released parents as shards")
+def test_health_names_only_listed_shards_after_a_split():
+    with Cluster() as cluster:
+        collection = create_filled_collection(cluster)
+        split_shards(cluster, collection)
+        purge_collection(cluster, collection)
+        cluster.stop_node(3)
+        match = wait_until(lambda: re.search(r"starting with \[([\d, ]+)\]", str(cluster.get_health())))
+        assert set(map(int, match[1].split(","))) <= {1, 2}
