@@ -3,11 +3,9 @@
 import base64
 import contextlib
 import http.client
-import itertools
 import os
 import signal
 import struct
-import time
 
 import pytest
 
@@ -53,14 +51,14 @@ def test_reads_from_disk_leave_descriptors_for_clients():
         def count_descriptors():
             return len(os.listdir(f"/proc/{cluster.processes[1].pid}/fd"))
 
-        deadline = time.monotonic() + 30
-        for id in itertools.cycle(range(0, 20_000, 7)):
-            cluster.send(1, "GET", f"{collection}/documents/{id}", timeout=3)
-            if count_descriptors() > 280 - 4 or time.monotonic() > deadline:
-                break
+        # One connection serves all reads, since the node may accept no other.
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=60)) as connection:
+            for id in range(0, 20_000, 5):
+                connection.request("GET", f"{collection}/documents/{id}")
+                connection.getresponse().read()
         if "io_uring is unavailable" in cluster.read_log(1):
             pytest.skip("needs io_uring")
-        assert poll_until(lambda: count_descriptors() <= 280 - 8, 5), count_descriptors()
+        assert poll_until(lambda: count_descriptors() <= 280 - 20, 5), count_descriptors()
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="each segment maps at least 4 MiB, which no budget counts")

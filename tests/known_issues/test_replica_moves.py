@@ -117,10 +117,8 @@ def test_feed_read_reports_no_damage_of_a_removed_replica():
         for node in cluster.nodes:
             options = ["-eopenat", "-einject=openat:delay_enter=1s", *map("-P{}".format, list_deletion_files(node))]
             stack.enter_context(attach_strace(cluster, node, *options))
-        request = {"cursor": cursor, "limit": 5000, "timeout_ms": 20_000}
-        pages = [
-            executor.submit(cluster.send, node, "POST", f"{collection}/changes", request) for node in cluster.nodes
-        ]
+        path, request = f"{collection}/changes", {"cursor": cursor, "limit": 5000, "timeout_ms": 20_000}
+        pages = [executor.submit(cluster.send, node, "POST", path, request) for node in cluster.nodes]
         time.sleep(0.3)
         set_replica_count(cluster, collection, 2)
         wait_until(lambda: all(page.done() for page in pages), 90)

@@ -42,10 +42,13 @@ def test_unreleased_parent_leaves_memory_for_other_collections():
         purge_collection(cluster, tickets)
         patch, ids = {"op": "patch", "metadata": {"labels": list(range(150))}}, itertools.count(0, 7)
 
+        def has_small_memtables():
+            """Their share is 32 MiB, and a node reclaims memory from 24 MiB."""
+            return cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="memtables"') < 21 << 20
+
         def patch_documents():
-            """The share of memtables is 32 MiB, and a node reclaims memory from 24 MiB."""
             cluster.write_bulk(tickets, [{**patch, "id": next(ids) % 120_000} for _ in range(200)])
-            return cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="memtables"') > 21 << 20
+            return not has_small_memtables() and not poll_until(has_small_memtables, 5)  # A build may be running.
 
         wait_until(patch_documents, 180)
         cluster.stop_node(3)
