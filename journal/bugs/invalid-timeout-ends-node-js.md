@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the clients, and one that reviewed the code. Neither wrote any of the code.
 
-**How it showed.** A timeout below -1000, `NaN` or a string caused an uncaught exception, despite `try` and `catch`.
+**How it showed.** A timeout below -1000, `NaN` or a string caused an uncaught exception, despite `try` and `catch`. The check of arguments now refuses `NaN`, but not the other two.
 
 **Cause,** from reading. The client passes the value to `request.setTimeout` in a socket's event listener, outside the call's promise.
 

@@ -40,7 +40,7 @@ def read_typescript_output(urls, statements):
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="`setTimeout` throws in a socket's event listener")
-@pytest.mark.parametrize("timeout_ms", ["-2000", "NaN", '"5000"'])
+@pytest.mark.parametrize("timeout_ms", ["-2000", '"5000"'])
 def test_invalid_timeout_does_not_end_the_typescript_process(cluster, timeout_ms):
     call = f"await tickets.put('1', {{ text: 'refund' }}, {{ timeout_ms: {timeout_ms} }}).catch(() => {{}});"
     result = run_typescript(cluster.list_urls(), call)
