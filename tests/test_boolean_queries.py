@@ -265,7 +265,7 @@ def test_malformed_query_names_the_position(cluster, tickets):
 
 
 def test_long_query_without_spaces_is_parsed_within_its_timeout(cluster, tickets):
-    text = ("a:(" * 31 + "b" + ")" * 31) * 1000 + "x" * 900_000
+    text = ("a:" + "(" * 31 + "b" + ")" * 31) * 1000 + "x" * 900_000
     request = {"text": text, "syntax": "query", "timeout_ms": 20_000}
     assert cluster.send_checked(1, "POST", f"{tickets}/count", request)["count"] == 0
 

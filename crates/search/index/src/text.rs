@@ -113,6 +113,14 @@ impl TextLayout {
         }
     }
 
+    /// Returns whether a field, or a chunk with a text, has a name that satisfies `is_match`.
+    pub fn has_text_field(&self, is_match: impl Fn(&str) -> bool) -> bool {
+        let Some(fields) = self.get_fields() else { return *self == Self::Plain && is_match(PLAIN_TEXT_FIELD) };
+        let (own_fields, chunk_fields) = fields.split_at(fields.len() - self.get_chunks().len());
+        let chunk_fields = chunk_fields.iter().zip(self.get_chunks()).filter(|(_, chunk)| chunk.has_text);
+        own_fields.iter().chain(chunk_fields.map(|(field, _)| field)).any(|field| is_match(&field.name))
+    }
+
     fn get_chunks(&self) -> &[ChunkHeader] {
         if let Self::Chunked(layout) = self { &layout.chunks } else { &[] }
     }

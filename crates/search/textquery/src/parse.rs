@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use raftsearch_analyzer::{Analyzer, STEM_SEPARATOR, Scratch, TokenKind};
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextOptions};
+use raftsearch_model::{FieldWeights, Fuzziness, Operator, Result, Syntax, TextCondition, TextOptions};
 use raftsearch_runtime::should_stop;
 
 use crate::pattern::COMPOSITION_SUFFIX;
@@ -31,15 +31,36 @@ impl TextQuery {
         default_weights: &FieldWeights,
     ) -> Result<Self> {
         let mut parser = Parser::new(analyzer, options, false).parse_items(items.clone())?;
-        let positive_count = parser.clauses.iter().filter(|clause| clause.role != Role::Excluded).count();
-        if analyzer.has_written_forms() && positive_count == parser.stop_word_prefixes.len() {
+        if parser.needs_stop_words() {
             parser = Parser::new(analyzer, options, true).parse_items(items)?;
         }
+        Ok(Self::from_parser(parser, default_weights))
+    }
+
+    /// Returns a query with the clauses that each of `conditions` has on its own. Only the field weights of `options`
+    /// count.
+    pub(crate) fn from_conditions(
+        analyzer: Analyzer,
+        conditions: &[&TextCondition],
+        options: &TextOptions,
+        default_weights: &FieldWeights,
+    ) -> Result<Self> {
+        let mut parser = Parser::new(analyzer, options, false);
+        for TextCondition { text, options, .. } in conditions {
+            let items = iterate_items(analyzer, text, options.syntax);
+            (parser.keeps_stop_words, parser.options) = (needs_stop_words(analyzer, items.clone(), options)?, options);
+            parser = parser.parse_items(items)?;
+        }
+        Ok(Self::from_parser(Parser { options, ..parser }, default_weights))
+    }
+
+    fn from_parser(parser: Parser<'_>, default_weights: &FieldWeights) -> Self {
+        let Parser { analyzer, options, .. } = parser;
         let mut query = Self { clauses: parser.clauses.into_iter().collect(), ..parser.query };
         query.field_weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
         query.field_weights.retain(|_, weight| *weight != 1.0);
         query.match_every_language(analyzer);
-        Ok(query)
+        query
     }
 
     /// In a `multilingual` collection, makes each word match where it is written, whatever its stem there.
@@ -52,6 +73,15 @@ impl TextQuery {
             }
         }
     }
+}
+
+/// Returns whether `items` have no word but stop words outside exclusions, so that those count.
+pub(crate) fn needs_stop_words<'a>(
+    analyzer: Analyzer,
+    items: impl Iterator<Item = Item<'a>>,
+    options: &TextOptions,
+) -> Result<bool> {
+    Ok(analyzer.has_written_forms() && Parser::new(analyzer, options, false).parse_items(items)?.needs_stop_words())
 }
 
 struct Parser<'a> {
@@ -103,6 +133,12 @@ impl<'a> Parser<'a> {
     fn parse_items<'b>(mut self, mut items: impl Iterator<Item = Item<'b>>) -> Result<Self> {
         items.try_for_each(|item| self.add_item(item))?;
         Ok(self)
+    }
+
+    /// Returns whether the items, which were parsed without their stop words, have no other word outside exclusions.
+    fn needs_stop_words(&self) -> bool {
+        let positive_count = self.clauses.iter().filter(|clause| clause.role != Role::Excluded).count();
+        self.analyzer.has_written_forms() && positive_count == self.stop_word_prefixes.len()
     }
 
     fn add_item(&mut self, source: Item<'_>) -> Result<()> {
@@ -384,5 +420,5 @@ fn find_phrase_token(forms: &[QueryToken], is_one_word: bool) -> Option<&QueryTo
 /// Returns whether `word` looks like an e-mail address, a ticket number or an error code, whose parts belong together
 /// in `syntax`.
 pub(crate) fn is_code(word: &str, syntax: Syntax) -> bool {
-    syntax == Syntax::Simple && word.is_ascii() && word.bytes().any(|byte| byte.is_ascii_digit() || byte == b'@')
+    syntax != Syntax::Plain && word.is_ascii() && word.bytes().any(|byte| byte.is_ascii_digit() || byte == b'@')
 }

@@ -8,6 +8,11 @@ use raftsearch_runtime::should_stop;
 use crate::Role;
 
 pub(crate) const QUOTES: [char; 12] = ['"', '“', '”', '„', '‟', '«', '»', '＂', '「', '」', '『', '』'];
+/// The opening marks that others close too. Languages differ in these, and any mark closes itself.
+const QUOTE_PAIRS: [(char, char); 8] =
+    [('“', '”'), ('„', '“'), ('„', '”'), ('‟', '”'), ('«', '»'), ('»', '«'), ('「', '」'), ('『', '』')];
+/// The marks among which the `simple` syntax looks for the partner of an opening one. It keeps parsing linear.
+const MAX_INNER_QUOTES: usize = 16;
 /// More than any phone or card number has, with its spaces.
 pub(crate) const MAX_NUMBER_BYTES: usize = 40;
 
@@ -52,9 +57,9 @@ pub(crate) fn iterate_items(
     std::iter::from_fn(move || {
         input = input.trim_start();
         (!input.is_empty() && !should_stop(1000)).then(|| match syntax {
-            Syntax::Simple => take_item(analyzer, &mut input),
+            Syntax::Simple => take_item(analyzer, &mut input, syntax),
             // `status:open` must not find a closed ticket that quotes it.
-            Syntax::Query => Item { text_with_field: None, ..take_item(analyzer, &mut input) },
+            Syntax::Query => Item { text_with_field: None, ..take_item(analyzer, &mut input, syntax) },
             Syntax::Plain => {
                 let is_unfinished = !input.ends_with(char::is_whitespace);
                 Item { source: input, text: std::mem::take(&mut input), is_unfinished, ..Item::default() }
@@ -63,7 +68,7 @@ pub(crate) fn iterate_items(
     })
 }
 
-fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
+fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str, syntax: Syntax) -> Item<'a> {
     let (start, mut item) = (*input, Item::default());
     if let Some(rest) = input.strip_prefix('-').filter(|rest| starts_operand(rest)) {
         (item.is_excluded, *input) = (true, rest);
@@ -75,13 +80,12 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     {
         (item.field, *input) = (Some(name), rest);
     }
-    if let Some(rest) = input.strip_prefix(QUOTES) {
-        let quotation = rest.split_once(QUOTES);
-        (item.text, *input) = quotation.unwrap_or((rest, ""));
-        (item.is_quoted, item.is_unclosed) = (true, quotation.is_none());
+    if let Some((quoted, rest)) = split_quotation(input, syntax) {
+        (item.text, *input) = (quoted, rest.unwrap_or_default());
+        (item.is_quoted, item.is_unclosed) = (true, rest.is_none());
         item.has_wildcard = input.starts_with('*') && !input.starts_with("**");
         *input = input.strip_prefix('*').filter(|rest| get_first_word(rest).is_empty()).unwrap_or(input);
-        item.is_unfinished = quotation.is_none() && !rest.ends_with(char::is_whitespace);
+        item.is_unfinished = item.is_unclosed && !quoted.ends_with(char::is_whitespace);
     } else {
         // The punctuation after a number with spaces belongs to its item, as that after a word does.
         let number_end = find_number_end(analyzer, input).unwrap_or(0);
@@ -93,6 +97,27 @@ fn take_item<'a>(analyzer: Analyzer, input: &mut &'a str) -> Item<'a> {
     item.source = &start[..start.len() - input.len()];
     item.is_attached = input.starts_with(|next: char| !next.is_whitespace());
     item
+}
+
+/// Returns the inside of the quotation at the start of `input`, and if it is closed, the input after it. It ends at the
+/// partner of its mark, but not at `\"`. Without a partner, any mark ends it in the `simple` syntax, which has no errors.
+pub(crate) fn split_quotation(input: &str, syntax: Syntax) -> Option<(&str, Option<&str>)> {
+    let (opening, inside) = (input.chars().next()?, input.strip_prefix(QUOTES)?);
+    let is_partner = |&(offset, mark): &(usize, &str)| {
+        let is_escaped = mark == "\"" && inside[..offset].ends_with('\\');
+        !is_escaped && mark.starts_with(|mark| mark == opening || QUOTE_PAIRS.contains(&(opening, mark)))
+    };
+    let mut marks = inside.match_indices(QUOTES);
+    let end = match syntax {
+        Syntax::Query => marks.find(is_partner),
+        _ => marks.clone().take(MAX_INNER_QUOTES).find(is_partner).or_else(|| marks.next()),
+    };
+    Some(end.map_or((inside, None), |(offset, mark)| (&inside[..offset], Some(&inside[offset + mark.len()..]))))
+}
+
+/// Returns the text for which the inside of a quotation stands.
+pub(crate) fn unescape_quotation(quoted: &str) -> String {
+    quoted.replace("\\\"", "\"")
 }
 
 /// Returns the `name` and the `rest` of an `input` that starts with `name:rest`, unlike a path with a drive letter.

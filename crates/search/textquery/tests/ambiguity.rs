@@ -82,6 +82,7 @@ fn a_quotation_is_closed_filled_and_between_spaces() {
         ("invoice \"\"", "empty quotation"),
         ("invoice \"\u{200b}\"", "empty quotation"),
         ("spam -\"legal hold -keep", "not closed"),
+        ("spam -\"vip” -“keep\"", "several quotations"),
         ("monitor 27\"", "lacks a space"),
         ("spam !\"legal hold\"", "lacks a space"),
         ("spam –\"legal hold\"", "lacks a space"),
@@ -115,6 +116,7 @@ fn ordinary_texts_are_accepted() {
         "spam, junk -kee* -note:kee* -ORD-* -\"***SPAM***\" -note:\"on hold\"",
         "spam -jo+shop@example.com -O’Brien -#keep -@dana -$100 -v1.2.3 -10:30 -note=keep -हिन्दी -保留 -👍",
         "spam -(202) 555-0143",
+        r#"spam -"Bar “Luna” SL" -"27\" monitor""#,
         "spam -+49 (0)30 7654321",
     ] {
         parse_text(text, Syntax::Simple, Operator::And).unwrap();

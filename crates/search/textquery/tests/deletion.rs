@@ -97,6 +97,7 @@ fn a_document_must_have_the_signs_of_the_text() {
     ];
     check_cases(&[Syntax::Plain, Syntax::Simple], &cases);
     check_cases(&[Syntax::Simple], &[("★SPA*", "★SPAM★", "spam")]);
+    check_cases(&[Syntax::Simple], &[(r#""27\" monitor""#, "a 27\" monitor", "27 monitor")]);
     check_quoted_cases(&[("★ review", "★ review", "★★★★★ review"), ("✓ exported", "(✓ exported)", "✗ exported")]);
 }
 

@@ -7,7 +7,7 @@ use raftsearch_analyzer::{CharacterClass, is_mark};
 use raftsearch_model::{Operator, Syntax, TextOptions};
 
 use super::literal::SENTENCE_PUNCTUATION;
-use crate::syntax::Item;
+use crate::syntax::{Item, QUOTES};
 
 const OPERATORS: [&str; 3] = ["and", "or", "not"];
 /// The punctuation that may stand between two letters or digits of a plain word, with the two zero-width joiners.
@@ -29,7 +29,7 @@ pub(super) fn find_ambiguity(items: &[Item<'_>], options: &TextOptions, is_negat
     let describe_item = |item: &Item<'_>| {
         let problem = find_problem(item, requires_all, item.is_excluded != is_negated, items.len() == 1)?;
         let sign = if item.is_excluded { "-" } else { "" };
-        let operand = &item.source[sign.len()..];
+        let operand = item.source[sign.len()..].replace('"', "\\\"");
         Some(match item.is_quoted {
             true => format!("has `{:.64}`, {problem}", item.source),
             false => format!(
@@ -52,6 +52,8 @@ fn find_problem(item: &Item<'_>, requires_all: bool, is_sparing: bool, is_alone:
         return Some("a quotation that is not closed");
     } else if item.is_attached {
         return Some("which lacks a space between it and what follows");
+    } else if item.is_quoted && is_sparing && has_closing_mark(item.text) {
+        return Some("which may be several quotations with marks of different styles; use one style");
     } else if item.is_quoted {
         return item.text.trim().is_empty().then_some("an empty quotation; fill or remove it");
     }
@@ -77,6 +79,13 @@ fn find_problem(item: &Item<'_>, requires_all: bool, is_sparing: bool, is_alone:
         let is_plain = name.is_none_or(is_plain_word) && value.split(' ').all(is_plain_group);
         (!is_plain).then_some("whose punctuation may be an operator, a pattern, a list or a comparison")
     }
+}
+
+/// Returns whether the first mark inside a quotation ends a word, as in `"vip” -“keep"`, unlike `"Bar “Luna” SL"`.
+fn has_closing_mark(quoted: &str) -> bool {
+    quoted.split_once(QUOTES).is_some_and(|(before, after)| {
+        !before.ends_with(|last: char| last == '\\' || last.is_whitespace()) && !after.starts_with(is_word_character)
+    })
 }
 
 /// Returns whether `character` is a letter, a digit or an emoji.

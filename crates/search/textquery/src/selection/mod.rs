@@ -31,7 +31,7 @@ pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
 use crate::matcher::FieldMatcher;
-use crate::syntax::{Item, is_drive_path, iterate_items};
+use crate::syntax::{Item, is_drive_path, iterate_items, unescape_quotation};
 use crate::tokens::TokenList;
 use crate::{Role, TextQuery, is_same_field};
 
@@ -335,6 +335,7 @@ fn create_condition(group: &[Item<'_>], options: &TextOptions) -> Condition {
     let (first, last) = (group[0], group[group.len() - 1]);
     let is_prefix = last.has_wildcard || (options.prefix && last.is_unfinished && !last.is_excluded);
     let text = Vec::from_iter(group.iter().map(|item| item.text)).join(" ");
+    let text = if first.is_quoted { unescape_quotation(&text) } else { text };
     let keeps_punctuation = is_prefix || first.is_quoted || options.operator == Operator::Whole;
     let text = if keeps_punctuation { &text } else { text.trim_end_matches(SENTENCE_PUNCTUATION) };
     let label = first.field.filter(|_| first.text_with_field.is_some());

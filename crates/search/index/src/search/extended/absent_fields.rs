@@ -4,7 +4,6 @@
 //! that it does not, so a segment remembers that answer.
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::PLAIN_TEXT_FIELD;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{TermPattern, is_same_field};
 use xxhash_rust::xxh3::xxh3_128;
@@ -36,11 +35,8 @@ pub(super) fn is_field_absent(
         return Ok(false);
     }
     for row in iterate_bits(&rows) {
-        let has_field = match scope.snapshot.read_layout(scope.rows.start + row)?.get_fields() {
-            Some(fields) => fields.iter().any(|other| is_same_field(field, &other.name)),
-            _ => is_same_field(field, PLAIN_TEXT_FIELD),
-        };
-        if has_field || should_stop(1000) {
+        let layout = scope.snapshot.read_layout(scope.rows.start + row)?;
+        if layout.has_text_field(|name| is_same_field(field, name)) || should_stop(1000) {
             return Ok(false);
         }
     }

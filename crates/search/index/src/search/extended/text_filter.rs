@@ -2,10 +2,12 @@
 
 use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
-use raftsearch_textquery::TextQuery;
+use raftsearch_textquery::{TermPattern, TextQuery};
 
+use super::absent_fields::is_field_absent;
 use super::matching::ClauseMatcher;
 use super::patterns::PatternReader;
+use crate::bitmap::{create_mask, iterate_bits};
 use crate::hashing::hash_term;
 use crate::search::lists::TermLists;
 use crate::search::scope::Scopes;
@@ -20,6 +22,9 @@ pub(in crate::search) fn retain_text_matches(
 ) -> Result<()> {
     let create_error = || IndexError::InvalidArgument("a text condition of `filter` is not analyzed".into());
     let text = TextQuery::decode(encoded_query).ok_or_else(create_error)?;
+    if let Some(pattern) = text.get_presence_pattern() {
+        return retain_rows_with_field(scopes, &text, pattern, masks);
+    }
     let has_rows = |mask: &[u64]| mask.iter().any(|&word| word != 0);
     let may_match = !text.clauses.is_empty() && masks.iter().any(|mask| has_rows(mask));
     let Some(analyzer) = scopes.analyzer.filter(|_| may_match) else {
@@ -38,6 +43,26 @@ pub(in crate::search) fn retain_text_matches(
         let mut matcher = ClauseMatcher { scope, live_mask: Some(mask), patterns, lists, scope_lists: &scope_lists };
         *mask = matcher.find_matches(&mut mask.clone())?;
         patterns.derived[scope.index as usize].clear();
+    }
+    Ok(())
+}
+
+/// Clears the rows of `masks` that lack the field of `pattern`. A field that `text` does not search counts as absent.
+fn retain_rows_with_field(
+    scopes: &Scopes<'_>,
+    text: &TextQuery,
+    pattern: &TermPattern,
+    masks: &mut [Vec<u64>],
+) -> Result<()> {
+    for (scope, mask) in scopes.scopes.iter().zip(masks).filter(|(_, mask)| mask.iter().any(|&word| word != 0)) {
+        let mut rows = Vec::new();
+        if !is_field_absent(scope, pattern, |all_rows| all_rows.fill(u64::MAX))? {
+            for row in iterate_bits(mask).take_while(|_| !should_stop(1000)) {
+                let layout = scope.snapshot.read_layout(scope.rows.start + row)?;
+                rows.extend(layout.has_text_field(|name| text.get_occurrence_weight(pattern, name) > 0).then_some(row));
+            }
+        }
+        *mask = create_mask(scope.rows.len(), rows.into_iter());
     }
     Ok(())
 }

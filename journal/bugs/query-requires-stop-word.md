@@ -1,0 +1,14 @@
+# A stop word between groups was required, but not scored
+
+**Found by** two models that tested searches and daily use, and wrote none of the code.
+
+**How it showed.** Under `english`, `(lost OR stolen) in (paris OR rome)` missed "Paris: card stolen". `IT OR billing` returned "IT outage" with score 0 and no highlight.
+
+**Cause.** The filter parsed each run of words alone, so a lone stop word counted. The scoring query parsed all runs as one text, where it did not.
+
+**Fix.** `AND` and `OR` drop an operand of only stop words if another operand has a word or a value. The scoring query is built from the remaining conditions, each with its own stop words.
+Deciding once for the whole query was rejected: a clause would then mean something else under `NOT` than alone.
+
+**Tests.** `test_stop_word_decides_a_match_only_if_it_is_scored_and_highlighted` and `test_forms_have_their_usual_meaning`.
+
+**Cost.** `IT OR billing` ignores `IT`, as the `simple` syntax does, unless it is quoted.
