@@ -105,6 +105,37 @@ def test_resumed_append_is_not_retried_after_its_key_expires(importer):
     assert "has expired" in run_command(*command, "--retry-timeout=40", cwd=importer.directory).stderr
 
 
+def test_resumed_append_is_not_sent_if_its_key_expires_behind_an_earlier_batch(importer):
+    def delay_first_row(request, forward):
+        bodies.append(request.body)
+        time.sleep(6 if b"first" in request.body else 0)
+        return forward(request)
+
+    importer.write_rows({"id": 1, "text": "first"}, {"op": "patch", "id": 1, "append": "interrupt"})
+    assert importer.resume_import().returncode == 1
+    checkpoint, bodies = json.loads((importer.directory / "checkpoint").read_text()), []
+    checkpoint["counts"]["imported"] = 0
+    checkpoint["append_times"]["1"]["secs_since_epoch"] = int(time.time()) - 595
+    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    importer.proxy.handle = delay_first_row
+    assert "has expired" in importer.resume_import().stderr
+    assert not any(b"interrupt" in body for body in bodies)
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_resumed_batch_is_repeated_only_under_keys_that_cannot_have_expired(cluster, importer, is_expired):
+    importer.write_rows({"id": 1, "text": "interrupt"})
+    assert importer.resume_import().returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    cluster.send_checked(1, "PUT", f"{importer.path}/documents/1?tenant=acme", {"text": "edited"})
+    checkpoint = json.loads((importer.directory / "checkpoint").read_text())
+    for send_time in checkpoint.get("send_times", {}).values():
+        send_time["secs_since_epoch"] -= 3600 * is_expired
+    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    assert importer.resume_import().returncode == 0
+    assert importer.read_texts() == ["interrupt" if is_expired else "edited"]
+
+
 def test_last_duplicate_wins_without_overwriting(importer):
     importer.write_rows(*({"id": index % 2, "text": str(index)} for index in range(5)))
     assert importer.run_import("--no-overwrite", "--batch-size", 1).stdout.startswith("2 rows imported, 3 skipped")

@@ -267,3 +267,21 @@ def test_retry_is_not_sent_if_its_key_expires_in_the_queue(monkeypatch: pytest.M
     with pytest.raises(OutcomeUnknownError):
         collection.delete("1")
     assert len(requests) == 1
+
+
+@pytest.mark.parametrize(
+    ("status", "expected"), [("407 Proxy Authentication Required", ProxyError), ("502 Bad Gateway", UnavailableError)]
+)
+def test_refused_tunnel_is_no_unknown_outcome(status: str, expected: type[Exception]) -> None:
+    collection, _ = open_collection([httpx.ProxyError(status)] * 2, 0)
+    with pytest.raises(expected, match=status):
+        collection.delete("1")
+
+
+def test_idempotency_key_is_sent_as_utf8_or_refused() -> None:
+    collection, requests = open_collection([COMMITTED], 0)
+    for key in (" a", "a ", "a\nb"):
+        with pytest.raises(ValueError, match="idempotency_key"):
+            collection.delete("1", idempotency_key=key)
+    collection.delete("1", idempotency_key="é 鍵")
+    assert (b"Idempotency-Key", "é 鍵".encode()) in requests[0].headers.raw

@@ -41,7 +41,7 @@ _INITIAL_DELAY = 0.02
 _MAX_DELAY = 1.0
 # How many seconds a shard remembers an idempotency key at least.
 _KEY_RETENTION = 600.0
-_NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+_NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, httpx.ProxyError)
 # Another attempt of a write with this rejection may fit another collection of its alias.
 _ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)"
 _FIRST_BASE64_VERSION = 4
@@ -65,6 +65,11 @@ class Request:
     idempotency_key: str | None = None
     resource: str | None = None
     pin: str | None = None
+
+    def __post_init__(self) -> None:
+        key = self.idempotency_key
+        if key is not None and (key != key.strip(" ") or re.search(r"[\x00-\x1f\x7f]", key)):
+            raise ValueError(f"`idempotency_key` is {key!r}, but a header has no control character or outer space")
 
 
 @dataclass
@@ -96,7 +101,7 @@ class Attempt:
             self.get_url() + request.path,
             params={name: value for name, value in request.parameters.items() if value is not None} or None,
             content=request.body,
-            headers={name: value for name, value in headers.items() if value is not None},
+            headers={name: value.encode() for name, value in headers.items() if value is not None},
             timeout=httpx.Timeout(request.timeout + _TRANSFER_TIMEOUT, connect=CONNECT_TIMEOUT),
         )
 
@@ -222,7 +227,11 @@ def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
     if not isinstance(reply, httpx.Response):
         if _is_certificate_error(reply):
             return CertificateError(f"the certificate of {url} is not trusted; check the URL and `ca_file`: {reply}")
-        return UnavailableError(f"no response from {url}: {reply!r}", not isinstance(reply, _NOT_SENT_ERRORS))
+        message = f"no response from {url}: {reply!r}"
+        # The message of a refused CONNECT begins with the proxy's status.
+        if isinstance(reply, httpx.ProxyError) and (status := str(reply)[:3]).isdecimal():
+            return _create_proxy_error(int(status), message, was_sent=False)
+        return UnavailableError(message, not isinstance(reply, _NOT_SENT_ERRORS))
     with contextlib.suppress(ValueError, KeyError, TypeError):
         body: Json = decode_json(reply.content)
         if reply.is_success:
@@ -231,9 +240,13 @@ def _parse_reply(url: str, reply: Reply) -> Json | RaftsearchError:
         if body["error"]["code"] in ERROR_CODES:
             return parse_error(body["error"])
     message = f"{url} gave status {reply.status_code} with the body {reply.text!r:.200}"
-    if 300 <= reply.status_code < 500 and reply.status_code != httpx.codes.REQUEST_TIMEOUT:
-        return ProxyError(_PROXY_CODES.get(reply.status_code, "invalid_request"), message)
-    return UnavailableError(message, True)
+    return _create_proxy_error(reply.status_code, message, was_sent=True)
+
+
+def _create_proxy_error(status: int, message: str, *, was_sent: bool) -> RaftsearchError:
+    if 300 <= status < 500 and status != httpx.codes.REQUEST_TIMEOUT:
+        return ProxyError(_PROXY_CODES.get(status, "invalid_request"), message)
+    return UnavailableError(message, was_sent)
 
 
 def mark_direct_response(response: httpx.Response) -> None:

@@ -41,7 +41,10 @@ pub struct Checkpoint {
     pub hashed_tokens: BTreeMap<ShardId, HashedToken>,
     /// When each unfinished batch with appends was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
-    /// The requests of those batches, and the split ones of all unfinished batches, by idempotency key.
+    /// The same for the other unfinished batches. The time is a part of their keys, and is replaced once those have expired.
+    #[serde(default)]
+    pub send_times: BTreeMap<u64, SystemTime>,
+    /// The requests of the batches with appends, and the split ones of all unfinished batches, by idempotency key.
     #[serde(default)]
     pub append_parts: BTreeMap<u64, BTreeMap<String, PartState>>,
 }
@@ -53,6 +56,11 @@ pub enum PartState {
     Sent,
     /// It was not applied, and its halves may have been. A single row stays rejected, since later rows may have applied.
     Split,
+}
+
+/// Returns whether the cluster may have forgotten an idempotency key that was first sent at `first_send_time`.
+pub fn has_key_expired(first_send_time: SystemTime) -> bool {
+    first_send_time.elapsed().is_ok_and(|age| age > KEY_RETENTION)
 }
 
 /// Returns whether `collection` has the position of each of `tokens`.
@@ -154,7 +162,6 @@ impl Checkpoint {
 
     /// Returns the index of the first row of each batch whose appends would apply twice if it were sent again.
     pub fn list_expired_batches(&self) -> Vec<u64> {
-        let is_expired = |time: &SystemTime| time.elapsed().is_ok_and(|age| age > KEY_RETENTION);
-        self.append_times.iter().filter(|(_, time)| is_expired(time)).map(|(&index, _)| index).collect()
+        self.append_times.iter().filter(|(_, time)| has_key_expired(**time)).map(|(&index, _)| index).collect()
     }
 }

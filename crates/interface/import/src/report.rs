@@ -12,7 +12,7 @@ use raftsearch_model::{ErrorCode, WriteResult};
 use serde_json::json;
 
 use super::batch::Batch;
-use super::checkpoint::{Checkpoint, Counts, PartState};
+use super::checkpoint::{Checkpoint, Counts, PartState, has_key_expired};
 use super::source::Row;
 
 /// How many rejections are also shown on the terminal.
@@ -39,6 +39,16 @@ pub struct Report {
     /// The hash of the document's key of each put that this process has imported.
     put_key_hashes: Vec<u64>,
     progress_bar: ProgressBar,
+}
+
+/// What the idempotency keys of a batch depend on, besides its lines.
+#[derive(Clone, Copy)]
+pub struct BatchOrigin {
+    pub first_row_index: u64,
+    pub has_append: bool,
+    /// Whether an interrupted import may have used the keys.
+    pub is_repetition: bool,
+    pub first_send_time: SystemTime,
 }
 
 /// Formats a rejection for the terminal.
@@ -71,21 +81,27 @@ impl Report {
         self.arguments.checkpoint.is_some()
     }
 
-    /// Records that `batch` is about to be sent.
-    pub fn begin_batch(&mut self, batch: &Batch) -> Result<()> {
-        if !batch.has_append {
-            return Ok(());
-        }
-        self.checkpoint.append_times.entry(batch.first_row_index).or_insert_with(SystemTime::now);
-        self.save_progress(self.checkpoint.counts, "")
+    /// Records that `batch` is about to be sent. A node may commit a request in several entries, whose keys expire one by
+    /// one, so a batch without appends gets new keys after their retention.
+    pub fn begin_batch(&mut self, batch: &Batch) -> Result<BatchOrigin> {
+        let Checkpoint { append_times, send_times, .. } = &mut self.checkpoint;
+        send_times.retain(|&index, time| index != batch.first_row_index || !has_key_expired(*time));
+        let times = if batch.has_append { append_times } else { send_times };
+        let origin = BatchOrigin {
+            first_row_index: batch.first_row_index,
+            has_append: batch.has_append,
+            is_repetition: times.contains_key(&batch.first_row_index),
+            first_send_time: *times.entry(batch.first_row_index).or_insert_with(SystemTime::now),
+        };
+        self.save_progress(self.checkpoint.counts, "").map(|()| origin)
     }
 
-    /// Records the `state` of the request `key`. Unless the batch from `first_row_index` has appends, only a split counts.
-    pub fn record_part(&mut self, first_row_index: u64, key: &str, state: PartState) -> Result<()> {
-        if state == PartState::Sent && !self.checkpoint.append_times.contains_key(&first_row_index) {
+    /// Records the `state` of the request `key`. Unless its batch has appends, only a split counts.
+    pub fn record_part(&mut self, origin: BatchOrigin, key: &str, state: PartState) -> Result<()> {
+        if state == PartState::Sent && !origin.has_append {
             return Ok(());
         }
-        self.checkpoint.append_parts.entry(first_row_index).or_default().insert(key.to_owned(), state);
+        self.checkpoint.append_parts.entry(origin.first_row_index).or_default().insert(key.to_owned(), state);
         self.save_progress(self.checkpoint.counts, "")
     }
 
@@ -148,6 +164,7 @@ impl Report {
         self.checkpoint.counts = counts;
         let row_count = self.checkpoint.get_row_count();
         self.checkpoint.append_times.retain(|&index, _| index >= row_count);
+        self.checkpoint.send_times.retain(|&index, _| index >= row_count);
         self.checkpoint.append_parts.retain(|&index, _| index >= row_count);
         self.progress_bar.set_message(format!("{row_count} rows"));
         if let Some(path) = &self.arguments.checkpoint {

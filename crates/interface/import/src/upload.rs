@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -17,13 +17,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::Batch;
 use super::checkpoint::{KEY_RETENTION, PartState};
-use super::report::Report;
+use super::report::{BatchOrigin, Report};
 use super::vectors::encode_vectors;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A slower batch lowers the concurrency, so that requests which share a slow link stay within their timeout.
 const TARGET_BATCH_DURATION: Duration = Duration::from_secs(8);
 
+const EXPIRED_KEY: &str = "the idempotency key of the interrupted request has expired";
 const UNREPEATABLE_PART: &str = "the interrupted import may have applied this row, in a request that is now too large to \
                                  repeat; check the document";
 
@@ -55,11 +56,8 @@ pub async fn upload_batches(
             let is_slow = finish_oldest(&collection, &mut uploads, report).await? > TARGET_BATCH_DURATION;
             concurrency = (if is_slow { concurrency - 1 } else { concurrency + 1 }).clamp(1, max_concurrency);
         }
-        report.lock().begin_batch(&batch)?;
+        let origin = report.lock().begin_batch(&batch)?;
         let lines = std::mem::take(&mut batch.body).into();
-        // A batch whose keys have expired keeps its time, but has no appends any more.
-        let first_send_time = report.lock().checkpoint.append_times.get(&batch.first_row_index).copied();
-        let origin = (batch.first_row_index, first_send_time.filter(|_| batch.has_append));
         let upload = write_lines(collection.clone(), lines, origin, report.clone(), max_body_bytes.clone());
         uploads.push_back(Upload { batch, task: tokio::spawn(upload) });
     };
@@ -75,13 +73,15 @@ pub async fn upload_batches(
 async fn write_lines(
     collection: Collection,
     lines: Bytes,
-    (first_row_index, first_send_time): (u64, Option<SystemTime>),
+    origin: BatchOrigin,
     report: Arc<Mutex<Report>>,
     max_body_bytes: Arc<AtomicUsize>,
 ) -> Result<(Outcomes, Duration)> {
     let (mut outcomes, start) = (Vec::new(), Instant::now());
     let import_id = report.lock().checkpoint.import_id;
-    let (mut parts, mut previous_hash) = (vec![lines], 0);
+    let BatchOrigin { first_row_index, has_append, is_repetition, first_send_time } = origin;
+    let seed = if has_append { 0 } else { first_send_time.duration_since(UNIX_EPOCH)?.as_nanos() as u64 };
+    let (mut parts, mut previous_hash) = (vec![lines], seed);
     while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
         let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
         let hash = xxh3_64_with_seed(&part, previous_hash);
@@ -90,16 +90,18 @@ async fn write_lines(
         let earlier_state = report.lock().get_part_state(first_row_index, &key);
         let may_fit = middle.is_none() || part.len() <= max_body_bytes.load(Ordering::Relaxed);
         if earlier_state.map_or(may_fit, |state| state == PartState::Sent) {
-            report.lock().record_part(first_row_index, &key, PartState::Sent)?;
+            report.lock().record_part(origin, &key, PartState::Sent)?;
             let options = WriteOptions { timeout: REQUEST_TIMEOUT, idempotency_key: Some(key.clone()) };
             // The parts and their keys do not depend on the encoding, which an upgrade may change before a retry.
             let (encoding, lines) = (collection.get_vector_encoding(), part.clone());
             let body = tokio::task::spawn_blocking(move || encode_vectors(&lines, encoding)).await?.into();
             // The client counts a key's age only from its own first attempt.
-            let key_age = earlier_state.and(first_send_time).and_then(|time| time.elapsed().ok());
-            let timeout = key_age.map_or(Duration::MAX, |age| KEY_RETENTION.saturating_sub(age));
+            let reuses_key = if has_append { earlier_state.is_some() } else { is_repetition };
+            let key_age = first_send_time.elapsed().ok().filter(|_| reuses_key);
+            let timeout =
+                key_age.map_or(Some(Duration::MAX), |age| KEY_RETENTION.checked_sub(age)).context(EXPIRED_KEY)?;
             let write = tokio::time::timeout(timeout, collection.write_bulk_lines(body, &options));
-            match write.await.ok().context("the idempotency key of the interrupted request has expired")? {
+            match write.await.ok().context(EXPIRED_KEY)? {
                 Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
                     max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);
                     if earlier_state.is_some() {
@@ -118,7 +120,7 @@ async fn write_lines(
                         parts.clear();
                     }
                     // A part whose key has expired gets new versions. One with appends is never sent that late.
-                    let results = part_outcomes.iter().flatten().filter(|_| first_send_time.is_none());
+                    let results = part_outcomes.iter().flatten().filter(|_| !has_append);
                     previous_hash =
                         results.fold(hash, |seed, result| xxh3_64_with_seed(&result.token.index.to_le_bytes(), seed));
                     outcomes.extend(part_outcomes);
@@ -126,7 +128,7 @@ async fn write_lines(
                 }
             }
         }
-        report.lock().record_part(first_row_index, &key, PartState::Split)?;
+        report.lock().record_part(origin, &key, PartState::Split)?;
         if let Some(middle) = middle {
             parts.extend([part.slice(middle + 1..), part.slice(..=middle)]);
         } else {

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::Query;
-use axum::http::header::{CONNECTION, CONTENT_ENCODING, EXPECT};
+use axum::http::header::{CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, EXPECT};
 use axum::http::{HeaderName, HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -317,6 +317,8 @@ impl HttpServer {
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
         self.log.record(&id, &method, &uri, &response, elapsed);
         response.headers_mut().insert(REQUEST_ID, id);
+        // A cache in a proxy would answer with replaced and deleted documents.
+        response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
         if let Some(version) = self.state.node.get_cluster_version() {
             let digit = &"0123456789"[version as usize..][..1];
             response.headers_mut().insert(CLUSTER_VERSION, HeaderValue::from_static(digit));
