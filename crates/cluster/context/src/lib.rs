@@ -2,6 +2,7 @@
 
 mod catalog;
 mod config;
+mod health;
 mod loads;
 mod metadata_client;
 mod read_index;

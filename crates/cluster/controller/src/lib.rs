@@ -7,6 +7,7 @@ mod load_survey;
 mod move_pace;
 mod placement;
 mod reindex;
+mod removal_probes;
 mod split;
 mod split_policy;
 

@@ -12,6 +12,7 @@ use raftsearch_multiraft::{Configuration, GroupId};
 use raftsearch_runtime::Instant;
 
 use super::move_pace::MovePace;
+use super::removal_probes::RemovalProbes;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -20,6 +21,7 @@ pub(super) async fn control_cluster(member: &MemberContext, history: &Mutex<Load
     // The inputs of the last plan that was empty. Planning is skipped until one of them changes.
     let mut idle_inputs = None;
     let mut pace = MovePace::new();
+    let mut removal_probes = RemovalProbes::default();
     loop {
         member.runtime.sleep(CONTROL_INTERVAL).await;
         let Some(handle) = member.multiraft.get_replica(GroupId::METADATA).filter(|handle| handle.is_leader()) else {
@@ -28,9 +30,10 @@ pub(super) async fn control_cluster(member: &MemberContext, history: &Mutex<Load
         };
         let state = member.catalog.get_state();
         let configuration = handle.get_configuration();
-        let liveness = observe_liveness(member, &state, &configuration, &mut down_since);
+        let mut liveness = observe_liveness(member, &state, &configuration, &mut down_since);
         let inputs = (state.index, configuration.index, history.lock().get_survey_count(), liveness.clone());
         if idle_inputs.as_ref() != Some(&inputs) {
+            removal_probes.add_failed_nodes(member, &state, &mut liveness).await;
             let move_count = pace.count_moves(member.runtime.now(), member.multiraft.get_last_read_backlog());
             let commands = plan_commands(member, &state, &liveness, &mut history.lock(), move_count, &configuration);
             idle_inputs = (commands.is_empty() && move_count > 0).then_some(inputs);

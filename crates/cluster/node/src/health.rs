@@ -4,24 +4,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_context::has_disputed_results;
 use raftsearch_metadata::{ClusterState, Liveness, plan_metadata_voters};
-use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
-use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ReplicaId};
-use raftsearch_protocol::health::{NodeReport, REQUEST, ReplicaHealth, decode_reply, encode_reply};
+use raftsearch_model::{
+    ClusterHealth, FormatVersion, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety,
+};
+use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ProbeResult, ReplicaId};
+use raftsearch_protocol::decode_control;
+use raftsearch_protocol::health::{NodeReport, REQUEST, ReplicaHealth, encode_reply};
 use raftsearch_protocol::services::HEALTH_SERVICE;
-use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::Instant;
-use raftsearch_transport::Lane;
 
 use crate::member::Member;
 use crate::upgrade::find_upgrade_cause;
 
-/// A node that does not answer within this time counts as down.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A shard with fewer replicas has no majority without one of them.
+const MIN_REDUNDANT_REPLICA_COUNT: usize = 3;
 const MAX_LISTED_SHARDS: usize = 8;
 
 /// A group as the metadata describes it.
@@ -30,6 +30,8 @@ struct ExpectedGroup<'a> {
     /// `None` for the metadata group.
     shard: Option<(&'a str, ShardId)>,
     voters: &'a [NodeId],
+    /// What the operator has asked for. `voters` approaches it one move at a time.
+    replica_count: usize,
 }
 
 /// The metadata, and the reports of the nodes that answered.
@@ -50,11 +52,25 @@ pub(crate) fn register_service(member: &Arc<Member>) {
     let weak_member = Arc::downgrade(member);
     member.multiraft.get_transport().register_service(HEALTH_SERVICE, move |request| {
         let Some(member) = weak_member.upgrade() else { return };
-        let multiraft = &member.multiraft;
         if let Some((version, REQUEST)) = decode_control(&request.payload) {
-            request.responder.respond(&encode_reply(version, &create_report(multiraft), &multiraft.get_problems()));
+            member.runtime.clone().spawn(async move {
+                let report = create_probed_report(&member).await;
+                request.responder.respond(&encode_reply(version, &report, &member.multiraft.get_problems()));
+            });
         }
     });
+}
+
+/// Returns the state at the time of the request, corrected by the results of the probes.
+async fn create_probed_report(member: &Member) -> NodeReport {
+    let multiraft = &member.multiraft;
+    let mut report = create_report(multiraft);
+    let ProbeResult { is_disk_stalled, stalled_peers } =
+        multiraft.probe_disk_and_links(multiraft.list_voting_peers()).await;
+    report.replicas.values_mut().for_each(|replica| replica.is_ready &= !is_disk_stalled);
+    report.live_peers.iter_mut().for_each(|peers| peers.retain(|peer| !stalled_peers.contains(peer)));
+    report.is_disk_stalled = is_disk_stalled && member.catalog.get_cluster_version() >= FormatVersion::V5;
+    report
 }
 
 fn create_report(multiraft: &MultiRaft) -> NodeReport {
@@ -83,6 +99,7 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
     NodeReport {
         is_disk_full: multiraft.get_identity().get_log().is_disk_full(),
         replicas: replicas.collect(),
+        is_disk_stalled: false,
         live_peers: Some(peers.filter(|&peer| multiraft.is_node_alive(peer)).collect()),
         relayed_peers: multiraft.get_transport().list_relayed_peers(),
     }
@@ -92,14 +109,11 @@ impl HealthSnapshot {
     pub async fn collect(member: &Member, is_synced: bool) -> Self {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
         let start_time = member.runtime.now();
-        let deadline = start_time + REPORT_TIMEOUT;
-        let request = &encode_control(member.catalog.get_cluster_version(), &REQUEST);
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
-                return Some((node, (create_report(multiraft), multiraft.get_problems())));
+                return Some((node, (create_probed_report(member).await, multiraft.get_problems())));
             }
-            let reply = multiraft.get_transport().call(node, Lane::Request, HEALTH_SERVICE, request, deadline).await;
-            Some((node, decode_reply(&reply.ok()?)?))
+            Some((node, member.fetch_health_report(node).await?))
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
@@ -126,12 +140,17 @@ impl HealthSnapshot {
             if group.shard.is_some() && !configuration.has_quorum(|voter| !self.is_disk_full(voter.node)) {
                 return Some(HealthCode::NoWritableMajority);
             }
-            let expected_count = group.voters.len().max(if group.shard.is_none() { planned_voters.len() } else { 0 });
+            let expected_count =
+                group.voters.len().max(if group.shard.is_none() { planned_voters.len() } else { group.replica_count });
             let is_complete = configuration.voters.len() >= expected_count
                 && (!configuration.is_joint() || configuration.outgoing_voters.len() >= expected_count)
                 && configuration.iter_voters().all(|voter| is_ready(voter.node, voter.replica));
             (!is_complete).then_some(HealthCode::ReducedRedundancy)
         });
+        for (node, _) in self.reports.iter().filter(|(_, report)| report.is_disk_stalled) {
+            let message = format!("the disk of node {node} is too slow to store writes");
+            reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
+        }
         reasons.extend(self.list_awaited_node_reasons());
         reasons.extend(self.list_problem_reasons(HealthCode::ApplyStalled, |problems| &problems.stalled_groups));
         reasons.extend(
@@ -153,6 +172,10 @@ impl HealthSnapshot {
         for (node, report) in self.reports.iter().filter(|(_, report)| !report.relayed_peers.is_empty()) {
             let peers = Vec::from_iter(&report.relayed_peers);
             let message = format!("node {node} reaches the nodes {peers:?} only through another node");
+            reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
+        }
+        for (node, peers) in self.find_broken_links() {
+            let message = format!("node {node} cannot send writes to the nodes {:?}", Vec::from_iter(peers));
             reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
         }
         // Nothing repairs such shards, and their drop needs the majority of each.
@@ -191,7 +214,12 @@ impl HealthSnapshot {
                     && self.is_replica_ready(group.id, voter.node, voter.replica)
                     && !self.problems[&voter.node].stalled_groups.contains(&group.id)
             };
-            let survives = self.has_ready_leader(group.id)
+            // A lower replica count may remove the other replicas at any moment.
+            let is_losing_redundancy = group.shard.is_some()
+                && group.replica_count < MIN_REDUNDANT_REPLICA_COUNT
+                && group.voters.contains(&node);
+            let survives = !is_losing_redundancy
+                && self.has_ready_leader(group.id)
                 && configuration.iter_voters().filter(|voter| is_survivor(voter)).any(|candidate| {
                     configuration.has_quorum(|voter| is_survivor(voter) && self.has_link(candidate.node, voter.node))
                 });
@@ -227,8 +255,29 @@ impl HealthSnapshot {
     /// Returns whether `node`, which has answered, exchanges frames with `peer` without a relay.
     fn has_link(&self, node: NodeId, peer: NodeId) -> bool {
         let is_relayed = |node, peer| self.reports.get(&node).is_some_and(|it| it.relayed_peers.contains(&peer));
-        let is_live = self.reports[&node].live_peers.as_ref().is_none_or(|peers| peers.contains(&peer));
+        let is_live = !self.is_link_broken(node, peer) && !self.is_link_broken(peer, node);
         node == peer || (is_live && !is_relayed(node, peer) && !is_relayed(peer, node))
+    }
+
+    /// Returns whether both nodes have answered, but `node` cannot send entries to `peer`.
+    fn is_link_broken(&self, node: NodeId, peer: NodeId) -> bool {
+        let live_peers = self.reports.get(&node).and_then(|report| report.live_peers.as_ref());
+        node != peer && self.reports.contains_key(&peer) && live_peers.is_some_and(|peers| !peers.contains(&peer))
+    }
+
+    /// Returns for each node the peers that vote in a group with it, and to which its link is broken.
+    fn find_broken_links(&self) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+        let mut links = BTreeMap::<_, BTreeSet<_>>::new();
+        let replicas = self.reports.values().flat_map(|report| report.replicas.values());
+        for configuration in replicas.filter_map(|replica| replica.led_configuration.as_deref()) {
+            let iter_nodes = || configuration.iter_voters().map(|voter| voter.node);
+            for (node, peer) in iter_nodes().flat_map(|node| iter_nodes().map(move |peer| (node, peer))) {
+                if self.is_link_broken(node, peer) {
+                    links.entry(node).or_default().insert(peer);
+                }
+            }
+        }
+        links
     }
 
     fn is_disk_full(&self, node: NodeId) -> bool {
@@ -282,10 +331,11 @@ impl HealthSnapshot {
                 id,
                 shard: Some((name, shard)),
                 voters: &placement.target.voters,
+                replica_count: collection.settings.replicas as usize,
             })
         });
-        let metadata_group =
-            ExpectedGroup { id: GroupId::METADATA, shard: None, voters: &self.state.metadata_target.voters };
+        let voters = &self.state.metadata_target.voters;
+        let metadata_group = ExpectedGroup { id: GroupId::METADATA, shard: None, voters, replica_count: voters.len() };
         let mut findings = BTreeMap::<_, BTreeSet<ShardId>>::new();
         for group in shard_groups.chain([metadata_group]) {
             if let Some(code) = assess(&group) {
@@ -307,7 +357,7 @@ impl HealthSnapshot {
                 HealthCode::CheckpointFailing => "checkpoints fail",
                 HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
                 HealthCode::ReplicasDiffer => "no majority confirms the replica, which differs from another,",
-                _ => "a replica is down or recovering",
+                _ => "a replica is missing, down or recovering",
             };
             HealthReason { code, message: format!("{subject}: {problem}") }
         };

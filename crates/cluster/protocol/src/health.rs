@@ -17,7 +17,7 @@ pub const REQUEST: u8 = 2;
 pub struct ReplicaHealth {
     /// The replica's id.
     pub replica: ReplicaId,
-    /// Whether the replica serves requests and knows a leader. A leader must also have confirmed its last repair.
+    /// Whether the replica serves requests, knows a leader and can store entries. A leader must also have confirmed its last repair.
     pub is_ready: bool,
     /// Whether the group's replicas were found to have diverged.
     pub is_halted: bool,
@@ -32,7 +32,10 @@ pub struct NodeReport {
     pub is_disk_full: bool,
     /// The node's replicas.
     pub replicas: BTreeMap<GroupId, ReplicaHealth>,
-    /// The peers with which the node exchanges frames. It is never `None`, which only the encoding has.
+    /// Whether the node's log has not synced a record in time. It is false below version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not", with = "raftsearch_model::tagged")]
+    pub is_disk_stalled: bool,
+    /// The peers with which the node exchanges frames, also large ones if both vote in a group. It is never `None`, which only the encoding has.
     #[serde(skip)]
     pub live_peers: Option<BTreeSet<NodeId>>,
     /// The peers that the node has dialed through a relay.

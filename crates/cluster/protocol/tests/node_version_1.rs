@@ -120,7 +120,13 @@ fn health_reports_keep_their_bytes() {
     let replicas = [(GroupId(414), leader), (GroupId(415), halted)].into();
     assert_messages(
         "health_report",
-        [NodeReport { is_disk_full: true, replicas, live_peers: None, relayed_peers: [].into() }],
+        [NodeReport {
+            is_disk_full: true,
+            replicas,
+            is_disk_stalled: false,
+            live_peers: None,
+            relayed_peers: [].into(),
+        }],
     );
 }
 

@@ -32,6 +32,7 @@ mod membership;
 mod multi_raft;
 mod opening;
 mod peers;
+mod probes;
 mod purge;
 mod record;
 #[cfg(test)]
@@ -57,6 +58,7 @@ pub use driver::{Derivation, NodeProblems};
 pub use error::{ClosedError, ForcedRecoveryError, ProposeError, ReadError};
 pub use handle::{Applied, ReplicaHandle, TailSummary};
 pub use multi_raft::{MultiRaft, MultiRaftConfig, Startup};
+pub use probes::ProbeResult;
 pub use raftsearch_identity::{BootstrapRecord, DATA_NAME, DiskId, IdentityConfig, adopt_directory};
 pub use state_machine::{Checkpoint, EntryClass, EpochStart, Pressure, Reader, StateMachine, StateMachineFactory};
 pub use subscription::{Changes, Subscription};

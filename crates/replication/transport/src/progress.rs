@@ -13,15 +13,18 @@ use raftsearch_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::channel::Channel;
+use crate::handshake::MIN_HANDSHAKE_BYTES;
 use crate::peer::{Peer, TICK_INTERVAL, spawn_for_lane};
 use crate::transport::Shared;
-use crate::{CallError, Lane, Request, SendError, ServiceId};
+use crate::{CallError, Lane, NodeId, Request, SendError, ServiceId, Transport};
 
 /// Returns the [`Counters`] of the lane that the request's first byte names. Versions 1 and 2 lack it.
 pub(crate) const PROGRESS_SERVICE: ServiceId = 14;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The connections to a peer are closed after this many consecutive samples in which a backlog has not moved.
 const MAX_STALLED_SAMPLES: u32 = 9;
+/// A probe's result is reused for at least this multiple of its duration, so that probes cannot saturate a slow link.
+const PROBE_PAUSE_FACTOR: u32 = 10;
 
 /// The state of one channel's measurement.
 #[derive(Default)]
@@ -34,6 +37,8 @@ pub(crate) struct Progress {
     is_measuring: AtomicBool,
     /// When a backlog last moved, in either direction.
     pub transfer_time: Mutex<Option<Instant>>,
+    /// When the last successful probe ended, and how long it took.
+    last_probe: Mutex<Option<(Instant, Duration)>>,
 }
 
 /// The counters of one end of a channel.
@@ -58,6 +63,30 @@ pub(crate) fn answer_progress_call(shared: &Arc<Shared>, request: Request) {
     spawn_for_lane(shared, lane, async move {
         request.responder.respond(&postcard::to_stdvec(&read_counters(&channel)).expect("counters are integers"));
     });
+}
+
+impl Transport {
+    /// Returns whether the replication lane to `peer` is connected, but delivers no large frame by `deadline` and has no
+    /// moving backlog. A success from the last `max_age` counts. The lane's measurement then closes a stalled connection.
+    pub async fn is_link_stalled(&self, peer: NodeId, max_age: Duration, deadline: Instant) -> bool {
+        let Ok(channel) = self.shared.get_channel(peer, Lane::Replication) else { return false };
+        let (runtime, Progress { last_probe, transfer_time, .. }) = (&self.shared.runtime, &channel.progress);
+        let start_time = runtime.now();
+        if last_probe
+            .lock()
+            .is_some_and(|(time, duration)| start_time < time + max_age.max(duration * PROBE_PAUSE_FACTOR))
+        {
+            return false;
+        }
+        // The service reads only the first byte.
+        let payload = [Lane::Replication as u8; MIN_HANDSHAKE_BYTES];
+        let is_delivered = self.call(peer, Lane::Replication, PROGRESS_SERVICE, &payload, deadline).await.is_ok();
+        if is_delivered {
+            *last_probe.lock() = Some((runtime.now(), runtime.now() - start_time));
+        }
+        // The frames before the probe may have moved at first.
+        !is_delivered && transfer_time.lock().is_none_or(|time| time + 3 * TICK_INTERVAL < runtime.now())
+    }
 }
 
 /// Measures `channel` in a new task if it may have undelivered frames, and disconnects `peer` if it has stalled.

@@ -158,7 +158,7 @@ impl CallTimes {
 /// A node is not its own peer.
 #[derive(Clone)]
 pub struct Transport {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     local_address: Arc<str>,
 }
 

@@ -22,6 +22,7 @@ fn health_messages_keep_their_bytes() {
     let report = NodeReport {
         is_disk_full: true,
         replicas: [].into(),
+        is_disk_stalled: false,
         live_peers: Some([11].into()),
         relayed_peers: [12].into(),
     };

@@ -115,6 +115,8 @@ pub(crate) enum Command {
     CheckpointGroups(Range<GroupId>, oneshot::Sender<Vec<oneshot::Receiver<()>>>),
     /// Answers once every record that was written so far is durable.
     SyncLog(oneshot::Sender<()>),
+    /// Like [`Self::SyncLog`], after it has written a record that changes nothing.
+    ProbeLog(oneshot::Sender<()>),
     /// Checkpoints and compacts everything below a WAL position, and ends the leases on older checkpoints.
     PurgeBelow(u64, oneshot::Sender<()>),
     /// The sender is dropped once the driver has stopped.

@@ -165,6 +165,17 @@ impl Driver {
         }
     }
 
+    pub(super) fn probe_log(&mut self, sender: oneshot::Sender<()>) {
+        // A queued record needs a whole sync too, and the records behind a hung one must not pile up.
+        if !self.context.writer.has_queued_records()
+            && let Some(group) = self.groups.values_mut().next()
+        {
+            group.write_probe_record(&mut self.context);
+        }
+        self.maintenance.sync_waiters.retain(|(_, sender)| !sender.is_closed());
+        self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender));
+    }
+
     pub(super) fn record_tick_delay(&mut self, delay: Duration) {
         let (tuning, now) = (&self.context.shared.tuning, self.context.now);
         self.maintenance.tick_delay.record(delay);

@@ -296,6 +296,7 @@ impl Driver {
             Command::SyncLog(sender) => {
                 self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender))
             }
+            Command::ProbeLog(sender) => self.probe_log(sender),
             Command::PurgeBelow(position, sender) => {
                 self.purge_below(position);
                 let _ = sender.send(());

@@ -31,12 +31,10 @@ impl Group {
         self.is_only_replica() && self.has_several_settled_voters() && self.configuration.is_voter(self.raft.id)
     }
 
-    /// A full disk is exempt: it has no space for the redundancy, and may get some only when other groups remove replicas.
     fn is_adding_redundancy(&self, context: &Context) -> bool {
-        !context.peers.own_health.is_disk_full
-            && (self.handle.get_applied_index() < self.configuration.index
-                || self.handle.get_reader().is_none_or(|reader| context.shared.factory.is_adding_parity(reader))
-                || context.writer.get_log().find_unmirrored_end().is_some())
+        self.handle.get_applied_index() < self.configuration.index
+            || self.handle.get_reader().is_none_or(|reader| context.shared.factory.is_adding_parity(reader))
+            || context.writer.get_log().find_unmirrored_end().is_some()
     }
 
     /// Returns whether the verification for the current configuration has passed, or `None` if it has not started.

@@ -1,14 +1,17 @@
 //! Loads onto small disks, and the ways in which full disks get their space back.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
     Change, CollectionRequest, Content, ErrorCode, HealthCode, NodeId, Operation, RecoveryRequest, ReindexRequest,
     SettingsUpdate, Text, WriteOptions,
 };
+use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
+use raftsearch_shard::ShardReader;
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::Cluster;
 
@@ -306,6 +309,48 @@ fn quarantine_is_removed_for_lack_of_space_except_for_a_last_copy() {
                 call_node(harness, async move |node| node.force_recovery(&request).await).await.unwrap();
                 harness.cluster.get_member(3).remove_quarantines();
             }
+            harness.wait_for_health(&[]).await;
+        });
+    }
+}
+
+#[test]
+fn change_to_one_replica_frees_full_disks_and_waits_for_the_parity() {
+    for first_count in [3, 2] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            create_collection_on_small_disks(harness, 1..4).await;
+            let set_replica_count = async |count| {
+                let update = SettingsUpdate { replicas: Some(count), ..SettingsUpdate::default() };
+                call_node(harness, async |node| node.update_settings(COLLECTION, update).await).await.unwrap();
+            };
+            set_replica_count(first_count).await;
+            harness.sleep_millis(5000).await;
+            fill_disks(harness).await;
+            // Another program then takes the headroom that a rewrite could free.
+            harness.sleep_millis(10_000).await;
+            let hosts = harness.cluster.list_hosts();
+            for host in &hosts {
+                host.get_disk().set_capacity(host.get_disk().count_used_bytes() + CAPACITY_BYTES / 12);
+                host.set_pool_latency(Pool::Background, Duration::from_millis(500)..=Duration::from_millis(500));
+            }
+            harness.sleep_millis(12_000).await;
+            set_replica_count(1).await;
+            let check_replicas = async || {
+                let multirafts = (1..4).map(|node| harness.cluster.get_multiraft(node).unwrap());
+                let handles = multirafts.flat_map(|it| (2..10).filter_map(move |group| it.get_replica(GroupId(group))));
+                let mut only_replica_count = 0;
+                for handle in handles.filter(
+                    |it| matches!(it.get_configuration().voters[..], [voter] if voter.replica == it.get_replica_id()),
+                ) {
+                    let reader = handle.get_reader().unwrap().downcast_ref::<ShardReader>().unwrap();
+                    assert!(!reader.get_view().is_adding_parity(), "group {} lacks parity", handle.get_group());
+                    only_replica_count += 1;
+                }
+                (only_replica_count == 8).then_some(()).ok_or(format!("{only_replica_count} shards have one replica"))
+            };
+            harness.cluster.wait_until(4 * TIMEOUT, check_replicas).await.unwrap();
+            hosts.iter().for_each(|host| host.set_pool_latency(Pool::Background, Duration::ZERO..=Duration::ZERO));
+            delete_tenants(harness, 0..TENANT_COUNT).await;
             harness.wait_for_health(&[]).await;
         });
     }

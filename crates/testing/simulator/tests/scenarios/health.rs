@@ -183,6 +183,86 @@ fn only_node_that_connects_the_others_is_not_safe_to_stop() {
 }
 
 #[test]
+fn health_is_green_only_once_the_raised_replicas_vote() {
+    run_scenario(0..2, (6, 1), async |harness| {
+        let member = harness.cluster.get_member(1);
+        harness.set_replica_count(3).await.unwrap();
+        while get_status(&member).await != Some(HealthStatus::Green) {
+            harness.sleep_millis(1).await;
+        }
+        let multiraft = harness.cluster.get_multiraft(1).unwrap();
+        let count_voters = |group| Some(multiraft.get_replica(GroupId(group))?.get_configuration().voters.len());
+        assert_eq!(Vec::from_iter((1..=6).map(count_voters)), [Some(3); 6]);
+    });
+}
+
+#[test]
+fn node_is_not_safe_to_stop_once_its_shards_are_to_lose_their_redundancy() {
+    run_scenario(0..2, (12, 3), async |harness| {
+        harness.set_replica_count(2).await.unwrap();
+        assert!(!is_safe_to_stop(&harness.cluster.get_member(1)).await);
+    });
+}
+
+#[test]
+fn voter_whose_disk_stores_nothing_in_time_does_not_count() {
+    for (latency, has_writes) in [(TIMEOUT, false), (Duration::from_secs(3), true)] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            harness.sleep_millis(10_000).await;
+            let [leader, follower, slow] = harness.list_roles().await;
+            slow.host.set_pool_latency(Pool::Log, latency..=latency);
+            if has_writes {
+                harness.commit(&leader, [create_put(0, "open")]).await;
+            }
+            assert!(!is_safe_to_stop(&follower).await);
+            harness.wait_for_health(&[HealthCode::ReducedRedundancy]).await;
+            assert!(is_safe_to_stop(&slow).await);
+            slow.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+            harness.wait_for_health(&[]).await;
+        });
+    }
+}
+
+#[test]
+fn slow_disks_that_store_writes_in_time_are_healthy() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        let set_latency = |latency| {
+            harness.cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(Pool::Log, latency..=latency))
+        };
+        set_latency(Duration::from_millis(300));
+        for id in 0..20 {
+            harness.commit(&leader, [create_put(id, "open")]).await;
+        }
+        assert_eq!(get_status(&leader).await, Some(HealthStatus::Green));
+        assert!(is_safe_to_stop(&follower).await);
+        set_latency(Duration::ZERO);
+    });
+}
+
+#[test]
+fn idle_link_that_drops_large_frames_is_reported() {
+    for uses_health in [true, false] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            harness.sleep_millis(10_000).await;
+            let [leader, first, second] = harness.list_roles().await;
+            let network = harness.cluster.simulation.get_network();
+            let set_limit = |max_frame_bytes| {
+                let conditions = LinkConditions { max_frame_bytes, ..Default::default() };
+                network.set_link_conditions(&first.host, &second.host, conditions);
+            };
+            set_limit(Some(1400));
+            match uses_health {
+                true => assert_eq!(get_status(&leader).await, Some(HealthStatus::Yellow)),
+                false => assert!(!is_safe_to_stop(&leader).await),
+            }
+            set_limit(None);
+            harness.wait_for_health(&[]).await;
+        });
+    }
+}
+
+#[test]
 fn reindex_without_a_fault_is_never_red() {
     run_scenario(0..3, (4, 3), async |harness| {
         let (member, request) = (harness.cluster.get_member(1), request_shards(8));

@@ -128,6 +128,7 @@ fn lower_replica_count_keeps_a_majority_beside_a_disk_that_hung_while_idle() {
         hung.host.set_pool_latency(Pool::Log, TIMEOUT..=TIMEOUT);
         harness.set_replica_count(2).await.unwrap();
         harness.sleep_millis(10_000).await;
+        assert!(!harness.has_shard_voter(&[hung.id]));
         harness.commit(&member, (0..60).map(|id| create_put(id, "open"))).await;
         hung.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
         hung.host.kill();

@@ -58,7 +58,9 @@ fn follower_that_receives_no_entries_leaves_default_searches_to_the_others() {
             }
             if !is_link_cut {
                 // The leader keeps its log for the follower.
-                harness.wait_for_health(&[HealthCode::ApplyStalled, HealthCode::WalGrowing]).await;
+                harness
+                    .wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::ApplyStalled, HealthCode::WalGrowing])
+                    .await;
             }
             network.heal();
             set_log_latency(Duration::ZERO);

@@ -1,17 +1,12 @@
-"""Open bugs of one faulty link."""
+"""Links that begin to drop large packets while the cluster is idle."""
 
 import time
-
-import pytest
 
 from support.network import PartitionableCluster
 from support.requests import encode_lines
 from support.system import poll_until
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="only a large frame, which may occur by chance, exposes the link"
-)
 def test_lower_replica_count_keeps_a_majority_beside_an_idle_link_that_drops_large_packets():
     with PartitionableCluster() as cluster:
         collection = cluster.create_collection(shards=3)
