@@ -18,7 +18,7 @@ writes and verifies a checkpoint. Only then are the others removed. A cancelled 
 
 **Cost.** The other replicas free their space only after one rewrite of the shard. When a node gets its first only replica, followers that lag behind it by over 2 s need a snapshot.
 
-**What remains.** A full disk does not wait, because the change is a way to free space: with every disk full, each node would wait for the others.
+A full disk was at first exempt, which was [a bug](full-disk-keeps-one-replica-without-parity.md).
 
 **Independent test.** A model that wrote none of the fix changed three and five replicas to one beside kills, pauses, cancellations, drains, emptied, damaged and full
 disks and nodes of the second release. No write was lost, and parity repaired a damaged byte in each file directly after the change.

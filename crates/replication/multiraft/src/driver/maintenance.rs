@@ -49,6 +49,7 @@ pub(super) struct Maintenance {
     /// The tick at which the oldest unfinished purge began.
     purge_tick: u64,
     pub sync_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
+    probe_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
     disk: DiskMonitor,
     space_account: SpaceAccount,
     /// The writer's byte count after the last pass that was allowed to write records again.
@@ -95,6 +96,7 @@ impl Maintenance {
             purge_position: 0,
             purge_tick: 0,
             sync_waiters: Vec::new(),
+            probe_waiters: Vec::new(),
             disk: DiskMonitor::new(&shared.tuning),
             space_account: shared.disk_budget.open_account(Default::default()),
             rewrite_tick: 0,
@@ -172,8 +174,16 @@ impl Driver {
         {
             group.write_probe_record(&mut self.context);
         }
-        self.maintenance.sync_waiters.retain(|(_, sender)| !sender.is_closed());
-        self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender));
+        self.maintenance.probe_waiters.retain(|(_, sender)| !sender.is_closed());
+        self.maintenance.probe_waiters.push((self.context.writer.get_last_batch(), sender));
+        self.answer_log_probes();
+    }
+
+    /// It runs after each append, so that a probe does not wait for the next tick.
+    pub(super) fn answer_log_probes(&mut self) {
+        let writer = &self.context.writer;
+        let durable_waiters = self.maintenance.probe_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
+        durable_waiters.for_each(|(_, sender)| _ = sender.send(()));
     }
 
     pub(super) fn record_tick_delay(&mut self, delay: Duration) {

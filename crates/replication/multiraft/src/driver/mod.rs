@@ -146,6 +146,7 @@ impl Driver {
                 self.handle_durable_record(owner, location);
             }
             if has_synced {
+                self.answer_log_probes();
                 self.update_own_health();
             }
             receive_available(&mut inbox.commands, &mut commands);

@@ -1,0 +1,13 @@
+# On a full disk, a change to one replica did not wait for the parity
+
+**Found by** a model that reviewed the journal, by reading.
+
+**How it showed.** In the simulator, with full disks and slow builds, a shard had one voter while its files were still being rewritten. One damaged block would then lose it.
+
+**Cause.** [The wait for parity](replicas-removed-before-parity.md) exempted a full disk, for fear that full nodes would wait for each other.
+
+**Fix.** The exemption is gone. A node counts as full while it still has room to rewrite its largest shard, and the step from three replicas to two needs no parity.
+
+**Test.** `change_to_one_replica_frees_full_disks_and_waits_for_the_parity`, from three and from two replicas, with every disk full.
+
+**Cost.** If another program has taken that room, a shard keeps two replicas until space is freed.
