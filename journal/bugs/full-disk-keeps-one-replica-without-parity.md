@@ -9,5 +9,6 @@
 **Fix.** The exemption is gone. A node counts as full while it still has room to rewrite its largest shard, and the step from three replicas to two needs no parity.
 
 **Test.** `change_to_one_replica_frees_full_disks_and_waits_for_the_parity`, from three and from two replicas, with every disk full.
+`a_replica_on_a_full_disk_can_become_the_only_one` asserted the exemption on a disk without any free byte. Its successor asserts that the change waits there, and ends once space is freed.
 
 **Cost.** If another program has taken that room, a shard keeps two replicas until space is freed.

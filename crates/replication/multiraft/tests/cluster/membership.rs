@@ -240,12 +240,15 @@ fn a_cancelled_change_to_one_replica_is_logged() {
 }
 
 #[test]
-fn a_replica_on_a_full_disk_can_become_the_only_one() {
+fn a_replica_on_a_full_disk_becomes_the_only_one_once_its_redundancy_fits() {
     run_group(Tuning::default(), async |cluster| {
         cluster.write_many(GROUP, 10).await;
         cluster.get_host(2).get_disk().set_available_bytes(Some(0));
         cluster.sleep(3000).await;
         cluster.set_target(GROUP, &[2], &[]);
+        cluster.sleep(10_000).await;
+        assert_eq!(cluster.get_replica(1, GROUP).get_configuration().voters.len(), 3);
+        cluster.get_host(2).get_disk().set_available_bytes(None);
         cluster.wait_until_placed(GROUP, &[2], &[]).await;
     });
 }

@@ -261,7 +261,11 @@ fn a_paused_process_whose_disk_was_replaced_meanwhile_is_no_survivor() {
             join_addresses: vec!["n3:7801".into()],
             ..IdentityConfig::default()
         };
-        let startup = raftsearch_identity::Startup::open(replacement.start(), config);
+        let runtime = replacement.start();
+        runtime.disk.create_directory(&config.data_directory).unwrap();
+        raftsearch_identity::adopt_directory(&runtime, &config.data_directory, Some(config.listen_address.clone()))
+            .unwrap();
+        let startup = raftsearch_identity::Startup::open(runtime, config);
         replacement.run(async { drop(startup.await.unwrap().finish().await.unwrap()) }).await;
         cluster.sleep(1_000).await;
         replacement.kill();
