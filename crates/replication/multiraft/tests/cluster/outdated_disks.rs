@@ -271,6 +271,12 @@ fn a_paused_process_whose_disk_was_replaced_meanwhile_is_no_survivor() {
         replacement.kill();
         swap_disk(cluster, 1, None);
         cluster.get_host(2).resume();
+        cluster.sleep(1_000).await;
+        // The replacement never registered, so the metadata still has the paused process's address.
+        for node in [1, 3].map(|id| cluster.find_node(id).unwrap()) {
+            (1..=3).for_each(|peer| node.get_identity().add_peer(peer, &format!("n{peer}:7801")));
+            node.get_identity().mark_members_complete();
+        }
         cluster.sleep(10_000).await;
         assert!(paused_node.is_node_alive(1) && !paused_replica.is_leader());
         assert_eq!(paused_replica.get_configuration().index, 0);
