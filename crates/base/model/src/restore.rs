@@ -136,6 +136,10 @@ pub struct RestoreJobStatus {
     pub selection: RestoreSelection,
     /// The state of each collection, by its name in the cluster.
     pub collections: BTreeMap<String, RestoreTargetState>,
+    /// Whether the job accepts no more requests, but its earlier ones may still write to `collections`. The cluster
+    /// ends such a job by itself, once their shards are available.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_ending: bool,
 }
 
 impl RestoreJobStatus {
@@ -147,6 +151,10 @@ impl RestoreJobStatus {
 
     /// Returns a message that names the job and the ways to end it.
     pub fn describe(&self) -> String {
+        if self.is_ending {
+            let names = self.list_unfinished_names();
+            return format!("the restore job {} ends once each shard of {names:?} accepts writes", self.id);
+        }
         format!(
             "the restore of backup {} to the collections {:?} has not finished; if its command has stopped, repeat that \
              or run `raftsearch cancel-restore {}`",

@@ -61,7 +61,7 @@ impl ReplacedGeneration {
 pub struct Lineage {
     /// The earlier generations, oldest first.
     pub ancestors: Vec<ReplacedGeneration>,
-    /// The log index at which each current shard had every write of the earlier generations.
+    /// The log index at which each current shard had every write of the earlier generations, or of a restore.
     pub import_indexes: Vec<LogIndex>,
 }
 

@@ -97,9 +97,9 @@ pub struct LocalReplicas {
     pub views: ArcSwap<ViewSet>,
     /// That of the [`CollectionEntry`], if the node knows the collection.
     pub combined: Option<Arc<CombinedIndex>>,
-    /// Whether the shards are the target of a reindex that has not switched, as far as this node knows.
+    /// Whether the shards are the hidden target of a reindex or a restore, as far as this node knows.
     pub is_importing: bool,
-    /// The `import_indexes` of the lineage. It is empty before the first reindex.
+    /// The `import_indexes` of the lineage. It is empty before the first reindex or restore.
     pub import_indexes: Vec<LogIndex>,
     /// Chooses the shard that is charged for the next search of several.
     pub metering_sequence: std::sync::atomic::AtomicU32,
@@ -111,7 +111,7 @@ impl LocalReplicas {
         self.by_shard.get(shard as usize)?.as_ref()
     }
 
-    /// Returns the log index before which a view of `shard` lacks documents of the shards that it replaces.
+    /// Returns the log index before which a view of `shard` lacks documents that a reindex or a restore has written.
     pub fn get_import_index(&self, shard: ShardId) -> LogIndex {
         if self.is_importing { LogIndex::MAX } else { self.import_indexes.get(shard as usize).copied().unwrap_or(0) }
     }

@@ -7,6 +7,7 @@ mod load_survey;
 mod move_pace;
 mod placement;
 mod reindex;
+mod restore_fences;
 mod split;
 mod split_policy;
 
@@ -15,6 +16,8 @@ use std::convert::Infallible;
 use raftsearch_context::MemberContext;
 use raftsearch_replica::Service;
 use tokio::sync::Notify;
+
+pub use self::restore_fences::{commit_restore_fence, fence_generations};
 
 /// Runs the tasks of the metadata leader, and this node's part of each reindex and split.
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {
@@ -37,6 +40,7 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
         split::run_splits(member, service, &split_signal),
         split_policy::split_large_shards(member, &size_signal),
         expiry::expire_records(member),
+        restore_fences::commit_remaining_fences(member),
     )
     .0
 }

@@ -203,6 +203,7 @@ impl Command {
             }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
+            Self::Restore(crate::RestoreCommand::FinishFence(_)) => FormatVersion::V5,
             Self::Restore(_) | Self::Split(_) => FormatVersion::V4,
             Self::ConfirmKey(_) | Self::ReadmitNode { .. } => FormatVersion::V4,
             _ => FormatVersion::V1,

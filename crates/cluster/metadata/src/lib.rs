@@ -29,6 +29,7 @@ mod reindex;
 mod request_log;
 mod requests;
 mod restore;
+mod restore_fences;
 mod settings;
 mod split;
 mod state;
@@ -48,6 +49,7 @@ pub use reindex::{
 pub use request_log::RequestLog;
 pub use requests::{CollectionDescription, RequestCommand, RequestId, RequestRecords};
 pub use restore::{RestoreCommand, RestoreJob, RestoreTarget, create_invalidation_error, plan_restore};
+pub use restore_fences::RestoreFence;
 pub use split::{Split, SplitCommand};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};

@@ -3,20 +3,21 @@
 //! Invariants:
 //! - The name of a hidden target is that of no live or dropping collection, no alias and no other hidden target.
 //! - A hidden target only ever receives the data of one `content_hash`.
-//! - A job exists exactly as long as one of its targets is not published.
+//! - A job exists exactly as long as one of its targets is not published. From version 5 on, it is then listed as ending
+//!   until its [`RestoreFence`]s are committed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::RestoreTargetState::{Hidden, Merging, Published};
 use raftsearch_model::{
-    CollectionId, CollectionRequest, Error, ErrorCode, LogIndex, RestoreJobStatus, RestoreRequest, RestoreSelection,
-    RestoreStatus, RestoreTargetState, Result, get_epoch, parse_write_name,
+    CollectionId, CollectionRequest, Error, ErrorCode, FormatVersion, LogIndex, RestoreJobStatus, RestoreRequest,
+    RestoreSelection, RestoreStatus, RestoreTargetState, Result, get_epoch, parse_write_name,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::job::Job;
-use crate::{ClusterState, Collection, Command, Outcome, check_equal_settings};
+use crate::{ClusterState, Collection, Command, Outcome, RestoreFence, check_equal_settings};
 
 /// One collection of a [`RestoreJob`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,9 +79,14 @@ pub enum RestoreCommand {
         names: Vec<String>,
         /// Whether an operator accepts them although they may be incomplete.
         is_forced: bool,
+        /// By generation, the log index at which each shard had all restored data. It is empty below version 5.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        import_indexes: BTreeMap<CollectionId, Vec<LogIndex>>,
     },
     /// Ends the job with this id, and drops its hidden targets.
     Cancel(String),
+    /// Removes the [`RestoreFence`] with this index, which every shard has committed. It needs version 5.
+    FinishFence(LogIndex),
 }
 
 /// Plans the job `id`. Its hidden targets get new shards, which no delayed write of the replaced job can reach.
@@ -95,7 +101,7 @@ pub fn plan_restore(
     request: &RestoreRequest,
     mut plan_generation: impl FnMut(&ClusterState, &str, &CollectionRequest) -> Result<Collection>,
 ) -> Result<RestoreCommand> {
-    if state.restore_jobs.contains_key(id) {
+    if state.restore_jobs.contains_key(id) || state.iter_restore_fences(id).next().is_some() {
         return Err(Error::new(ErrorCode::AlreadyExists, format!("the restore job `id` \"{id}\" exists")));
     }
     let replaced = request.replaces.as_deref().map(|id| state.get_restore_job(id)).transpose()?;
@@ -180,15 +186,18 @@ impl ClusterState {
             backup: job.backup.clone(),
             selection: job.selection.clone(),
             collections: job.targets.iter().map(|(name, target)| (name.clone(), target.state)).collect(),
+            is_ending: false,
         };
-        self.restore_jobs.iter().map(describe).collect()
+        self.restore_jobs.iter().map(describe).chain(self.list_ending_jobs()).collect()
     }
 
-    /// Returns the generation that a restore job writes to under `write_name`, until that is published.
+    /// Returns the generation that a restore job writes to under `write_name`, until that is published or the alias
+    /// of a merge leaves it.
     pub fn find_by_write_name(&self, write_name: &str) -> Option<&Collection> {
         let (name, id) = parse_write_name(write_name)?;
-        let target = self.restore_jobs.get(id)?.targets.get(name).filter(|target| target.state != Published)?;
-        self.find_generation(target.generation)
+        let target = self.restore_jobs.get(id)?.targets.get(name)?;
+        let is_open = target.state == Hidden || target.state == Merging && self.is_named(target.generation, name);
+        self.find_generation(target.generation).filter(|_| is_open)
     }
 
     /// Returns the hidden generation that a restore will publish as `name`.
@@ -214,13 +223,27 @@ impl ClusterState {
         }
     }
 
-    /// Returns the command that accepts the collection `name` as an unfinished restore has left it, if there is one.
-    pub fn plan_restore_acceptance(&self, collection: &Collection) -> Option<Command> {
+    /// Returns the ids of the jobs that may still write to `collection`.
+    pub fn list_writing_jobs(&self, collection: &Collection) -> Vec<String> {
+        let is_match = |&id: &CollectionId| self.find_successor(id).is_some_and(|found| found.id == collection.id);
+        let fences = self.restore_fences.iter().filter(|fence| fence.generations.values().any(is_match));
+        let ids = self.iter_unfinished_targets(collection.id).map(|(id, ..)| id);
+        ids.chain(fences.map(|fence| &fence.job_id)).cloned().collect()
+    }
+
+    /// Returns the command that accepts `collection` as an unfinished restore has left it, if there is one.
+    /// `import_indexes` are those of [`RestoreCommand::Publish`].
+    pub fn plan_restore_acceptance(
+        &self,
+        collection: &Collection,
+        import_indexes: BTreeMap<CollectionId, Vec<LogIndex>>,
+    ) -> Option<Command> {
         if self.restores.get(&collection.name).is_some_and(|status| !status.is_finished) {
             return Some(Command::FinishRestore(collection.id));
         }
         let (id, _, name, _) = self.iter_unfinished_targets(collection.id).next()?;
-        Some(Command::Restore(RestoreCommand::Publish { id: id.clone(), names: vec![name.clone()], is_forced: true }))
+        let (id, names) = (id.clone(), vec![name.clone()]);
+        Some(Command::Restore(RestoreCommand::Publish { id, names, is_forced: true, import_indexes }))
     }
 
     /// Returns the live collection that has the name or the alias `name`.
@@ -261,15 +284,24 @@ impl ClusterState {
                     return Ok(Outcome::Outdated);
                 }
                 if let Some(replaced_id) = &replaces {
+                    self.record_fence(replaced_id, index, |_, target| target.state == Merging);
                     let is_kept = |id| job.targets.values().any(|target| target.generation == id);
                     self.cancel_restore_targets(|id, target| id == replaced_id && !is_kept(target.generation));
                     self.restore_jobs.remove(replaced_id);
                 }
                 self.restore_jobs.insert(id, job.into());
             }
-            RestoreCommand::Publish { id, names, is_forced } => self.publish_restore(&id, &names, is_forced, index)?,
+            RestoreCommand::Publish { id, names, is_forced, import_indexes } => {
+                self.publish_restore(&id, &names, is_forced, index)?;
+                import_indexes.into_iter().for_each(|(id, indexes)| self.raise_import_indexes(id, indexes));
+            }
+            RestoreCommand::FinishFence(fence_index) => {
+                self.restore_fences.retain(|fence| fence.index != fence_index);
+                return Ok(Outcome::Done);
+            }
             RestoreCommand::Cancel(cancelled_id) => {
                 self.get_restore_job(&cancelled_id)?;
+                self.record_fence(&cancelled_id, index, |_, target| target.state == Merging);
                 self.cancel_restore_targets(|id, _| *id == cancelled_id);
             }
         }
@@ -292,6 +324,7 @@ impl ClusterState {
                 return Err(Error::new(ErrorCode::CollectionNotFound, message));
             }
         }
+        self.record_fence(id, index, |name, target| names.contains(name) && target.state != Published);
         let targets = job.targets.iter_mut().filter(|(name, target)| names.contains(name) && target.state != Published);
         for (name, target) in targets {
             self.publish_job(target);
@@ -310,6 +343,26 @@ impl ClusterState {
         }
         self.store_restore_job(id.to_owned(), job);
         Ok(())
+    }
+
+    /// Records that the entry at `index` takes the targets for which `is_match` holds, given their names, out of job `id`.
+    fn record_fence(&mut self, id: &str, index: LogIndex, is_match: impl Fn(&String, &RestoreTarget) -> bool) {
+        let Some(job) = self.restore_jobs.get(id).filter(|_| self.version >= FormatVersion::V5) else { return };
+        let targets = job.targets.iter().filter(|(name, target)| is_match(name, target));
+        let generations = BTreeMap::from_iter(targets.map(|(name, target)| (name.clone(), target.generation)));
+        if !generations.is_empty() {
+            let (backup, selection) = (job.backup.clone(), job.selection.clone());
+            self.restore_fences.push(RestoreFence { index, job_id: id.to_owned(), backup, selection, generations });
+        }
+    }
+
+    /// Keeps each shard of the live generation `id` from answering searches below its element of `indexes`.
+    fn raise_import_indexes(&mut self, id: CollectionId, mut indexes: Vec<LogIndex>) {
+        let Some(collection) = self.find_successor(id).filter(|found| found.id == id) else { return };
+        indexes.resize(collection.shards.len(), 0);
+        let lineage = Arc::make_mut(self.lineages.entry(collection.name.clone()).or_default());
+        indexes.iter_mut().zip(&lineage.import_indexes).for_each(|(new, old)| *new = *old.max(new));
+        lineage.import_indexes = indexes;
     }
 
     /// Removes each target for which `is_match` holds, given its job's id. Drops the hidden ones with their synonyms.

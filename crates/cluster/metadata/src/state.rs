@@ -167,7 +167,7 @@ pub struct ClusterState {
     pub grant_extensions: Arc<BTreeMap<String, GrantExtension>>,
     /// The reindexes in progress, by the collection's name.
     pub reindexes: BTreeMap<String, Arc<Reindex>>,
-    /// What finished reindexes have left, by the collection's name.
+    /// What finished reindexes and restores have left, by the collection's name.
     pub lineages: BTreeMap<String, Arc<Lineage>>,
     /// The first settings of the generations whose settings have changed in place.
     pub founding_settings: BTreeMap<CollectionId, Arc<CollectionSettings>>,
@@ -185,6 +185,9 @@ pub struct ClusterState {
     pub read_feeds: BTreeSet<CollectionId>,
     /// The unfinished restore jobs, by id.
     pub restore_jobs: BTreeMap<String, Arc<crate::RestoreJob>>,
+    /// The fences of restore jobs that some shard may lack. It is empty below version 5.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub restore_fences: Vec<crate::RestoreFence>,
     /// The restores that created collections, by the collection's name.
     pub restores: BTreeMap<String, raftsearch_model::RestoreStatus>,
     /// The results of the latest client requests below version 4, and the number of forgotten results.

@@ -1,6 +1,9 @@
 //! The synonyms of a collection's tenants, which are one JSON object of a backup.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_analyzer::Analyzer;
 use raftsearch_client::Client;
 use raftsearch_client::model::{ErrorCode, SynonymRule, SynonymSet, TenantSynonyms};
@@ -9,6 +12,8 @@ use raftsearch_textquery::SynonymMap;
 use crate::chunk::EncodedObject;
 use crate::restore::TenantFilter;
 use crate::{CollectionBackup, Repository, call_if_supported};
+
+const CONCURRENT_REMOVALS: usize = 16;
 
 /// Returns `None` if no tenant has synonyms.
 pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Option<EncodedObject>> {
@@ -20,6 +25,28 @@ pub(crate) async fn export_synonyms(client: &Client, name: &str) -> Result<Optio
 pub(crate) async fn read_synonyms(repository: &Repository, backup: &CollectionBackup) -> Result<TenantSynonyms> {
     let Some(object) = &backup.synonyms else { return Ok(TenantSynonyms::new()) };
     Ok(serde_json::from_slice(&repository.read_object(object).await?)?)
+}
+
+/// Removes the synonyms of those `tenants` that have none in `backup` from `collection`, through `write_name`.
+pub(crate) async fn remove_synonyms(
+    client: &Client,
+    collection: &str,
+    write_name: &str,
+    repository: &Repository,
+    backup: &CollectionBackup,
+    mut tenants: BTreeSet<String>,
+) -> Result<()> {
+    let stored = read_synonyms(repository, backup).await?;
+    tenants.retain(|tenant| !stored.contains_key(tenant));
+    // The listing only saves requests. An API key without `search` may not read it, and a hidden collection has none.
+    match client.open_collection(collection).export_synonyms().await {
+        Ok(current) => tenants.retain(|tenant| current.contains_key(tenant)),
+        Err(_) if crate::find_collection(client, collection).await?.is_none() => return Ok(()),
+        Err(_) => {}
+    }
+    let (target, empty_set) = (client.open_collection(write_name), SynonymSet::default());
+    let removals = stream::iter(&tenants).map(|tenant| target.set_synonyms(tenant, &empty_set));
+    Ok(removals.buffer_unordered(CONCURRENT_REMOVALS).try_collect().await?)
 }
 
 /// Replaces the synonyms of each restored tenant that has any in `backup`. An invalid set does not stop the others.

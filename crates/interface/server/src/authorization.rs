@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use raftsearch_model::{
     Action, ApiKey, ChangesRequest, Document, Error, ErrorCode, Filter, FormatVersion, Grant, Result, SearchRequest,
-    WriteOptions,
+    WriteOptions, parse_write_name,
 };
 use raftsearch_node::Node;
 
@@ -73,8 +73,7 @@ impl Caller {
     }
 
     fn may_access_collection(&self, collection: &str) -> bool {
-        let get_name = || raftsearch_model::parse_write_name(collection).map_or(collection, |(name, _)| name);
-        self.get_collections().is_none_or(|names| is_in_scope(Some(names), get_name()))
+        is_in_scope(self.get_collections(), collection)
     }
 
     /// Returns whether the caller may learn of `collection`. A key with `collections` knows these names already.
@@ -100,8 +99,24 @@ impl Caller {
 
     /// Checks for one of `actions` on `collection`. A request for documents must also check each tenant.
     pub fn authorize_collection(&self, actions: &[Action], collection: &str) -> Result<()> {
+        self.authorize_restore_request(actions, collection)?;
+        if parse_write_name(collection).is_some() {
+            let message = format!(
+                "collection \"{collection:.128}\" does not exist; a name with `@` is valid only in the requests of a restore"
+            );
+            return Err(Error::new(ErrorCode::CollectionNotFound, message));
+        }
+        Ok(())
+    }
+
+    /// Like [`Caller::authorize_collection`], for the routes that `restore` uses. With `admin`, `collection` may be the
+    /// name that a restore job writes to.
+    pub fn authorize_restore_request(&self, actions: &[Action], collection: &str) -> Result<()> {
         self.check_actions(actions)?;
-        check_permission(self.may_access_collection(collection), format_args!("the collection \"{collection:.128}\""))
+        let job_target = parse_write_name(collection).map(|(name, _)| name);
+        let is_allowed = self.may_access_collection(job_target.unwrap_or(collection));
+        check_permission(is_allowed, format_args!("the collection \"{collection:.128}\""))?;
+        job_target.map_or(Ok(()), |_| self.check_actions(&[Action::Admin]))
     }
 
     pub fn authorize_tenant(&self, tenant: &str) -> Result<()> {

@@ -8,7 +8,7 @@ use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
     CollectionId, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result, SearchRequest,
-    SearchResponse, Token, WriteOptions, WriteResult,
+    SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
 };
 use raftsearch_shard::WriteOrigin;
 
@@ -72,7 +72,9 @@ impl Node {
     ) -> Result<Vec<Result<WriteResult>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
         let _permit = member.admission.admit_bulk_request()?;
-        let key = options.idempotency_key.as_deref();
+        // Only a write with a key has the origin by which a shard refuses it after the end of its restore job.
+        let restore_key = parse_write_name(collection).map(|_| member.runtime.random.generate_u64().to_string());
+        let key = options.idempotency_key.as_deref().or(restore_key.as_deref());
         let origin = key.map(|text| WriteOrigin::from_bulk_request(collection, text, operations));
         let key = key.zip(origin.as_ref()).map(|(text, origin)| RequestKey { text, origin });
         // The results so far and their generation, once some lines are fenced and others may have been evaluated.

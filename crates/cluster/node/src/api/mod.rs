@@ -259,5 +259,8 @@ fn depends_on_collection(error: &Error) -> bool {
 }
 
 fn create_not_found_error(name: &str) -> Error {
-    Error::new(ErrorCode::CollectionNotFound, format!("collection \"{name:.128}\" does not exist"))
+    let cause = raftsearch_model::parse_write_name(name).map_or(String::new(), |(name, _)| {
+        format!(": the restore job has ended, the collection has left it, or alias \"{name:.128}\" no longer names it")
+    });
+    Error::new(ErrorCode::CollectionNotFound, format!("collection \"{name:.128}\" does not exist{cause}"))
 }

@@ -1,14 +1,22 @@
 //! Begins, publishes and cancels restore jobs.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join_all;
-use raftsearch_metadata::{ClusterState, Command, RestoreCommand, create_invalidation_error, plan_restore};
-use raftsearch_model::{CollectionRequest, FormatVersion, RestoreJobStatus, RestoreRequest, Result, get_epoch};
+use raftsearch_controller::{commit_restore_fence, fence_generations};
+use raftsearch_metadata::{ClusterState, Collection, Command, RestoreCommand, create_invalidation_error, plan_restore};
+use raftsearch_model::{
+    CollectionId, CollectionRequest, FormatVersion, LogIndex, RestoreJobStatus, RestoreRequest, Result, get_epoch,
+};
 
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
 
 const FEATURE: &str = "a restore job";
+
+/// See [`RestoreCommand::Publish`].
+type ImportIndexes = BTreeMap<CollectionId, Vec<LogIndex>>;
 
 impl Node {
     /// Begins the restore job `id`, and returns once every shard of its collections accepts writes.
@@ -22,7 +30,7 @@ impl Node {
             state.version.check_feature(FormatVersion::V4, FEATURE)?;
             Ok(Some(Command::Restore(plan_restore(state, id, request, plan_generation)?)))
         };
-        context.commit_request(plan).await?;
+        context.commit_job_end(request.replaces.as_slice(), plan).await?;
         let snapshot = member.catalog.snapshot.load_full();
         let generations = request.collections.keys().filter_map(|name| snapshot.state.find_hidden_collection(name));
         let entries = Vec::from_iter(generations.filter_map(|generation| snapshot.find_by_id(generation.id)));
@@ -44,35 +52,93 @@ impl Node {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
         let preparation = context.prepare_publication(id, names).await;
-        let command = RestoreCommand::Publish { id: id.to_owned(), names: names.to_vec(), is_forced: false };
-        context.commit_request(|_| preparation.clone().map(|()| Some(Command::Restore(command.clone())))).await
+        let plan = |state: &ClusterState| {
+            let (id, names) = (id.to_owned(), names.to_vec());
+            let import_indexes = select_supported_indexes(state, preparation.clone()?);
+            Ok(Some(Command::Restore(RestoreCommand::Publish { id, names, is_forced: false, import_indexes })))
+        };
+        context.commit_request(plan).await?;
+        context.commit_fences(&[id.to_owned()], Vec::new()).await
     }
 
-    /// Ends the restore job `id`. Its hidden collections are dropped in the background.
+    /// Ends the restore job `id`, and returns once none of its writes can apply. Its hidden collections are dropped in the background.
     pub async fn cancel_restore(&self, id: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let plan = |state: &ClusterState| {
-            state.get_restore_job(id).map(|_| Some(Command::Restore(RestoreCommand::Cancel(id.to_owned()))))
+            let command = state.get_restore_job(id).map(|_| Command::Restore(RestoreCommand::Cancel(id.to_owned())));
+            if state.iter_restore_fences(id).next().is_some() { Ok(command.ok()) } else { command.map(Some) }
         };
-        context.commit_request(plan).await
+        context.commit_job_end(&[id.to_owned()], plan).await
     }
 
     /// Accepts the collection `name` as its unfinished restore, if any, has left it.
     pub async fn finish_restore(&self, name: &str) -> Result<()> {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
+        context.sync_catalog().await?;
+        let snapshot = context.member.catalog.snapshot.load_full();
+        let (mut job_ids, mut generations, mut import_indexes) = (Vec::new(), Vec::new(), ImportIndexes::new());
+        if let Ok(collection) = find_restored_collection(&snapshot.state, name) {
+            job_ids = snapshot.state.list_writing_jobs(collection);
+            generations.extend((snapshot.state.version == FormatVersion::V4).then_some(collection.id));
+            if let Some(entry) = snapshot.find_by_id(collection.id).filter(|_| !job_ids.is_empty()) {
+                let indexes = context.member.coordinator.get_all_read_indexes(&entry.routes, context.deadline).await?;
+                import_indexes.insert(collection.id, indexes);
+            }
+        }
         let plan = |state: &ClusterState| {
-            let collection = state.find_live_collection(name).or_else(|| state.find_hidden_collection(name));
-            Ok(state.plan_restore_acceptance(collection.ok_or_else(|| create_not_found_error(name))?))
+            let import_indexes = select_supported_indexes(state, import_indexes.clone());
+            Ok(state.plan_restore_acceptance(find_restored_collection(state, name)?, import_indexes))
         };
-        context.commit_request(plan).await
+        context.commit_request(plan).await?;
+        context.commit_fences(&job_ids, generations).await
     }
 }
 
+fn find_restored_collection<'a>(state: &'a ClusterState, name: &str) -> Result<&'a Collection> {
+    let collection = state.find_live_collection(name).or_else(|| state.find_hidden_collection(name));
+    collection.ok_or_else(|| create_not_found_error(name))
+}
+
+fn select_supported_indexes(state: &ClusterState, indexes: ImportIndexes) -> ImportIndexes {
+    if state.version >= FormatVersion::V5 { indexes } else { ImportIndexes::new() }
+}
+
 impl Context<'_> {
+    /// Commits the command of `plan`, which ends the jobs `ids`, and fences their writes.
+    async fn commit_job_end(
+        &self,
+        ids: &[String],
+        plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
+    ) -> Result<()> {
+        self.sync_catalog().await?;
+        let (state, mut generations) = (self.member.catalog.get_state(), Vec::new());
+        for id in ids.iter().filter(|_| state.version < FormatVersion::V5) {
+            match state.get_restore_job(id) {
+                Ok(job) => generations.extend(job.targets.values().map(|target| target.generation)),
+                // An earlier attempt may have ended the job without the fence, and nothing records its collections.
+                Err(_) => generations.extend(state.collections.values().map(|collection| collection.id)),
+            }
+        }
+        self.commit_request(plan).await?;
+        self.commit_fences(ids, generations).await
+    }
+
+    /// Commits the recorded fences of the jobs `ids`. Version 4 records none, so it names `unrecorded_generations`.
+    async fn commit_fences(&self, ids: &[String], unrecorded_generations: Vec<CollectionId>) -> Result<()> {
+        let (Self { member, deadline, .. }, state) = (*self, self.member.catalog.get_state());
+        fence_generations(member, unrecorded_generations, state.index, deadline)
+            .await
+            .map_err(create_committed_error)?;
+        for fence in state.restore_fences.iter().filter(|fence| ids.contains(&fence.job_id)).collect::<Vec<_>>() {
+            commit_restore_fence(member, fence, deadline).await.map_err(create_committed_error)?;
+        }
+        Ok(())
+    }
+
     /// Fences the delayed writes of earlier jobs. Asks the leader of every shard for its epoch, because the metadata learns
     /// of a forced recovery only later.
-    async fn prepare_publication(&self, id: &str, names: &[String]) -> Result<()> {
-        let snapshot = self.member.catalog.snapshot.load_full();
+    async fn prepare_publication(&self, id: &str, names: &[String]) -> Result<ImportIndexes> {
+        let (snapshot, mut import_indexes) = (self.member.catalog.snapshot.load_full(), ImportIndexes::new());
         let job = snapshot.state.get_restore_job(id)?;
         for name in names {
             let target = job.targets.get(name).ok_or_else(|| create_not_found_error(name))?;
@@ -84,7 +150,8 @@ impl Context<'_> {
                 return Err(create_invalidation_error(name));
             }
             self.member.coordinator.fence_restore_writes(&entry.routes, snapshot.state.index, self.deadline).await?;
+            import_indexes.insert(target.generation, indexes);
         }
-        Ok(())
+        Ok(import_indexes)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use raftsearch_context::CollectionEntry;
 use raftsearch_metadata::{ClusterState, Command, SynonymChange};
-use raftsearch_model::{CollectionId, Result, SynonymPage, SynonymSet};
+use raftsearch_model::{CollectionId, Result, SynonymPage, SynonymSet, parse_write_name};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
@@ -52,7 +52,13 @@ impl Node {
             member.coordinator.check_synonyms(&entry.routes, set.clone()).await.map(|()| entry.routes.id)
         };
         let id = check_request.await;
-        context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await?;
+        let plan = |state: &ClusterState| {
+            if parse_write_name(collection).is_some() && state.find_by_write_name(collection).is_none() {
+                return Err(create_not_found_error(collection));
+            }
+            Ok(plan_synonyms(state, id.clone()?, tenant, &set))
+        };
+        context.commit_request(plan).await?;
         let index = member.catalog.get_state().get_synonyms_index(tenant);
         context.persist_catalog(index).await?;
         context.wait_until_text_settings_hold(collection, index).await

@@ -84,7 +84,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
             let topology = Topology::create_for_searches(&state, collection);
             set_placements(&entry.routes, collection, &topology, member.config.id);
             create_groups(member, &state, collection);
-            follow_replicas(member, &entry, collection);
+            follow_replicas(member, &state, &entry, collection);
         }
         entry.routes.set_synonyms(state.synonyms.collections.get(&collection.name).cloned());
         entries.insert(collection.first_group, entry);
@@ -137,7 +137,7 @@ fn follow_groups(member: &Member, snapshot: &Snapshot, groups: &BTreeSet<GroupId
             has_changed |= listed != handle.as_ref().filter(|handle| handle.get_reader().is_some()).map(Arc::as_ptr);
         }
         if has_changed {
-            follow_replicas(member, entry, collection);
+            follow_replicas(member, &snapshot.state, entry, collection);
         }
     }
     let existing_groups = groups.iter().copied().filter(|&group| member.multiraft.get_replica(group).is_some());
@@ -256,18 +256,19 @@ fn create_groups(member: &Member, state: &ClusterState, collection: &Collection)
     }
 }
 
-fn follow_replicas(member: &Member, entry: &CollectionEntry, collection: &Collection) {
+fn follow_replicas(member: &Member, state: &ClusterState, entry: &CollectionEntry, collection: &Collection) {
     let replicas = collection.iter_groups().map(|(group, placement)| {
         let handle = member.multiraft.get_replica(group)?;
         follow_target(member, &handle, &placement.target);
         LocalReplica::new(handle)
     });
     let generation = &entry.routes.generation;
+    let is_restoring = state.find_hidden_collection(&collection.name).is_some_and(|hidden| hidden.id == collection.id);
     entry.replicas.store(Arc::new(LocalReplicas {
         by_shard: replicas.collect(),
         views: ArcSwap::default(),
         combined: Some(entry.combined.clone()),
-        is_importing: generation.is_closed && generation.lineage.ancestors.is_empty(),
+        is_importing: is_restoring || generation.is_closed && generation.lineage.ancestors.is_empty(),
         import_indexes: generation.lineage.import_indexes.clone(),
         metering_sequence: Default::default(),
     }));

@@ -1,5 +1,7 @@
 //! Writes the content of one collection of a backup to a cluster.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -12,8 +14,8 @@ use raftsearch_client::{Client, ClientError, Collection};
 use super::Restore;
 use crate::deleted_versions::restore_deleted_versions;
 use crate::read::read_collection;
-use crate::synonyms::restore_synonyms;
-use crate::{CollectionBackup, Progress, run_blocking};
+use crate::synonyms::{remove_synonyms, restore_synonyms};
+use crate::{Progress, run_blocking};
 
 /// A bulk request ends before it would exceed this size, unless it has only one document.
 const BULK_BYTES: usize = 4 << 20;
@@ -33,13 +35,16 @@ pub struct RestoredCollection {
     tokens: Vec<Token>,
 }
 
-/// Writes the documents, the synonyms and the deleted documents' external versions of `backup` to the collection `name`.
+/// Writes the documents, the synonyms and the deleted documents' external versions of the plan's `collection`, through `name`.
 pub(super) async fn write_collection(
     restore: &Restore<'_>,
-    backup: &CollectionBackup,
+    collection: &str,
     name: &str,
 ) -> Result<RestoredCollection> {
     let Restore { client, repository, options, plan, progress } = *restore;
+    let backup = &plan.collections[collection];
+    // The only tenant of a collection without tenants is restored even if it has no document.
+    let tenants = RefCell::new(BTreeSet::from_iter((!backup.settings.multi_tenant).then(String::new)));
     let (filter, tenant) = (&plan.filter, plan.filter.tenant.as_deref());
     let versions_result = restore_deleted_versions(client, name, repository, backup, filter).await;
     let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
@@ -48,6 +53,9 @@ pub(super) async fn write_collection(
         let excluded = filter.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
         let removed = documents.extract_if(.., |document| excluded.contains(&document.key.tenant));
         excluded_count.fetch_add(removed.count() as u64, Ordering::Relaxed);
+        if options.may_merge {
+            tenants.borrow_mut().extend(documents.iter().map(|document| document.key.tenant.clone()));
+        }
         for refusal in write_documents(&session, documents, progress).await? {
             refused_count.fetch_add(1, Ordering::Relaxed);
             first_refusal.get_or_init(|| refusal);
@@ -55,7 +63,13 @@ pub(super) async fn write_collection(
         Ok(())
     };
     let read_count = read_collection(repository, backup, tenant, options.concurrency, write).await?;
-    let synonyms_result = restore_synonyms(client, name, repository, backup, filter).await;
+    let replace_synonyms = async {
+        if options.may_merge {
+            remove_synonyms(client, collection, name, repository, backup, tenants.take()).await?;
+        }
+        restore_synonyms(client, name, repository, backup, filter).await
+    };
+    let synonyms_result = replace_synonyms.await;
     if let Some(refusal) = first_refusal.get() {
         bail!("all but {} documents were written; the cluster refused {refusal}", refused_count.into_inner());
     }
@@ -73,6 +87,9 @@ pub(super) async fn write_collection(
 
 /// Fails with `invalid_token` if a forced recovery or a return to older disks may have lost a document of `restored`.
 pub(super) async fn confirm_writes(client: &Client, name: &str, restored: &RestoredCollection) -> Result<()> {
+    if restored.tokens.is_empty() {
+        client.get_collection(name).await?;
+    }
     for tokens in restored.tokens.chunk_by(|left, right| left.is_from(right.get_collection_tag())) {
         let current_tokens = client.open_collection(name).resolve_tokens(tokens).await?;
         ensure!(!current_tokens.is_empty(), "its alias has moved during the restore");

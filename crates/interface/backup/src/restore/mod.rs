@@ -96,19 +96,23 @@ pub async fn restore_backup(
     let run = async { if jobs.is_some() { restore.run_attempts().await } else { restore.run_without_job().await } };
     let mut collections = repository.run_with_lease(&plan.backup_id, run).await?;
     let alias_targets = list_aliases(client).await?.unwrap_or_default();
-    for (name, restored) in collections.iter_mut().filter_map(|(name, result)| Some((name, result.as_mut().ok()?))) {
-        if options.may_merge || jobs.is_none() {
-            restore.finish_version_3_restore(name).await?;
-        }
+    for (name, outcome) in &mut collections {
+        let Ok(restored) = outcome else { continue };
         let aliases = plan.collections[name].aliases.iter();
         restored.omitted_aliases = aliases.filter(|alias| alias_targets.get(*alias) != Some(name)).cloned().collect();
+        if (options.may_merge || jobs.is_none())
+            && let Err(error) = restore.finish_version_3_restore(name).await
+        {
+            *outcome = Err(error);
+        }
     }
     Ok(RestoreResult { backup_id: plan.backup_id.clone(), collections })
 }
 
-/// Returns the unfinished restore jobs, or `None` below cluster version 4.
+/// Returns the restore jobs that are neither finished nor ending, or `None` below cluster version 4.
 pub(crate) async fn list_jobs(client: &Client) -> Result<Option<Vec<RestoreJobStatus>>> {
-    Ok(call_if_supported(client, async |node| node.list_restores().await).await?)
+    let jobs = call_if_supported(client, async |node| node.list_restores().await).await?;
+    Ok(jobs.map(|jobs| jobs.into_iter().filter(|job| !job.is_ending).collect()))
 }
 
 type Outcomes = BTreeMap<String, Result<RestoredCollection>>;
@@ -127,13 +131,18 @@ impl Restore<'_> {
         loop {
             // The new id makes the cluster refuse the writes and the publication of every earlier attempt.
             let id = format!("{:016x}", rand::random::<u64>());
-            let request = RestoreRequest {
+            let mut request = RestoreRequest {
                 replaces,
                 ..self.plan.create_request(self.client, self.repository, self.options).await?
             };
+            let jobs = if attempt_count > 0 { list_jobs(self.client).await? } else { None };
+            if let Some(job) = jobs.iter().flatten().find(|job| Some(&job.id) == request.replaces.as_ref()) {
+                // An operator may have dropped or accepted a collection during the last attempt.
+                request.collections.retain(|name, _| job.list_unfinished_names().contains(&name));
+            }
             self.client.begin_restore(&id, &request).await?;
             (replaces, attempt_count) = (Some(id.clone()), attempt_count + 1);
-            match self.run_job(&id).await {
+            match self.run_job(&id, &request).await {
                 Err(error) if may_have_lost_writes(&error) && attempt_count < MAX_ATTEMPTS => {}
                 result => return result.context("the restore has not finished; repeat the command"),
             }
@@ -141,27 +150,60 @@ impl Restore<'_> {
         }
     }
 
-    async fn run_job(&self, id: &str) -> Result<Outcomes> {
-        let outcomes = self.write_collections(|name| format_write_name(name, id)).await?;
-        let names = Vec::from_iter(outcomes.iter().filter(|(_, result)| result.is_ok()).map(|(name, _)| name.clone()));
-        if !names.is_empty() {
-            self.client.publish_restore(id, names).await?;
+    async fn run_job(&self, id: &str, request: &RestoreRequest) -> Result<Outcomes> {
+        let get_write_name = &|name: &str| format_write_name(name, id);
+        let mut outcomes = self.write_collections(request, get_write_name).await?;
+        loop {
+            let names = list_complete_names(&outcomes);
+            if names.is_empty() {
+                return Ok(outcomes);
+            }
+            let Err(error) = self.client.publish_restore(id, names.clone()).await else { return Ok(outcomes) };
+            // A collection that was dropped, or left by its alias, does not keep the others from being published.
+            if error.get_code() == Some(ErrorCode::CollectionNotFound) {
+                self.confirm_collections(&mut outcomes, get_write_name).await?;
+            }
+            if list_complete_names(&outcomes) == names {
+                return Err(error.into());
+            }
         }
-        Ok(outcomes)
     }
 
-    /// Writes each collection, whether or not another one fails. Fails if the cluster has lost an acknowledged write.
-    async fn write_collections(&self, get_write_name: impl Fn(&str) -> String) -> Result<Outcomes> {
+    /// Writes each collection of `request`, whether or not another one fails. Fails if the cluster has lost an
+    /// acknowledged write.
+    async fn write_collections(
+        &self,
+        request: &RestoreRequest,
+        get_write_name: &impl Fn(&str) -> String,
+    ) -> Result<Outcomes> {
         let mut outcomes = Outcomes::new();
-        for (name, backup) in &self.plan.collections {
-            outcomes.insert(name.clone(), write_collection(self, backup, &get_write_name(name)).await);
+        for name in request.collections.keys() {
+            outcomes.insert(name.clone(), write_collection(self, name, &get_write_name(name)).await);
         }
-        for (name, restored) in outcomes.iter().filter_map(|(name, result)| Some((name, result.as_ref().ok()?))) {
-            let result = confirm_writes(self.client, &get_write_name(name), restored).await;
-            result.with_context(|| format!("collection \"{name}\" may be incomplete"))?;
-        }
-        Ok(outcomes)
+        self.confirm_collections(&mut outcomes, get_write_name).await.map(|()| outcomes)
     }
+
+    /// Makes the outcome of each collection whose writes the cluster does not confirm an error. Fails if it has lost any.
+    async fn confirm_collections(
+        &self,
+        outcomes: &mut Outcomes,
+        get_write_name: &impl Fn(&str) -> String,
+    ) -> Result<()> {
+        for (name, outcome) in outcomes {
+            let Ok(restored) = outcome else { continue };
+            let result = confirm_writes(self.client, &get_write_name(name), restored).await;
+            match result.with_context(|| format!("collection \"{name}\" may be incomplete")) {
+                Err(error) if may_have_lost_writes(&error) => return Err(error),
+                Err(error) => *outcome = Err(error),
+                Ok(()) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list_complete_names(outcomes: &Outcomes) -> Vec<String> {
+    outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).map(|(name, _)| name.clone()).collect()
 }
 
 fn may_have_lost_writes(error: &anyhow::Error) -> bool {

@@ -57,6 +57,12 @@ impl Plan {
         if let Some(job) = job.filter(|job| job.backup == backup_id || !options.may_merge) {
             collections.retain(|name, _| job.collections.get(name) != Some(&RestoreTargetState::Published));
         }
+        // A collection of the job's backup that the job lacks has been dropped from it.
+        if let Some(job) = job.filter(|_| collection.is_none())
+            && let Ok(earlier) = repository.read_manifest(&job.backup).await
+        {
+            collections.retain(|name, _| job.collections.contains_key(name) || !earlier.collections.contains_key(name));
+        }
         if let Some(job) = job.filter(|job| job.backup == backup_id || collections.is_empty())
             && let Some(name) = job.list_unfinished_names().into_iter().find(|name| !collections.contains_key(*name))
         {
@@ -106,9 +112,10 @@ impl Plan {
             let mut settings = create_collection_request(backup, options, node_count);
             if settings.routing == Routing::Tenant && existing.is_none() {
                 settings.check().with_context(|| format!("cannot restore collection \"{name}\""))?;
-                let sizes = self.count_tenant_documents(repository, backup, options.concurrency).await;
-                let sizes = sizes.with_context(|| format!("cannot read collection \"{name}\""))?;
-                settings.boundaries = sizes.compute_boundaries(options.shards.unwrap_or(backup.settings.shards));
+                // A damaged collection gets equal ranges. Writing it reports the damage, and stops no other collection.
+                if let Ok(sizes) = self.count_tenant_documents(repository, backup, options.concurrency).await {
+                    settings.boundaries = sizes.compute_boundaries(options.shards.unwrap_or(backup.settings.shards));
+                }
             }
             let target = RestoreTargetRequest {
                 settings,

@@ -115,7 +115,7 @@ impl Restore<'_> {
                 client.create_collection(name, &CollectionRequest { restore, ..target.settings.clone() }).await?;
             }
         }
-        let result = self.write_collections(str::to_owned).await;
+        let result = self.write_collections(request, &str::to_owned).await;
         let outcomes =
             result.with_context(|| format!("repeat the command with --merge --backup {}", request.backup))?;
         let Some(alias_targets) = list_aliases(client).await? else { return Ok(outcomes) };

@@ -50,8 +50,9 @@ pub(super) async fn create_collection(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
-    caller.authorize_collection(&[Action::Admin], &collection)?;
+    caller.check_actions(&[Action::Admin])?;
     check_collection_name(&collection)?;
+    caller.authorize_collection(&[Action::Admin], &collection)?;
     let request: CollectionRequest = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     request.check()?;
     let settings = node.create_collection(&collection, request).await?;
@@ -75,7 +76,7 @@ pub(super) async fn get_collection(
     headers: HeaderMap,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
 ) -> ApiResult {
-    caller.authorize_collection(DESCRIPTION, &collection)?;
+    caller.authorize_restore_request(DESCRIPTION, &collection)?;
     let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
     let CollectionInfo { settings, document_count, reindex, reindex_error, reindex_recommendation, restore } =
         state.node.get_collection(&name).await?;

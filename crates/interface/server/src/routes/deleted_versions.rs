@@ -42,7 +42,7 @@ pub(super) async fn import_deleted_versions(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     mut body: RequestBody,
 ) -> ApiResult {
-    caller.authorize_collection(&[Action::Write], &collection)?;
+    caller.authorize_restore_request(&[Action::Write], &collection)?;
     caller.authorize_deleted_versions()?;
     let VersionImport { versions } = body.parse(&state.bodies, |body| json::decode(body)).await?;
     state.node.import_deleted_versions(&collection, &versions).await?;

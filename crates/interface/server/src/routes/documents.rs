@@ -255,7 +255,7 @@ pub(super) async fn write_bulk(
     // The timeout also limits the wait for decompression. An error waits for the body, so the connection stays usable.
     let options = parse_write_options(query.timeout_ms, &headers);
     let mut body = RequestBody::receive(headers, body, &state).await?;
-    caller.authorize_collection(&[Action::Write], &collection)?;
+    caller.authorize_restore_request(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(options?, &state.node);
     let lines = body.parse_lines(&state.bodies).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;

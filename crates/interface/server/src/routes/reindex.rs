@@ -99,8 +99,10 @@ pub(super) async fn resolve_tokens(
     mut body: RequestBody,
 ) -> ApiResult {
     let pin_actions = if query.pin_collection { INSPECTION } else { &[] };
-    caller
-        .authorize_collection(&[&[Action::Search, Action::Write, Action::Backup], pin_actions].concat(), &collection)?;
+    caller.authorize_restore_request(
+        &[&[Action::Search, Action::Write, Action::Backup], pin_actions].concat(),
+        &collection,
+    )?;
     let (tokens, hashed_tokens) = body.parse(&state.bodies, json::decode_token_lists).await?;
     let mut tokens = state.node.resolve_tokens(&collection, tokens).await?;
     if tokens.is_empty() && query.pin_collection {

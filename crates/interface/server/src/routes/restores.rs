@@ -31,6 +31,7 @@ pub(super) async fn list_restores(State(state): SharedState, caller: Caller) -> 
 }
 
 /// Begins a restore job, and creates its missing collections as hidden. The job writes to each as `{collection}@{id}`.
+/// That name is valid for `bulk`, `import_deleted_versions`, setting synonyms, resolving tokens and describing the collection.
 #[utoipa::path(put, path = "/v1/restores/{id}", tag = "collections",
     params(JobPath, IdempotencyHeader), request_body = RestoreRequest,
     responses((status = 200, description = "Every new shard accepts writes.", body = SuccessJson)))]
@@ -74,7 +75,7 @@ pub(super) async fn publish_restore(
 
 /// Ends a restore job, and drops its hidden collections. The other collections keep what it wrote.
 #[utoipa::path(post, path = "/v1/restores/{id}/cancel", tag = "collections", params(JobPath, IdempotencyHeader),
-    responses((status = 200, description = "The job has ended.", body = SuccessJson)))]
+    responses((status = 200, description = "The job has ended, and none of its writes can apply any more.", body = SuccessJson)))]
 pub(super) async fn cancel_restore(
     caller: Caller,
     PathParameters(JobPath { id }): PathParameters<JobPath>,

@@ -22,8 +22,7 @@ pub(super) struct SynonymQuery {
 }
 
 impl SynonymQuery {
-    fn authorize(self, caller: &Caller, action: Action, collection: &str) -> raftsearch_model::Result<String> {
-        caller.authorize_collection(&[action], collection)?;
+    fn authorize_tenant(self, caller: &Caller) -> raftsearch_model::Result<String> {
         let tenant = json::parse_tenant(self.tenant)?;
         caller.authorize_tenant(&tenant).map(|()| tenant)
     }
@@ -39,7 +38,8 @@ pub(super) async fn get_synonyms(
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<SynonymQuery>,
 ) -> ApiResult {
-    let tenant = query.authorize(&caller, Action::Search, &collection)?;
+    caller.authorize_collection(&[Action::Search], &collection)?;
+    let tenant = query.authorize_tenant(&caller)?;
     Ok(JsonBody::encode(state.node.get_synonyms(&collection, &tenant).await?))
 }
 
@@ -54,7 +54,8 @@ pub(super) async fn set_synonyms(
     QueryParameters(query): QueryParameters<SynonymQuery>,
     Mutation { node, mut body }: Mutation,
 ) -> ApiResult {
-    let tenant = query.authorize(&caller, Action::Write, &collection)?;
+    caller.authorize_restore_request(&[Action::Write], &collection)?;
+    let tenant = query.authorize_tenant(&caller)?;
     let set = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
     node.set_synonyms(&collection, &tenant, set).await?;
     Ok(JsonBody::encode_success())

@@ -32,6 +32,7 @@ mod rebalancing;
 mod reindex;
 mod reindex_faults;
 mod restore;
+mod restore_end;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;

@@ -1,0 +1,180 @@
+//! A restore job ends only when every search has its documents, and none of its writes can apply any more.
+
+use std::time::Duration;
+
+use raftsearch_model::{
+    Change, CollectionRequest, Consistency, Content, DocumentKey, ErrorCode, Operation, RestoreRequest,
+    RestoreTargetRequest, Result, SearchRequest, Text, WriteOptions, format_write_name,
+};
+use raftsearch_node::Node;
+use raftsearch_simulation::LinkConditions;
+use raftsearch_simulator::SimulatedNode;
+
+use crate::harness::*;
+
+const NAME: &str = "restored";
+const JOB_ID: &str = "first";
+const TIMEOUT: Duration = Duration::from_secs(40);
+
+async fn call_node<T: Send + 'static, F>(member: &SimulatedNode, request: impl FnOnce(Node) -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    member.call(2 * TIMEOUT, request).await.unwrap()
+}
+
+fn create_settings(replicas: u32) -> CollectionRequest {
+    CollectionRequest { shards: Some(1), replicas: Some(replicas), ..CollectionRequest::new(1) }
+}
+
+async fn begin_job(member: &SimulatedNode, id: &'static str, name: &str, replaces: Option<&str>) {
+    let target = RestoreTargetRequest {
+        settings: create_settings(3),
+        source: 0,
+        content_hash: String::new(),
+        aliases: Vec::new(),
+        is_empty: false,
+    };
+    let (collections, replaces) = ([(name.to_owned(), target)].into(), replaces.map(str::to_owned));
+    let request = RestoreRequest { collections, may_merge: true, replaces, ..RestoreRequest::default() };
+    call_node(member, async move |node| node.begin_restore(id, &request).await).await.unwrap();
+}
+
+async fn put_text(member: &SimulatedNode, name: String, id: usize, text: String) -> Result<()> {
+    let change = Change::Put(Content { text: Some(Text::Plain(text)), ..Content::default() });
+    let operations = vec![Operation { key: create_key(id), change, if_version: None }];
+    let options = WriteOptions { timeout: TIMEOUT, ..WriteOptions::default() };
+    call_node(member, async move |node| node.write_bulk(&name, operations, options).await?.remove(0).map(drop)).await
+}
+
+async fn restore_document(member: &SimulatedNode, id: usize) -> Result<()> {
+    let words = Vec::from_iter((0..2000).map(|number| (number * 7919 + id).to_string()));
+    put_text(member, format_write_name(NAME, JOB_ID), id, format!("restored {}", words.join(" "))).await
+}
+
+async fn list_ending_flags(member: &SimulatedNode) -> Vec<bool> {
+    let jobs = call_node(member, async |node| node.list_restores().await).await.unwrap();
+    jobs.iter().map(|job| job.is_ending).collect()
+}
+
+async fn drop_collection(member: &SimulatedNode, name: &'static str) {
+    call_node(member, async move |node| node.drop_collection(name).await).await.unwrap();
+}
+
+#[test]
+fn lagging_replica_answers_no_search_with_a_part_of_a_restore() {
+    const DOCUMENT_COUNT: usize = 40;
+    for is_forced in [false, true] {
+        run_scenario(0..3, (1, 3), async |harness| {
+            let [leader, other, lagging] = harness.list_metadata_roles();
+            begin_job(&leader, JOB_ID, NAME, None).await;
+            harness.sleep_millis(500).await;
+            harness.cluster.isolate_member(&lagging);
+            harness.sleep_millis(3000).await;
+            for id in 0..DOCUMENT_COUNT {
+                restore_document(&leader, id).await.unwrap();
+            }
+            let publish = async move |node: Node| match is_forced {
+                true => node.finish_restore(NAME).await,
+                false => node.publish_restore(JOB_ID, &[NAME.to_owned()]).await,
+            };
+            call_node(&leader, publish).await.unwrap();
+            assert_eq!(list_ending_flags(&leader).await, []);
+            // The node gets the publication long before its replica has the documents.
+            let network = harness.cluster.simulation.get_network();
+            let set_throughput = |bytes_per_second| {
+                for source in [&leader, &other] {
+                    let conditions = LinkConditions { bytes_per_second, ..LinkConditions::default() };
+                    network.set_link_conditions(&source.host, &lagging.host, conditions);
+                }
+            };
+            network.heal();
+            set_throughput(Some(500_000));
+            let mut answer_count = 0;
+            for _ in 0..200 {
+                let request = SearchRequest {
+                    text: Some("restored".to_owned()),
+                    limit: 100,
+                    consistency: Consistency::Local,
+                    ..SearchRequest::default()
+                };
+                if let Ok(response) = call_node(&lagging, async |node| node.search(NAME, request).await).await {
+                    assert_eq!(response.hits.len(), DOCUMENT_COUNT);
+                    answer_count += 1;
+                    if answer_count == 10 {
+                        break;
+                    }
+                }
+                harness.sleep_millis(20).await;
+            }
+            assert!(answer_count > 0);
+            set_throughput(None);
+            drop_collection(&leader, NAME).await;
+        });
+    }
+}
+
+#[test]
+fn delayed_write_of_an_ended_merge_reverts_no_later_write() {
+    for ending in ["cancel", "finish", "replace"] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            let cluster = harness.cluster;
+            let member = cluster.get_member(1);
+            call_node(&member, async |node| node.create_collection(NAME, create_settings(3)).await).await.unwrap();
+            harness.sleep_millis(2000).await;
+            let leader = call_node(&member, async |node| node.get_shards(NAME).await).await.unwrap()[0].leader.unwrap();
+            let [leader, delayed, other] = [0, 1, 2].map(|offset| cluster.get_member((leader + offset - 1) % 3 + 1));
+            begin_job(&leader, JOB_ID, NAME, None).await;
+            let limit_frames = |max_frame_bytes| {
+                for target in [&leader, &other] {
+                    let conditions = LinkConditions { max_frame_bytes, ..LinkConditions::default() };
+                    cluster.simulation.get_network().set_link_conditions(&delayed.host, &target.host, conditions);
+                }
+            };
+            limit_frames(Some(1400));
+            let end_job = async {
+                harness.sleep_millis(200).await;
+                match ending {
+                    "cancel" => call_node(&leader, async |node| node.cancel_restore(JOB_ID).await).await.unwrap(),
+                    "finish" => call_node(&leader, async |node| node.finish_restore(NAME).await).await.unwrap(),
+                    _ => begin_job(&leader, "second", "other", Some(JOB_ID)).await,
+                }
+                put_text(&leader, NAME.to_owned(), 0, "edited".to_owned()).await.unwrap();
+                limit_frames(None);
+            };
+            let (result, ()) = futures::join!(restore_document(&delayed, 0), end_job);
+            let read = async |node: Node| node.get_document(NAME, create_key(0), TIMEOUT).await;
+            let text = call_node(&leader, read).await.unwrap().content.text;
+            assert!(text == Some(Text::Plain("edited".to_owned())), "{ending}: the delayed write gave {result:?}");
+            if ending == "replace" {
+                drop_collection(&leader, "other").await;
+            }
+            assert_eq!(list_ending_flags(&leader).await, []);
+            drop_collection(&leader, NAME).await;
+        });
+    }
+}
+
+#[test]
+fn cancelled_merge_is_listed_as_ending_until_its_shard_has_the_fence() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let member = harness.cluster.get_member(1);
+        call_node(&member, async |node| node.create_collection(NAME, create_settings(1)).await).await.unwrap();
+        let holder = call_node(&member, async |node| node.get_shards(NAME).await).await.unwrap()[0].leader.unwrap();
+        let member = harness.cluster.get_member(holder % 3 + 1);
+        begin_job(&member, JOB_ID, NAME, None).await;
+        harness.isolate_node(holder as usize);
+        harness.sleep_millis(3000).await;
+        let result = call_node(&member, async |node| node.cancel_restore(JOB_ID).await).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        assert_eq!(list_ending_flags(&member).await, [true]);
+        assert_eq!(restore_document(&member, 0).await.unwrap_err().code, ErrorCode::CollectionNotFound);
+        harness.cluster.simulation.get_network().heal();
+        let check_end = async || list_ending_flags(&member).await.is_empty().then_some(()).ok_or("ending".to_owned());
+        harness.cluster.wait_until(TIMEOUT, check_end).await.unwrap();
+        let key = DocumentKey::new("", "000");
+        let result = call_node(&member, async |node| node.get_document(NAME, key, TIMEOUT).await).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::NotFound);
+        drop_collection(&member, NAME).await;
+    });
+}
