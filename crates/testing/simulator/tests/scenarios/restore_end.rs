@@ -79,7 +79,7 @@ fn lagging_replica_answers_no_search_with_a_part_of_a_restore() {
                 false => node.publish_restore(JOB_ID, &[NAME.to_owned()]).await,
             };
             call_node(&leader, publish).await.unwrap();
-            assert_eq!(list_ending_flags(&leader).await, []);
+            assert!(list_ending_flags(&leader).await.is_empty());
             // The node gets the publication long before its replica has the documents.
             let network = harness.cluster.simulation.get_network();
             let set_throughput = |bytes_per_second| {
@@ -122,7 +122,8 @@ fn delayed_write_of_an_ended_merge_reverts_no_later_write() {
             let member = cluster.get_member(1);
             call_node(&member, async |node| node.create_collection(NAME, create_settings(3)).await).await.unwrap();
             harness.sleep_millis(2000).await;
-            let leader = call_node(&member, async |node| node.get_shards(NAME).await).await.unwrap()[0].leader.unwrap();
+            let leader =
+                call_node(&member, async |node| node.get_shards(NAME, false).await).await.unwrap()[0].leader.unwrap();
             let [leader, delayed, other] = [0, 1, 2].map(|offset| cluster.get_member((leader + offset - 1) % 3 + 1));
             begin_job(&leader, JOB_ID, NAME, None).await;
             let limit_frames = |max_frame_bytes| {
@@ -149,7 +150,7 @@ fn delayed_write_of_an_ended_merge_reverts_no_later_write() {
             if ending == "replace" {
                 drop_collection(&leader, "other").await;
             }
-            assert_eq!(list_ending_flags(&leader).await, []);
+            assert!(list_ending_flags(&leader).await.is_empty());
             drop_collection(&leader, NAME).await;
         });
     }
@@ -160,7 +161,8 @@ fn cancelled_merge_is_listed_as_ending_until_its_shard_has_the_fence() {
     run_scenario(0..2, (1, 3), async |harness| {
         let member = harness.cluster.get_member(1);
         call_node(&member, async |node| node.create_collection(NAME, create_settings(1)).await).await.unwrap();
-        let holder = call_node(&member, async |node| node.get_shards(NAME).await).await.unwrap()[0].leader.unwrap();
+        let holder =
+            call_node(&member, async |node| node.get_shards(NAME, false).await).await.unwrap()[0].leader.unwrap();
         let member = harness.cluster.get_member(holder % 3 + 1);
         begin_job(&member, JOB_ID, NAME, None).await;
         harness.isolate_node(holder as usize);
