@@ -174,6 +174,8 @@ pub struct CollectionInfo {
     pub reindex_error: Option<String>,
     /// What searches miss until the collection is reindexed with the current analyzer version, and the request that does so.
     pub reindex_recommendation: Option<String>,
+    /// The ids of the backups that unfinished restore jobs are writing to the collection.
+    pub restoring_backups: Vec<String>,
     /// The restore that created the collection.
     pub restore: Option<RestoreStatus>,
 }

@@ -223,6 +223,11 @@ impl ClusterState {
         }
     }
 
+    /// Returns the backup of each unfinished job that has not published `collection`.
+    pub fn list_restoring_backups(&self, collection: &Collection) -> Vec<String> {
+        self.iter_unfinished_targets(collection.id).map(|(_, job, ..)| job.backup.clone()).collect()
+    }
+
     /// Returns the ids of the jobs that may still write to `collection`.
     pub fn list_writing_jobs(&self, collection: &Collection) -> Vec<String> {
         let is_match = |&id: &CollectionId| self.find_successor(id).is_some_and(|found| found.id == collection.id);

@@ -2,20 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
 use raftsearch_client::model::{
-    CollectionId, CollectionSettings, ErrorCode, ExportPage, RestoreTargetState, ShardId, SplitResult, Token, get_epoch,
+    CollectionId, CollectionSettings, ErrorCode, ExportPage, ShardId, SplitResult, Token, get_epoch,
 };
 
 use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::{ShardBackup, build_shard_map};
 use crate::repository::create_backup_id;
-use crate::restore::list_jobs;
+use crate::selection::Listing;
 use crate::shard_writer::{MAX_EXPORT_ATTEMPTS, Writer};
 use crate::synonyms::export_synonyms;
-use crate::{CollectionBackup, Manifest, Progress, Repository, get_error_code, list_aliases};
+use crate::{CollectionBackup, Manifest, Progress, Repository, UnfinishedRestores, get_error_code};
 
 /// What to back up.
 #[derive(Clone, Debug)]
@@ -32,8 +32,8 @@ pub struct BackupOptions {
 pub struct BackupResult {
     /// The new backup, unless every collection was left out.
     pub manifest: Option<Manifest>,
-    /// The collections that were left out, because their restore has not finished.
-    pub omitted_collections: Vec<String>,
+    /// What keeps the backup from being whole.
+    pub restores: UnfinishedRestores,
 }
 
 /// The newest backup of a collection. Retention keeps it, so no deletion has named its objects. Any other object may
@@ -57,39 +57,55 @@ pub async fn create_backup(
     progress: Progress<'_>,
 ) -> Result<BackupResult> {
     let ids = repository.list_backups().await?;
-    let id = create_backup_id(&ids);
-    // The jobs are read first, so that a collection which is published meanwhile is in one of the two lists.
-    let targets = list_jobs(client).await?.into_iter().flatten().flat_map(|job| job.collections);
-    let mut omitted_collections =
-        Vec::from_iter(targets.filter(|(_, state)| *state == RestoreTargetState::Hidden).map(|(name, _)| name));
-    omitted_collections.retain(|name| options.collections.is_empty() || options.collections.contains(name));
-    let mut names =
-        if options.collections.is_empty() { client.list_collections().await? } else { options.collections.clone() };
-    names.retain(|name| !omitted_collections.contains(name));
-    // One listing serves all collections, because an alias can move between them.
-    let aliases = list_aliases(client).await?;
-    ensure!(
-        !names.is_empty() || !omitted_collections.is_empty() || aliases.is_some(),
-        "the API key allows no existing collection; name an alias with --collection"
-    );
-    let bases = find_bases(repository, &ids, &names, options.is_full).await?;
-    let base_objects = bases.values().filter_map(Base::get_reusable_backup).flat_map(CollectionBackup::iter_objects);
-    let writer = Writer {
-        client,
-        repository,
-        reusable_objects: base_objects.map(|object| (object.get_checksum(), object)).collect(),
-        object_suffix: repository.create_object_suffix(),
-        added_bytes: 0.into(),
-        progress,
-        export_lock: ().into(),
-    };
-    let mut collections = BTreeMap::new();
-    for name in names {
-        let base = bases.get(&name);
-        let backup =
-            match back_up_collection(&writer, &name, base.and_then(Base::get_reusable_backup), options.concurrency)
-                .await
-            {
+    let manifest =
+        Manifest { id: create_backup_id(&ids), added_bytes: 0, collections: BTreeMap::new(), is_unconfirmed: false };
+    let mut run = BackupRun { client, repository, options, progress, ids, manifest, restores: Default::default() };
+    let first_listing = Listing::fetch(client, &options.collections, &mut run.restores).await?;
+    let mut names = first_listing.names.clone();
+    for _ in 0..MAX_EXPORT_ATTEMPTS {
+        run.add_collections(names).await?;
+        let last_listing = Listing::fetch(client, &options.collections, &mut run.restores).await?;
+        names = first_listing.list_missing_names(&last_listing, &run.manifest.collections);
+        if names.is_empty() {
+            first_listing.assign_aliases(&last_listing, &mut run.manifest.collections);
+            return run.store_manifest().await;
+        }
+    }
+    bail!("the collections {names:?} or their aliases were replaced {MAX_EXPORT_ATTEMPTS} times during the backup")
+}
+
+/// A backup in progress.
+struct BackupRun<'a> {
+    client: &'a Client,
+    repository: &'a Repository,
+    options: &'a BackupOptions,
+    progress: Progress<'a>,
+    /// The earlier backups.
+    ids: Vec<String>,
+    manifest: Manifest,
+    restores: UnfinishedRestores,
+}
+
+impl BackupRun<'_> {
+    /// Stores the objects of the collections `names`. Unless the options name it, it skips one that has been dropped.
+    async fn add_collections(&mut self, names: Vec<String>) -> Result<()> {
+        let Self { client, repository, options, progress, ref ids, ref mut manifest, ref mut restores } = *self;
+        let bases = find_bases(repository, ids, &names, options.is_full).await?;
+        let base_objects =
+            bases.values().filter_map(Base::get_reusable_backup).flat_map(CollectionBackup::iter_objects);
+        let writer = Writer {
+            client,
+            repository,
+            reusable_objects: base_objects.map(|object| (object.get_checksum(), object)).collect(),
+            object_suffix: repository.create_object_suffix(),
+            added_bytes: 0.into(),
+            progress,
+            export_lock: ().into(),
+        };
+        for name in names {
+            let base = bases.get(&name);
+            let reusable_base = base.and_then(Base::get_reusable_backup);
+            let backup = match back_up_collection(&writer, &name, reusable_base, options.concurrency, restores).await {
                 Err(error)
                     if options.collections.is_empty()
                         && get_error_code(&error) == Some(ErrorCode::CollectionNotFound) =>
@@ -98,29 +114,35 @@ pub async fn create_backup(
                 }
                 result => result.with_context(|| format!("cannot back up collection \"{name}\""))?,
             };
-        let Some(mut backup) = backup else {
-            omitted_collections.push(name);
-            continue;
-        };
-        let own_aliases = aliases.iter().flatten().filter(|(_, target)| **target == name);
-        backup.aliases = own_aliases.map(|(alias, _)| alias.clone()).collect();
-        if let Some(Base { backup: base, .. }) = base {
-            let is_continued = match backup.restored_from {
-                Some(source) => {
-                    base.restored_from == Some(source) || has_source(repository, &ids, &name, base, source).await
-                }
-                None => continues_backup(client, &name, &backup, base).await?,
+            let Some(mut backup) = backup else {
+                restores.omitted_collections.insert(name);
+                continue;
             };
-            backup.first_backup = if is_continued { base.first_backup.clone() } else { Some(id.clone()) };
+            if let Some(Base { backup: base, .. }) = base {
+                let is_continued = match backup.restored_from {
+                    Some(source) => {
+                        base.restored_from == Some(source) || has_source(repository, ids, &name, base, source).await
+                    }
+                    None => continues_backup(client, &name, &backup, base).await?,
+                };
+                backup.first_backup = if is_continued { base.first_backup.clone() } else { Some(manifest.id.clone()) };
+            }
+            manifest.collections.insert(name, backup);
         }
-        collections.insert(name, backup);
+        manifest.added_bytes += writer.added_bytes.into_inner();
+        Ok(())
     }
-    if collections.is_empty() && !omitted_collections.is_empty() {
-        return Ok(BackupResult { manifest: None, omitted_collections });
+
+    async fn store_manifest(self) -> Result<BackupResult> {
+        let Self { repository, manifest, mut restores, .. } = self;
+        restores.omitted_collections.retain(|name| !manifest.collections.contains_key(name));
+        restores.merging_collections.retain(|name| manifest.collections.contains_key(name));
+        if manifest.collections.is_empty() && !restores.omitted_collections.is_empty() {
+            return Ok(BackupResult { manifest: None, restores });
+        }
+        repository.add_manifest(&manifest).await?;
+        Ok(BackupResult { manifest: Some(manifest), restores })
     }
-    let manifest = Manifest { id, added_bytes: writer.added_bytes.into_inner(), collections, is_unconfirmed: false };
-    repository.add_manifest(&manifest).await?;
-    Ok(BackupResult { manifest: Some(manifest), omitted_collections })
 }
 
 /// Returns whether the collection of `backup` is that of `earlier`, or can have replaced it by a reindex or a restore.
@@ -237,15 +259,22 @@ fn select_disjoint_shards(backups: BTreeMap<ShardId, Option<ShardBackup>>) -> Ve
     shards
 }
 
-/// Returns `None` if the cluster records an unfinished restore of the collection.
+/// Returns `None` if the cluster records an unfinished restore that found the collection empty. Adds any merge to `restores`.
 async fn back_up_collection(
     writer: &Writer<'_>,
     name: &str,
     base: Option<&CollectionBackup>,
     concurrency: usize,
+    restores: &mut UnfinishedRestores,
 ) -> Result<Option<CollectionBackup>> {
     let client = writer.client;
-    let mut info = client.get_collection(name).await?;
+    let mut fetch_info = async || {
+        let info = client.get_collection(name).await?;
+        restores.merging_collections.extend((!info.restoring_backups.is_empty()).then(|| name.to_owned()));
+        restores.backup_ids.extend(info.restoring_backups.iter().cloned());
+        anyhow::Ok(info)
+    };
+    let mut info = fetch_info().await?;
     // After the switch of a reindex, a drop or the move of an alias, the parts that were read no longer fit together.
     for _ in 0..MAX_EXPORT_ATTEMPTS {
         if info.restore.as_ref().is_some_and(|restore| !restore.is_finished) {
@@ -254,7 +283,7 @@ async fn back_up_collection(
         let mut backups = BTreeMap::new();
         let (result, has_changed) = loop {
             let result = back_up_shards(writer, name, info.settings.shards, base, concurrency, &mut backups).await;
-            let expected = std::mem::replace(&mut info, client.get_collection(name).await?);
+            let expected = std::mem::replace(&mut info, fetch_info().await?);
             // A split keeps the finished exports valid. A reindex to more shards shows in the issuers.
             let has_grown = result.is_ok() && info.settings.shards > expected.settings.shards;
             let shards = if has_grown { info.settings.shards } else { expected.settings.shards };

@@ -34,6 +34,7 @@ mod repository;
 mod restore;
 mod retention;
 mod retry;
+mod selection;
 mod shard_writer;
 mod synonyms;
 
@@ -49,6 +50,7 @@ pub use read::check_backup;
 pub use repository::Repository;
 pub use restore::{RestoreOptions, RestoreResult, RestoredCollection, restore_backup};
 pub use retention::RetentionResult;
+pub use selection::UnfinishedRestores;
 
 /// Receives the number of documents that have just been processed.
 pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);

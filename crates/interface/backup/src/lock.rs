@@ -1,14 +1,15 @@
 //! Lets one process at a time add or delete the backups of a repository.
 //!
 //! A directory has a file lock. S3 has an object that its holder keeps rewriting, and that another process takes over
-//! once it stays unchanged. Every put of that object is conditional on the content that its sender has read, so a delayed
-//! put cannot take the lock back. A process that finds its own id there has therefore held the lock without a gap.
+//! once it stays unchanged. Every put of that object is conditional on the content that its sender has read, and no content is
+//! written twice, so a delayed put cannot take the lock back. A process that finds its own id there has therefore held the lock without a gap.
 
 use std::fs::{File, TryLockError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::{Error, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
+use serde_json::json;
 
 use crate::Repository;
 
@@ -23,6 +24,13 @@ const TAKEOVER_MESSAGE: &str = "another backup has taken over the lock of this l
 
 /// The random id of the process that holds the lock and a number that each renewal changes, or `None` for a free lock.
 type Holder = Option<(u64, u64)>;
+
+/// Returns a new content of the lock for `owner`, or of a free lock. An ETag may be a hash of the content.
+fn encode_lock(owner: Option<u64>) -> PutPayload {
+    let nonce: u64 = rand::random();
+    // Every release takes a content that is no pair of numbers for a free lock.
+    owner.map_or(json!({"released": nonce}), |owner| json!([owner, nonce])).to_string().into()
+}
 
 impl Repository {
     /// Runs `task` under the repository's lock.
@@ -53,8 +61,8 @@ impl Repository {
     /// Fails if another process has taken the lock over since this one acquired it. After a success, none does for a
     /// minute. The caller retries a failed request.
     pub(crate) async fn renew_lock(&self) -> Result<()> {
-        let is_held =
-            self.directory.is_some() || self.replace_holder(|holder| self.is_own(holder), self.create_holder()).await?;
+        let is_held = self.directory.is_some()
+            || self.replace_holder(|holder| self.is_own(holder), Some(self.lock_owner)).await?;
         ensure!(is_held, TAKEOVER_MESSAGE);
         Ok(())
     }
@@ -66,7 +74,10 @@ impl Repository {
             ensure!(self.retry_request(|| self.read_lock()).await?.0 == first_holder, CONFLICT_MESSAGE);
         }
         let is_expected = |holder| holder == first_holder || self.is_own(holder);
-        ensure!(self.retry_request(|| self.replace_holder(is_expected, self.create_holder())).await?, CONFLICT_MESSAGE);
+        ensure!(
+            self.retry_request(|| self.replace_holder(is_expected, Some(self.lock_owner))).await?,
+            CONFLICT_MESSAGE
+        );
         Ok(())
     }
 
@@ -74,23 +85,19 @@ impl Repository {
         holder.is_some_and(|(owner, _)| owner == self.lock_owner)
     }
 
-    fn create_holder(&self) -> Holder {
-        Some((self.lock_owner, rand::random()))
-    }
-
     /// Atomically replaces a holder that `is_expected`. Returns `false` if the lock has another one.
-    async fn replace_holder(&self, is_expected: impl Fn(Holder) -> bool, new_holder: Holder) -> Result<bool> {
+    async fn replace_holder(&self, is_expected: impl Fn(Holder) -> bool, new_owner: Option<u64>) -> Result<bool> {
         let _guard = self.lock_update_mutex.lock().await;
-        let (path, content) = (LOCK_NAME.into(), PutPayload::from(serde_json::to_vec(&new_holder)?));
+        let path = LOCK_NAME.into();
         for _ in 0..MAX_PUT_ATTEMPTS {
             let (holder, condition) = self.read_lock().await?;
             if !is_expected(holder) {
                 return Ok(false);
             }
-            match self.store.put_opts(&path, content.clone(), condition.into()).await {
+            match self.store.put_opts(&path, encode_lock(new_owner), condition.into()).await {
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => continue,
                 // The operator has set `AWS_CONDITIONAL_PUT=disabled`.
-                Err(Error::NotImplemented { .. }) => self.store.put(&path, content).await?,
+                Err(Error::NotImplemented { .. }) => self.store.put(&path, encode_lock(new_owner)).await?,
                 result => result.context("cannot write the lock of this location with a conditional put")?,
             };
             return Ok(true);

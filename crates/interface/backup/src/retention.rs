@@ -1,7 +1,8 @@
 //! Deletes old backups, from the content of the repository alone.
 //!
 //! A collection's backup is *surplus* once enough newer ones exist. It expires when a grace period has passed both since
-//! retention first found it surplus, and since a restore last renewed the *lease* of its manifest.
+//! retention first found it surplus, and since a restore last renewed the *lease* of its manifest. The backup of an
+//! unfinished restore job of the cluster is never surplus.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use object_store::path::Path;
 use serde::de::DeserializeOwned;
 
 use crate::repository::{get_manifest_path, get_object_path};
-use crate::{Manifest, Repository};
+use crate::{Manifest, Repository, UnfinishedRestores};
 
 const SURPLUS_FILE: &str = "surplus.json";
 const LEASES: &str = "leases";
@@ -30,14 +31,32 @@ pub struct RetentionResult {
     pub deleted_count: usize,
     /// The backups with a surplus collection that has not expired.
     pub surplus_count: usize,
+    /// By collection, the ids of the older backups that retention has not counted, newest first. They are outside the
+    /// series of the new backup, or an unfinished restore may need them.
+    pub exempt_backups: BTreeMap<String, Vec<String>>,
 }
 
 impl Repository {
+    /// Deletes the objects that no manifest needs.
+    pub async fn delete_unused_objects(&self) -> Result<()> {
+        let mut unused_names = BTreeSet::from_iter(self.list_objects().await?);
+        for id in self.list_backups().await? {
+            self.read_manifest(&id).await?.iter_objects().for_each(|object| _ = unused_names.remove(&object.name));
+        }
+        self.delete_objects(&unused_names).await
+    }
+
+    async fn delete_objects(&self, names: &BTreeSet<String>) -> Result<()> {
+        self.delete_temporary_files()?;
+        self.delete_paths(names.iter().map(|name| get_object_path(name)).collect()).await
+    }
+
     /// Takes all but the newest `kept_count` backups of each collection of `newest` as surplus, and removes those whose
     /// `grace_period` has passed. Then deletes the manifests that hold nothing and the objects that no manifest needs.
     pub async fn delete_old_backups(
         &self,
         newest: &Manifest,
+        restores: &UnfinishedRestores,
         kept_count: usize,
         grace_period: Duration,
     ) -> Result<RetentionResult> {
@@ -46,6 +65,9 @@ impl Repository {
         let earlier_times: SurplusTimes = self.read_json(&SURPLUS_FILE.into()).await?.unwrap_or_default();
         let mut unused_names = BTreeSet::from_iter(self.list_objects().await?);
         let mut backup_counts: HashMap<&String, usize> = newest.collections.keys().map(|name| (name, 0)).collect();
+        // A half-merged backup displaces no whole one.
+        backup_counts.retain(|name, _| !restores.merging_collections.contains(*name));
+        let mut exempt_backups = BTreeMap::<String, Vec<String>>::new();
         let (mut surplus_times, mut reduced_manifests, mut empty_ids) = (SurplusTimes::new(), Vec::new(), Vec::new());
         for id in self.list_backups().await?.into_iter().rev() {
             let mut manifest = self.read_manifest(&id).await?;
@@ -54,13 +76,22 @@ impl Repository {
             manifest.collections.retain(|name, _| {
                 let earlier_time = earlier_times.get(&id).and_then(|times| times.get(name)).copied();
                 let mut record_time = |time| surplus_times.entry(id.clone()).or_default().insert(name.clone(), time);
+                let mut record_exemption = || exempt_backups.entry(name.clone()).or_default().push(id.clone());
                 let Some(count) = backup_counts.get_mut(name) else {
                     // The next backup of that collection decides, and needs the time.
                     earlier_time.map(record_time);
+                    if id != newest.id {
+                        record_exemption();
+                    }
                     return true;
                 };
                 *count += 1;
-                if *count <= kept_count || Some(&id) < newest.collections[name].first_backup.as_ref() {
+                let is_in_series = Some(&id) >= newest.collections[name].first_backup.as_ref();
+                if is_in_series && *count <= kept_count {
+                    return true;
+                }
+                if !is_in_series || restores.backup_ids.contains(&id) {
+                    record_exemption();
                     return true;
                 }
                 let surplus_time = earlier_time.unwrap_or(now);
@@ -86,9 +117,8 @@ impl Repository {
         self.delete_paths(empty_ids.iter().map(|id| get_manifest_path(id)).collect()).await?;
         // The directory of the leases belongs to the user who ran the first restore.
         self.delete_paths(empty_ids.iter().map(|id| get_lease_path(id)).collect()).await.ok();
-        self.delete_temporary_files()?;
-        self.delete_paths(unused_names.iter().map(|name| get_object_path(name)).collect()).await?;
-        Ok(RetentionResult { deleted_count: empty_ids.len(), surplus_count: surplus_times.len() })
+        self.delete_objects(&unused_names).await?;
+        Ok(RetentionResult { deleted_count: empty_ids.len(), surplus_count: surplus_times.len(), exempt_backups })
     }
 
     /// Runs `task`, and meanwhile keeps the backup `id` from expiring if the repository is writable.

@@ -123,25 +123,44 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
     let repository = Repository::open(&transfer.repository.location, true).await?;
     let options = BackupOptions { collections, is_full, concurrency: transfer.concurrency.get() };
     let back_up = async {
+        if keep.is_some() {
+            // The location may be too full for the backup. A failure stops no backup, and retention reports its cause.
+            repository.delete_unused_objects().await.ok();
+        }
         let progress_bar = create_progress_bar()?;
-        let BackupResult { manifest, omitted_collections: names } =
+        let BackupResult { manifest, restores } =
             create_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
         drop(progress_bar);
         print_line(format_backups(&manifest))?;
         if let Some((manifest, kept_count)) = manifest.zip(keep) {
             let grace_period = Duration::from_secs(3600) * grace_hours;
-            let RetentionResult { deleted_count, surplus_count } =
-                repository.delete_old_backups(&manifest, kept_count.get(), grace_period).await?;
+            let RetentionResult { deleted_count, surplus_count, exempt_backups } =
+                repository.delete_old_backups(&manifest, &restores, kept_count.get(), grace_period).await?;
             print_line(format_args!("Deleted {deleted_count} older backups."))?;
             if surplus_count > 0 {
                 print_line(format_args!(
                     "{surplus_count} surplus backups are within their {grace_hours} grace hours."
                 ))?;
             }
+            for (name, ids) in exempt_backups {
+                print_line(format_args!(
+                    "Kept these backups of \"{name}\", which are outside the series of this backup or belong to an \
+                     unfinished restore: {}",
+                    ids.join(", ")
+                ))?;
+            }
         }
+        let (names, merging_names) = (restores.omitted_collections, restores.merging_collections);
+        let names = Vec::from_iter(names);
         ensure!(
             names.is_empty(),
             "left out the collections {names:?}, whose restore has not finished; wait for it, repeat its command with --merge, or drop them"
+        );
+        ensure!(
+            merging_names.is_empty(),
+            "the backup may hold the collections {:?} half merged, because their restore had not finished; wait for it, \
+             repeat its command or cancel it, and take another backup",
+            Vec::from_iter(merging_names)
         );
         Ok(())
     };

@@ -109,7 +109,14 @@ impl Client {
     /// Returns a collection's settings, its document count and the progress of a reindex.
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
         let CollectionJson {
-            settings, document_count, reindex, reindex_error, reindex_recommendation, restore, ..
+            settings,
+            document_count,
+            reindex,
+            reindex_error,
+            reindex_recommendation,
+            restore,
+            restoring_backups,
+            ..
         } = self.get(format_collection_path(name)).await?;
         Ok(CollectionInfo {
             settings,
@@ -117,6 +124,7 @@ impl Client {
             reindex,
             reindex_error,
             reindex_recommendation,
+            restoring_backups,
             restore,
         })
     }
@@ -182,6 +190,12 @@ impl Client {
     /// Returns the names of all collections.
     pub async fn list_collections(&self) -> Result<Vec<String>> {
         Ok(self.get::<CollectionListJson>("/v1/collections".to_owned()).await?.collections)
+    }
+
+    /// Like [`Client::list_collections`], with the aliases through which the API key reaches further collections.
+    pub async fn list_reachable_names(&self) -> Result<Vec<String>> {
+        let CollectionListJson { collections, aliases } = self.get("/v1/collections".to_owned()).await?;
+        Ok([collections, aliases].concat())
     }
 
     /// Drops a collection with all its documents.

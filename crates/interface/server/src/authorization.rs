@@ -46,7 +46,7 @@ impl Caller {
         if let Self::Key(key) = self { Some(&key.id) } else { None }
     }
 
-    fn get_collections(&self) -> Option<&Vec<String>> {
+    pub fn get_collections(&self) -> Option<&Vec<String>> {
         self.get_grant()?.collections.as_ref()
     }
 

@@ -19,6 +19,10 @@ pub struct ClusterJson {
 pub struct CollectionListJson {
     /// The names, in ascending order.
     pub collections: Vec<String>,
+    /// For an API key with `collections`, those of its names that are aliases of other collections than the listed ones.
+    /// It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aliases: Vec<String>,
 }
 
 /// A collection.
@@ -46,6 +50,9 @@ pub struct CollectionJson {
     /// The restore that created the collection. It is omitted if there was none, and in the response to a change.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore: Option<crate::RestoreStatus>,
+    /// The ids of the backups that unfinished restore jobs are writing to the collection. It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restoring_backups: Vec<String>,
 }
 
 /// The shards of a collection.

@@ -63,6 +63,7 @@ impl Node {
                 reindex_error,
                 reindex_recommendation: recommend_reindex(&current.settings, state.version),
                 restore,
+                restoring_backups: state.list_restoring_backups(current),
             })
         };
         context.run_on_collection(name, |_| false, count).await

@@ -37,7 +37,9 @@ pub(super) struct ShardsQuery {
 pub(super) async fn list_collections(State(state): SharedState, caller: Caller) -> ApiResult {
     let mut collections = state.node.list_collections().await?;
     collections.retain(|name| caller.may_list_collection(name));
-    Ok(JsonBody::encode(CollectionListJson { collections }))
+    let mut aliases = if caller.get_collections().is_some() { state.node.list_aliases().await? } else { [].into() };
+    aliases.retain(|alias, target| caller.may_list_collection(alias) && !collections.contains(target));
+    Ok(JsonBody::encode(CollectionListJson { collections, aliases: aliases.into_keys().collect() }))
 }
 
 /// Creates a collection, and returns once every shard accepts writes. Repeating it with equal settings succeeds.
@@ -63,6 +65,7 @@ pub(super) async fn create_collection(
         reindex: None,
         reindex_error: None,
         reindex_recommendation: None,
+        restoring_backups: Vec::new(),
         restore: None,
     }))
 }
@@ -78,8 +81,15 @@ pub(super) async fn get_collection(
 ) -> ApiResult {
     caller.authorize_restore_request(DESCRIPTION, &collection)?;
     let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
-    let CollectionInfo { settings, document_count, reindex, reindex_error, reindex_recommendation, restore } =
-        state.node.get_collection(&name).await?;
+    let CollectionInfo {
+        settings,
+        document_count,
+        reindex,
+        reindex_error,
+        reindex_recommendation,
+        restore,
+        restoring_backups,
+    } = state.node.get_collection(&name).await?;
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,
@@ -87,6 +97,7 @@ pub(super) async fn get_collection(
         reindex,
         reindex_error,
         reindex_recommendation,
+        restoring_backups,
         restore,
     }))
 }

@@ -24,6 +24,7 @@ fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<R
         reindex,
         reindex_error: None,
         reindex_recommendation: None,
+        restoring_backups: Vec::new(),
         restore: None,
     })
 }
