@@ -44,7 +44,8 @@ def send_request(port, method, path, body=None, headers=None, timeout=60, tls_co
     content = body if body is None or isinstance(body, bytes) else encode_json(body)
     parent_segment = path.partition("?")[0].split("/")[-2]
     resource = RESOURCE_KINDS.get(parent_segment) if method == "DELETE" else None
-    headers = {name: value for name, value in {"Raftsearch-Resource": resource, **(headers or {})}.items() if value}
+    defaults = {"Raftsearch-Resource": resource, "Raftsearch-Client-Version": "4"}
+    headers = {name: value for name, value in {**defaults, **(headers or {})}.items() if value}
     connection = (
         http.client.HTTPSConnection("127.0.0.1", port, timeout=timeout, context=tls_context)
         if tls_context

@@ -42,15 +42,34 @@ pub enum Change {
         /// What a put stores, or `None` for a delete.
         content: Option<Box<Content>>,
     },
+    /// A put of any kind that fails if the document has chunks, because its sender has not shown that it knows them.
+    /// An entry below format version 5 has the put alone.
+    Guarded(Box<Change>),
 }
 
 impl Change {
+    /// Returns the change without [`Change::Guarded`].
+    pub fn get_unguarded(&self) -> &Self {
+        if let Self::Guarded(put) = self { put } else { self }
+    }
+
+    /// Like [`Self::get_unguarded`], for changing it.
+    pub fn get_unguarded_mut(&mut self) -> &mut Self {
+        if let Self::Guarded(put) = self { put } else { self }
+    }
+
+    /// Returns the change as [`Change::Guarded`] if `is_guarded`.
+    pub fn with_guard(self, is_guarded: bool) -> Self {
+        if is_guarded { Self::Guarded(Box::new(self)) } else { self }
+    }
+
     /// Returns the content of a put or a patch.
     pub fn get_content(&self) -> Option<&Content> {
         match self {
             Self::Put(content) | Self::Patch(content) => Some(content),
             Self::Edit(edit) => Some(&edit.content),
             Self::Versioned { content, .. } | Self::Copied { content, .. } => content.as_deref(),
+            Self::Guarded(put) => put.get_content(),
             Self::Delete => None,
         }
     }
@@ -61,19 +80,22 @@ impl Change {
             Self::Put(content) | Self::Patch(content) => Some(content),
             Self::Edit(edit) => Some(&mut edit.content),
             Self::Versioned { content, .. } | Self::Copied { content, .. } => content.as_deref_mut(),
+            Self::Guarded(put) => put.get_content_mut(),
             Self::Delete => None,
         }
     }
 
     /// Returns the external version of a put or a delete that has one.
     pub fn get_external_version(&self) -> Option<u64> {
-        if let Self::Versioned { external_version, .. } = self { Some(*external_version) } else { None }
+        if let Self::Versioned { external_version, .. } = self.get_unguarded() { Some(*external_version) } else { None }
     }
 
     /// Returns this put or delete with `external_version`, if there is one. It fails for a patch.
     pub fn with_external_version(self, external_version: Option<u64>) -> Result<Self> {
         let Some(external_version) = external_version else { return Ok(self) };
-        Ok(Self::Versioned { external_version, content: self.into_content("external_version", external_version)? })
+        let is_guarded = matches!(self, Self::Guarded(_));
+        let content = self.into_content("external_version", external_version)?;
+        Ok(Self::Versioned { external_version, content }.with_guard(is_guarded))
     }
 
     /// Returns this put or delete as a copy of `source_version`, if there is one. It fails for a patch.
@@ -82,12 +104,9 @@ impl Change {
         if self.get_external_version().is_some() {
             return Err(Error::invalid_request("`source_version` and `external_version` exclude each other"));
         }
-        Ok(Self::Copied {
-            source_version,
-            empty_index: 0,
-            generation: None,
-            content: self.into_content("source_version", source_version)?,
-        })
+        let is_guarded = matches!(self, Self::Guarded(_));
+        let content = self.into_content("source_version", source_version)?;
+        Ok(Self::Copied { source_version, empty_index: 0, generation: None, content }.with_guard(is_guarded))
     }
 
     fn into_content(self, field: &str, version: u64) -> Result<Option<Box<Content>>> {
@@ -95,6 +114,7 @@ impl Change {
             Self::Put(content) => Some(Box::new(content)),
             Self::Delete => None,
             Self::Versioned { content, .. } | Self::Copied { content, .. } => content,
+            Self::Guarded(put) => put.into_content(field, version)?,
             Self::Patch(_) | Self::Edit(_) => {
                 let message = format!("`{field}` is {version}, but only a put or a delete takes one");
                 return Err(Error::invalid_request(message));
@@ -140,11 +160,25 @@ pub struct Operation {
     pub if_version: Option<ExpectedVersion>,
 }
 
+#[derive(Serialize)]
+struct BorrowedOperation<'a> {
+    key: &'a DocumentKey,
+    change: &'a Change,
+    #[serde(with = "crate::expected_version::entry_encoding")]
+    if_version: Option<ExpectedVersion>,
+}
+
 impl Operation {
+    /// Returns what encodes as the operation does, without [`Change::Guarded`] unless `keeps_guard`.
+    pub fn borrow_for_encoding(&self, keeps_guard: bool) -> impl Serialize {
+        let change = if keeps_guard { &self.change } else { self.change.get_unguarded() };
+        BorrowedOperation { key: &self.key, change, if_version: self.if_version }
+    }
+
     /// Returns the operation as release 0.1.0 parses it, if that rounds an integer beyond 64 bits.
     pub fn round_wide_integers(&self) -> Option<Self> {
         let mut rounded = self.change.get_content()?.metadata.has_wide_integer().then(|| self.clone())?;
-        let (Change::Put(content) | Change::Patch(content)) = &mut rounded.change else { return None };
+        let (Change::Put(content) | Change::Patch(content)) = rounded.change.get_unguarded_mut() else { return None };
         content.metadata = crate::Metadata::from_object(&content.metadata.to_object());
         Some(rounded)
     }

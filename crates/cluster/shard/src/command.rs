@@ -192,6 +192,7 @@ pub fn encode_keyed_write(
 ) -> Bytes {
     let key_hashes = operations.iter().map(|operation| operation.borrow().key.compute_hash()).collect();
     let (idempotency, origin) = identity.unzip();
+    let operations = &EncodedOperations { operations, keeps_guards: version >= FormatVersion::V5 };
     if let Some(origin) = origin.filter(|_| version >= FormatVersion::V4) {
         let origin_bytes = postcard::experimental::serialized_size(origin).expect("an origin has a known length");
         let body = (attempt, idempotency, operations, origin, (origin_bytes as u32).to_le_bytes());
@@ -235,9 +236,22 @@ fn encode_entry(version: FormatVersion, kind: u8, mut key_hashes: Vec<u64>, body
     entry.into()
 }
 
-/// Returns the hash by which a shard tells a retry of `operations` from another write with the same key.
+struct EncodedOperations<'a, T> {
+    operations: &'a [T],
+    keeps_guards: bool,
+}
+
+impl<T: Borrow<Operation>> Serialize for EncodedOperations<'_, T> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.operations.iter().map(|it| it.borrow().borrow_for_encoding(self.keeps_guards)))
+    }
+}
+
+/// Returns the hash by which a shard tells a retry of `operations` from another write with the same key. It ignores
+/// [`Change::Guarded`], so that a retry is recognized across the upgrade of a cluster or a client.
 pub fn compute_fingerprint(operations: &[impl Borrow<Operation> + Serialize]) -> u64 {
-    xxh3_64(&postcard::to_stdvec(operations).expect("operations have a known length"))
+    let operations = EncodedOperations { operations, keeps_guards: false };
+    xxh3_64(&postcard::to_stdvec(&operations).expect("operations have a known length"))
 }
 
 fn encode_header(version: FormatVersion, kind: u8, key_hashes: &[u64], body_bytes: usize) -> Vec<u8> {

@@ -69,6 +69,11 @@ impl Draft {
         self.metadata.get_byte_count() + self.text.as_ref().map_or(0, Text::get_byte_count) + vector_bytes + chunk_bytes
     }
 
+    /// Returns whether the document has chunks, if they are loaded.
+    pub(crate) fn has_chunks(&self) -> Option<bool> {
+        self.has_row.then_some(!self.chunks.is_empty())
+    }
+
     pub(crate) fn is_changed(&self) -> bool {
         self.is_changed
     }

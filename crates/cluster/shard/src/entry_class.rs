@@ -48,7 +48,7 @@ pub(crate) fn has_versioned_deletion(entry: &[u8]) -> bool {
         entry => return matches!(entry, Some((_, Entry::RaiseVersions(_)))),
     };
     let is_match = |operation: &Operation| {
-        matches!(operation.change, Change::Versioned { content: None, .. } | Change::Copied { .. })
+        matches!(operation.change.get_unguarded(), Change::Versioned { content: None, .. } | Change::Copied { .. })
     };
     write.decode().is_ok_and(|write| write.operations.iter().any(is_match))
 }

@@ -172,7 +172,7 @@ impl DeletedVersions {
     pub(crate) fn prefetch_versions(&mut self, operations: &[Operation]) -> anyhow::Result<()> {
         self.0.prefetch_records(operations.iter().flat_map(|Operation { key, change, .. }| {
             let compute_key = |origin| DeletedVersion::new(key, 0, 0, origin).get_table_key();
-            let copy_keys = matches!(change, Change::Copied { .. }).then(|| {
+            let copy_keys = matches!(change.get_unguarded(), Change::Copied { .. }).then(|| {
                 list_generation_keys(&key.tenant)
                     .into_iter()
                     .chain([compute_key(Some(VersionOrigin::Copy { document_version: 0 }))])

@@ -144,6 +144,12 @@ impl<'a> EntryWriter<'a> {
             Change::Copied { source_version, empty_index, generation, content } => {
                 return self.apply_copy(key, source_version, empty_index, generation, content);
             }
+            Change::Guarded(put) => {
+                if self.has_chunks(&key)? {
+                    return Ok(Outcome::PutOverUnknownChunks);
+                }
+                return self.apply_operation(Operation { key, change: *put, if_version: None });
+            }
             Change::Patch(content) => Edit { content, ..Edit::default() },
             Change::Edit(edit) => *edit,
         };
@@ -220,6 +226,10 @@ impl<'a> EntryWriter<'a> {
         self.deleted_versions.lock().record_version(record);
         let change = content.map_or(Change::Delete, |content| Change::Put(*content));
         self.apply_operation(Operation { key, change, if_version: None })
+    }
+
+    fn has_chunks(&self, key: &DocumentKey) -> Result<bool> {
+        self.drafts.get(key).and_then(Draft::has_chunks).map_or_else(|| Ok(self.index.has_chunks(key)?), Ok)
     }
 
     /// Returns the version of the document with `key`, or 0 if it does not exist.

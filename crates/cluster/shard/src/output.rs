@@ -61,6 +61,7 @@ pub(crate) enum Outcome {
     TokenConflict { actual: LogIndex },
     LostToken(Token),
     ChunksTooLarge(ChunkedSize),
+    PutOverUnknownChunks,
 }
 
 impl Output {
@@ -162,6 +163,10 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
                 "`text` would have {field_count} fields and {bytes} bytes after the patch, but the limits are \
                  {MAX_TEXT_FIELDS} and {MAX_TEXT_BYTES}"
             ),
+        ),
+        Outcome::PutOverUnknownChunks => Error::invalid_request(
+            "the document has chunks, which this put would remove; upgrade a client of release 0.3.0 or earlier, or give \
+             `chunks`, where `[]` removes them, or send the header `Raftsearch-Client-Version: 4`",
         ),
         Outcome::ChunksTooLarge(size) => {
             let cause = size.check().err().map_or("the document would be too large".into(), |error| error.message);

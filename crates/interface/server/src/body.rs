@@ -175,14 +175,14 @@ impl RequestBody {
     }
 
     /// Parses the body of a bulk request, and frees its bytes.
-    pub async fn parse_lines(&mut self, pool: &BodyPool) -> Result<Vec<Result<Operation>>> {
+    pub async fn parse_lines(&mut self, pool: &BodyPool, needs_guard: bool) -> Result<Vec<Result<Operation>>> {
         let bytes = std::mem::take(&mut self.bytes);
         if bytes.starts_with(&[0x1f, 0x8b]) {
             return Err(Error::invalid_request("the body is gzipped, but `Content-Encoding: gzip` is missing"));
         }
         let cost = bytes.len() + memchr::memchr_iter(b'\n', &bytes).count().min(MAX_BULK_LINES) * BULK_LINE_BYTES;
         reserve_body(&pool.runtime, &mut self.reservation, cost)?;
-        pool.run_job(Pool::Bulk, cost, move || json::decode_bulk_request(&bytes)).await
+        pool.run_job(Pool::Bulk, cost, move || json::decode_guarded_bulk_request(&bytes, needs_guard)).await
     }
 
     /// Reads `body` to its end, checks that the API key is still valid, and decompresses the body as `headers` say.

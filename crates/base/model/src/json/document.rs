@@ -32,7 +32,7 @@ pub struct ContentJson<'a> {
     #[serde(borrow, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub(super) metadata: Option<&'a RawValue>,
-    /// Up to 1,000 further texts and vectors.
+    /// Up to 1,000 further texts and vectors. A put without it or `Raftsearch-Client-Version` fails if the document has chunks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) chunks: Option<Vec<ChunkJson<'a>>>,
 }
@@ -45,6 +45,11 @@ impl<'a> ContentJson<'a> {
             metadata: Some(borrow_metadata(&content.metadata)),
             chunks: format_chunks(&content.chunks, encoding),
         }
+    }
+
+    pub(super) fn into_put(self, needs_guard: bool) -> Result<crate::Change> {
+        let is_guarded = needs_guard && self.chunks.is_none();
+        Ok(crate::Change::Put(self.into_content()?).with_guard(is_guarded))
     }
 
     pub(super) fn into_content(self) -> Result<Content> {
@@ -120,6 +125,11 @@ pub fn encode_content(content: &Content) -> Vec<u8> {
 /// Decodes the body of a put.
 pub fn decode_content(body: &[u8]) -> Result<Content> {
     decode::<ContentJson>(body)?.into_content()
+}
+
+/// Like [`decode_content`]. With `needs_guard`, a put without `chunks` is [`crate::Change::Guarded`].
+pub fn decode_put(body: &[u8], needs_guard: bool) -> Result<crate::Change> {
+    decode::<ContentJson>(body)?.into_put(needs_guard)
 }
 
 /// Encodes the response to a get.

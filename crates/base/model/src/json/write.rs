@@ -164,7 +164,11 @@ pub fn encode_bulk_line_as(operation: &Operation, encoding: VectorEncoding, body
         tenant,
         if_version,
         external_version,
-        source_version: if let Change::Copied { source_version, .. } = change { Some(*source_version) } else { None },
+        source_version: if let Change::Copied { source_version, .. } = change.get_unguarded() {
+            Some(*source_version)
+        } else {
+            None
+        },
         text,
         vector,
         metadata,
@@ -182,6 +186,10 @@ pub fn encode_bulk_line_as(operation: &Operation, encoding: VectorEncoding, body
 
 /// Decodes one line of a bulk request.
 pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
+    decode_line(line, false)
+}
+
+fn decode_line(line: &[u8], needs_guard: bool) -> Result<Operation> {
     limit_value_count(line, crate::limits::MAX_BULK_LINE_VALUES)?;
     let line = &*super::replace_lone_surrogates(line);
     let BulkLineJson {
@@ -204,7 +212,7 @@ pub fn decode_bulk_line(line: &[u8]) -> Result<Operation> {
     } = decode(line)?;
     let fields = PatchJson { text, vector, metadata, append, add, remove, remove_vector, put_chunks, remove_chunks };
     let change = match op.unwrap_or_default() {
-        OperationKind::Put => Change::Put(fields.into_content_json(chunks)?.into_content()?),
+        OperationKind::Put => fields.into_content_json(chunks)?.into_put(needs_guard)?,
         OperationKind::Patch if chunks.is_some() => {
             return Err(Error::invalid_request("`op` is \"patch\", which takes `put_chunks` instead of `chunks`"));
         }
@@ -237,11 +245,17 @@ pub(super) fn add_line_number(error: Error, line_number: usize) -> Error {
 
 /// Decodes a bulk request into one item for each line that is not blank. A malformed line fails alone.
 pub fn decode_bulk_request(body: &[u8]) -> Result<Vec<Result<Operation>>> {
+    decode_guarded_bulk_request(body, false)
+}
+
+/// Like [`decode_bulk_request`]. With `needs_guard`, each put without `chunks` is [`Change::Guarded`].
+pub fn decode_guarded_bulk_request(body: &[u8], needs_guard: bool) -> Result<Vec<Result<Operation>>> {
     let line_count = split_lines(body).count();
     check_limit("the line count of the bulk request", line_count, MAX_BULK_LINES)?;
     let mut items = Vec::with_capacity(line_count);
     items.extend(
-        split_lines(body).map(|(line, number)| decode_bulk_line(line).map_err(|it| add_line_number(it, number))),
+        split_lines(body)
+            .map(|(line, number)| decode_line(line, needs_guard).map_err(|it| add_line_number(it, number))),
     );
     Ok(items)
 }

@@ -82,6 +82,22 @@ impl Node {
         context.run_on_collection(collection, |_| false, export).await
     }
 
+    /// Describes a feature of version 4 that the settings or the shards of `collection` use, as this node knows them.
+    pub async fn find_version_4_feature(&self, collection: &str) -> Result<Option<&'static str>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let find_feature = |entry: Arc<CollectionEntry>| async move {
+            let (settings, shard_map) = (&entry.routes.settings, &entry.routes.shard_map);
+            let features = [
+                (!settings.routing.is_hash(), "`tenant` routing"),
+                (!settings.vector_type.is_f32(), "another `vector_type` than f32"),
+                (settings.max_shard_documents.is_some(), "`max_shard_documents`"),
+                (shard_map.get_id_limit() != shard_map.count_shards() as usize, "a split shard"),
+            ];
+            Ok(features.into_iter().find_map(|(is_used, feature)| is_used.then_some(feature)))
+        };
+        context.run_on_collection(collection, Option::is_some, find_feature).await
+    }
+
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;

@@ -18,6 +18,7 @@ use raftsearch_node::Access;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::client_version::ClientKind;
 use super::collections::CollectionPath;
 use super::idempotency::IdempotencyHeader;
 use crate::authorization::Caller;
@@ -90,6 +91,7 @@ pub(super) struct WriteTarget {
     if_version: Option<ExpectedVersion>,
     external_version: Option<u64>,
     options: WriteOptions,
+    client: ClientKind,
 }
 
 impl FromRequestParts<Arc<ServerState>> for WriteTarget {
@@ -109,14 +111,14 @@ pub(crate) struct PlainWrite<'a> {
     collection: &'a str,
     id: &'a str,
     tenant: Option<&'a str>,
-    decode: fn(&[u8]) -> Result<Change>,
+    decode: ChangeDecoder,
 }
 
 impl<'a> PlainWrite<'a> {
     pub fn match_request(method: &Method, uri: &'a Uri) -> Option<Self> {
         let decode = match *method {
-            Method::PUT => decode_put,
-            Method::PATCH => json::decode_patch,
+            Method::PUT => json::decode_put,
+            Method::PATCH => decode_patch,
             _ => return None,
         };
         let (collection, rest) = uri.path().strip_prefix("/v1/collections/")?.split_once('/')?;
@@ -141,8 +143,11 @@ impl<'a> PlainWrite<'a> {
     }
 }
 
-fn decode_put(bytes: &[u8]) -> Result<Change> {
-    json::decode_content(bytes).map(Change::Put)
+/// Takes the arguments of [`json::decode_put`].
+type ChangeDecoder = fn(&[u8], bool) -> Result<Change>;
+
+fn decode_patch(bytes: &[u8], _: bool) -> Result<Change> {
+    json::decode_patch(bytes)
 }
 
 impl WriteTarget {
@@ -153,17 +158,14 @@ impl WriteTarget {
         caller.authorize_tenant(&key.tenant)?;
         let options = parse_write_options(query.timeout_ms, headers)?;
         let if_version = query.if_version.as_deref().map(str::parse).transpose()?;
-        Ok(Self { collection, key, if_version, external_version: query.external_version, options })
+        let client = ClientKind::from_headers(headers);
+        Ok(Self { collection, key, if_version, external_version: query.external_version, options, client })
     }
 
-    async fn write_content(
-        self,
-        state: &ServerState,
-        mut body: RequestBody,
-        decode: fn(&[u8]) -> Result<Change>,
-    ) -> ApiResult {
+    async fn write_content(self, state: &ServerState, mut body: RequestBody, decode: ChangeDecoder) -> ApiResult {
         state.node.check_admission(&self.collection, &self.key.tenant, Access::Write)?;
-        let change = body.parse(&state.bodies, decode).await?;
+        let needs_guard = !self.client.is_current();
+        let change = body.parse(&state.bodies, move |bytes| decode(bytes, needs_guard)).await?;
         self.write(state, change).await
     }
 
@@ -182,7 +184,7 @@ impl WriteTarget {
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = ContentJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
 pub(super) async fn put_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
-    target.write_content(&state, body, decode_put).await
+    target.write_content(&state, body, json::decode_put).await
 }
 
 /// Merges metadata keys and named text fields into a document, appends to its text, and edits its lists.
@@ -194,7 +196,7 @@ pub(super) async fn put_document(State(state): SharedState, target: WriteTarget,
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = PatchJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
 pub(super) async fn patch_document(State(state): SharedState, target: WriteTarget, body: RequestBody) -> ApiResult {
-    target.write_content(&state, body, json::decode_patch).await
+    target.write_content(&state, body, decode_patch).await
 }
 
 /// Deletes a document. The result is `deleted` or `not_found`.
@@ -254,10 +256,11 @@ pub(super) async fn write_bulk(
 ) -> ApiResult {
     // The timeout also limits the wait for decompression. An error waits for the body, so the connection stays usable.
     let options = parse_write_options(query.timeout_ms, &headers);
+    let needs_guard = !ClientKind::from_headers(&headers).is_current();
     let mut body = RequestBody::receive(headers, body, &state).await?;
     caller.authorize_restore_request(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(options?, &state.node);
-    let lines = body.parse_lines(&state.bodies).await?;
+    let lines = body.parse_lines(&state.bodies, needs_guard).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
     // The cursor of another collection says nothing about the copies in this one.
     let empty_positions = match empty_at {
@@ -268,11 +271,11 @@ pub(super) async fn write_bulk(
     };
     let accept_operation = |operation: &mut Operation| {
         if let (Change::Copied { empty_index, .. }, Some((shard_map, positions))) =
-            (&mut operation.change, &empty_positions)
+            (operation.change.get_unguarded_mut(), &empty_positions)
         {
             *empty_index = positions[shard_map.find_shard(&operation.key) as usize].version;
         }
-        if let Change::Copied { generation, .. } = &mut operation.change {
+        if let Change::Copied { generation, .. } = operation.change.get_unguarded_mut() {
             *generation = query.copy_generation;
         }
         if query.allow_dot_segments != Some(true) {

@@ -81,8 +81,11 @@ pub(super) async fn export_shard(
     authorize_export(&caller, &collection)?;
     let shard = parse_shard(&shard)?;
     let since = query.since.map(|token| token.parse()).transpose()?;
-    let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
-    // A proxy may add headers, and the loss of chunks from a backup would be permanent.
-    client.require_declaration().check_documents(&page.documents.changed)?;
+    client.check_export(&state.node, &collection).await?;
+    let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await;
+    // The export may have found a newer generation, or a split.
+    client.check_export(&state.node, &collection).await?;
+    let page = page?;
+    client.check_documents(&page.documents.changed)?;
     Ok(json::split_export_page(page).with_vector_encoding(query.vector_encoding.unwrap_or_default()).into())
 }

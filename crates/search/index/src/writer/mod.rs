@@ -170,6 +170,13 @@ impl Index {
         read_live_row(&self.state.lock().snapshots, key, |snapshot, row| snapshot.read_document(row, true))
     }
 
+    /// Returns whether the document with `key` exists and has chunks.
+    pub fn has_chunks(&self, key: &DocumentKey) -> Result<bool> {
+        let read =
+            |snapshot: &Snapshot, row| Ok(matches!(*snapshot.read_layout(row)?, crate::text::TextLayout::Chunked(_)));
+        Ok(read_live_row(&self.state.lock().snapshots, key, read)?.unwrap_or(false))
+    }
+
     /// Returns the metadata of the document with `key`.
     pub fn get_metadata(&self, key: &DocumentKey) -> Result<Option<Metadata>> {
         read_live_row(&self.state.lock().snapshots, key, |snapshot, row| {
