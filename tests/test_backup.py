@@ -185,7 +185,7 @@ def test_abandoned_merge_selects_no_backup_for_a_narrower_restore(cluster, tmp_p
     back_up(cluster, tmp_path)
     run_refused_restore(cluster, tmp_path, "--merge")
     write_tickets(cluster, collection, "new", tenant="acme")
-    back_up(cluster, tmp_path)
+    assert "half merged" in run_command("backup", tmp_path, "--url", cluster.get_url()).stderr
     command = ("restore", tmp_path, "--url", cluster.get_url(), "--collection=tickets", "--tenant=acme", "--merge")
     assert "--backup" in run_command(*command).stderr
     assert "--backup" in run_command(*command[:4], "--exclude-tenant=other", "--merge").stderr
@@ -380,8 +380,10 @@ def test_limited_keys_restore_their_collection_and_write_no_empty_backup(tmp_pat
             secret = cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]
             return {"RAFTSEARCH_API_KEY": secret, "RAFTSEARCH_CA_FILE": str(cluster.credentials / "ca.pem")}
 
-        result = run_command("backup", tmp_path, "--url", cluster.get_url(), environment=create_environment("current"))
-        assert "--collection" in result.stderr
+        result = run_command("backup", tmp_path, "--url", cluster.get_url(), environment=create_environment("absent"))
+        assert "allows no existing collection" in result.stderr
+        back_up(cluster, tmp_path, environment=create_environment("current"))
+        assert "holds 20 documents" in run_checked_command("check-backup", tmp_path).stdout
         back_up(cluster, tmp_path, environment=create_environment("tickets"))
         drop_and_restore(cluster, tmp_path, environment=create_environment("tickets"))
 
@@ -475,7 +477,7 @@ def test_interrupted_merge_keeps_and_continues_its_backup(tmp_path, target):
         assert run_command("restore", tmp_path, "--merge", "--url", proxy.url).returncode == 1
         if target == "reindexed":
             run_checked_command("reindex", "tickets", "--shards=3", "--url", url)
-        assert run_command("backup", tmp_path, "--keep=1", "--url", url).returncode == (target == "empty")
+        assert run_command("backup", tmp_path, "--keep=1", "--url", url).returncode == 1
         run_checked_command("restore", tmp_path, "--merge", "--url", url)
         assert "1" in cluster.scroll_documents(collection)
         run_checked_command("backup", tmp_path, *KEEP_ONLY_NEWEST, "--url", url)

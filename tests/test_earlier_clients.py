@@ -12,7 +12,7 @@ NO_VERSION = {"Raftsearch-Client-Version": None}
 CHUNKS = [{"id": "c1", "field": "chunks", "text": "Please refund it"}]
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def cluster():
     with Cluster(1) as cluster:
         yield cluster
@@ -77,6 +77,20 @@ def test_only_a_page_with_chunks_needs_a_version(cluster):
     for request in requests:
         expect_invalid(cluster.send(1, *request, headers=headers), "upgrade")
         expect_success(cluster.send(1, *request))
+
+
+def test_copy_of_release_2_into_an_emptied_tenant_gets_an_error_that_it_does_not_ignore(cluster):
+    collection = cluster.create_collection(multi_tenant=True)
+    line = {"id": "1", "tenant": "acme", "external_version": 5}
+    cluster.write_bulk(collection, [line])
+    cluster.send_checked(1, "DELETE", f"{collection}/tenants/acme")
+    for query, headers, expected_code in [
+        ("?allow_dot_segments=true", NO_VERSION, "invalid_request"),
+        ("?allow_dot_segments=true", {}, "version_conflict"),
+        ("", NO_VERSION, "version_conflict"),
+    ]:
+        response = cluster.send_checked(1, "POST", f"{collection}/bulk{query}", encode_lines([line]), headers=headers)
+        assert response["items"][0]["error"]["code"] == expected_code
 
 
 def run_earlier_command(cluster, *arguments):

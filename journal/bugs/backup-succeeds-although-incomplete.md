@@ -16,6 +16,8 @@ The list of jobs alone was not enough: a limited key does not see a job that wri
 **Tests.** `test_backup_during_a_merge_fails_and_deletes_no_backup_that_the_job_needs`, `test_limited_key_backs_up_its_aliases_and_notices_a_merge_under_another_name` and
 `test_backup_follows_an_alias_whose_collection_is_dropped`.
 
+Three tests of `test_backup.py` expected the earlier behavior: status 0 during a merge, and a refusal for a key with only an alias. They now expect status 1, and a backup of the alias.
+
 **Cost.** Three more requests for each backup.
 
 **What remains.** A merge that begins and ends while one collection is being read is not noticed. Each shard is then still stored as it was at one instant.

@@ -6,7 +6,9 @@
 
 **Cause.** That client sends the source's versions as `external_version`, and ignores conflicts. From version 3 on, a mass deletion keeps external versions.
 
-**Not changed.** A node cannot tell these writes from the delayed ones that the rule must refuse, so that no deleted document returns. The current client does not use external versions for its copies.
-The changelog now has the upgrade step: give the earlier client a new target. It has no test, since the node's answer is right.
+**Fix.** A node cannot tell these writes from the delayed ones that the rule must refuse, so it still refuses them. But that client's requests have `allow_dot_segments` and no
+[declared version](earlier-client-destroys-unknown-fields.md). In such a request, the conflict of a put with `external_version` is an `invalid_request` that says to upgrade, and that client raises it.
 
-**Cost.** That program breaks, without an error, until its client is upgraded.
+**Test.** `test_copy_of_release_2_into_an_emptied_tenant_gets_an_error_that_it_does_not_ignore` sends that client's request.
+
+**Cost.** That client also fails when it repeats a page, until it is upgraded.

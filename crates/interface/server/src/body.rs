@@ -163,7 +163,11 @@ impl RequestBody {
     }
 
     /// Parses the body with `decode`, and frees its bytes.
-    pub async fn parse<T: Send + 'static>(&mut self, pool: &BodyPool, decode: fn(&[u8]) -> Result<T>) -> Result<T> {
+    pub async fn parse<T: Send + 'static>(
+        &mut self,
+        pool: &BodyPool,
+        decode: impl FnOnce(&[u8]) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let bytes = std::mem::take(&mut self.bytes);
         if bytes.len() > SMALL_BODY_BYTES && pool.threads[0].available_permits() == 0 {
             peek_timeout(&bytes);

@@ -200,7 +200,7 @@ impl Recorder {
         target.extend(operation.if_version.map(|version| format!("&if_version={version}")));
         match &operation.change {
             Change::Put(content) => Request::new(Method::PUT, target, json::encode_content(content)),
-            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } => {
+            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
                 unreachable!("a history has only changes of version 1")
             }
             Change::Patch(_) => Request::new(Method::PATCH, target, json::encode_change(&operation.change)),

@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, ACCEPT_ENCODING, USER_AGENT};
 use axum::http::request::Parts;
-use raftsearch_model::{CLIENT_VERSION_HEADER, Document, Error, ErrorCode, FormatVersion, Result};
+use raftsearch_model::{CLIENT_VERSION_HEADER, Document, Error, ErrorCode, FormatVersion, Operation, Result};
 use raftsearch_node::Node;
 use utoipa::IntoParams;
 
@@ -77,6 +77,16 @@ impl ClientKind {
             let cause = format!("the collection has {feature}, which a backup of release 0.3.0 or earlier cannot hold");
             Err(create_upgrade_error(&cause))
         })
+    }
+
+    /// `reembed_documents` of release 0.2.0 ignores the conflicts of its puts, which have `external_version` and
+    /// `allow_dot_segments`. It does not know that an emptied target keeps its versions, and would copy nothing.
+    pub fn explain_copy_error(self, operation: &Operation, error: &mut Error) {
+        let is_versioned_put = operation.change.is_put() && operation.change.get_external_version().is_some();
+        if self == Self::General && is_versioned_put && error.code == ErrorCode::VersionConflict {
+            *error =
+                create_upgrade_error(&format!("{error}. A copy by a client of release 0.2.0 would omit the document"));
+        }
     }
 
     /// The `export` of release 0.3.0 builds a token from a feed's cursor. That token is refused after a reindex, a restore,

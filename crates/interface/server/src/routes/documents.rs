@@ -256,11 +256,11 @@ pub(super) async fn write_bulk(
 ) -> ApiResult {
     // The timeout also limits the wait for decompression. An error waits for the body, so the connection stays usable.
     let options = parse_write_options(query.timeout_ms, &headers);
-    let needs_guard = !ClientKind::from_headers(&headers).is_current();
+    let client = ClientKind::from_headers(&headers);
     let mut body = RequestBody::receive(headers, body, &state).await?;
     caller.authorize_restore_request(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(options?, &state.node);
-    let lines = body.parse_lines(&state.bodies, needs_guard).await?;
+    let lines = body.parse_lines(&state.bodies, !client.is_current()).await?;
     let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
     // The cursor of another collection says nothing about the copies in this one.
     let empty_positions = match empty_at {
@@ -298,7 +298,12 @@ pub(super) async fn write_bulk(
     if let Some(token) = &query.copy_token {
         Box::pin(state.node.check_token(&collection, token.parse()?, options.timeout)).await?;
     }
-    let outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
+    let mut outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
+    for (&number, outcome) in accepted_numbers.iter().zip(&mut outcomes) {
+        if let (Err(error), Some(true)) = (outcome, query.allow_dot_segments) {
+            client.explain_copy_error(&operations[number], error);
+        }
+    }
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
     }

@@ -40,7 +40,7 @@ impl Model {
                 true
             }),
             Change::Delete => self.documents.remove(key).is_some(),
-            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } => {
+            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
                 unreachable!("the generator has no such change")
             }
         };

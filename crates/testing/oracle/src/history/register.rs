@@ -21,8 +21,7 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
         (Some(expected), Some(document)) => expected.matches(document.version),
     };
     let (content, effect) = match (&operation.change, &state) {
-        (Change::Guarded(_), _) => unreachable!("only the HTTP server guards a put"),
-        (Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. }, _) => {
+        (Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_), _) => {
             unreachable!("a history has only changes of version 1")
         }
         (Change::Patch(_), None) => return Err(ErrorCode::NotFound),

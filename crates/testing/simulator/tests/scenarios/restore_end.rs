@@ -1,5 +1,6 @@
 //! A restore job ends only when every search has its documents, and none of its writes can apply any more.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use raftsearch_model::{
@@ -7,6 +8,7 @@ use raftsearch_model::{
     RestoreTargetRequest, Result, SearchRequest, Text, WriteOptions, format_write_name,
 };
 use raftsearch_node::Node;
+use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::SimulatedNode;
 
@@ -48,7 +50,7 @@ async fn put_text(member: &SimulatedNode, name: String, id: usize, text: String)
 }
 
 async fn restore_document(member: &SimulatedNode, id: usize) -> Result<()> {
-    let words = Vec::from_iter((0..2000).map(|number| (number * 7919 + id).to_string()));
+    let words = Vec::from_iter((0..10_000).map(|number| (number * 7919 + id).to_string()));
     put_text(member, format_write_name(NAME, JOB_ID), id, format!("restored {}", words.join(" "))).await
 }
 
@@ -57,20 +59,33 @@ async fn list_ending_flags(member: &SimulatedNode) -> Vec<bool> {
     jobs.iter().map(|job| job.is_ending).collect()
 }
 
+/// Returns the leader of the only shard of the collection `name`, and the two other nodes.
+async fn list_roles(harness: &Harness<'_>, name: String) -> [Rc<SimulatedNode>; 3] {
+    let shards = call_node(&harness.cluster.get_member(1), async move |node| node.get_shards(&name, false).await).await;
+    let leader = shards.unwrap()[0].leader.unwrap();
+    [0, 1, 2].map(|offset| harness.cluster.get_member((leader + offset - 1) % 3 + 1))
+}
+
 async fn drop_collection(member: &SimulatedNode, name: &'static str) {
     call_node(member, async move |node| node.drop_collection(name).await).await.unwrap();
 }
 
 #[test]
 fn lagging_replica_answers_no_search_with_a_part_of_a_restore() {
-    const DOCUMENT_COUNT: usize = 40;
+    const DOCUMENT_COUNT: usize = 10;
     for is_forced in [false, true] {
         run_scenario(0..3, (1, 3), async |harness| {
-            let [leader, other, lagging] = harness.list_metadata_roles();
-            begin_job(&leader, JOB_ID, NAME, None).await;
-            harness.sleep_millis(500).await;
-            harness.cluster.isolate_member(&lagging);
-            harness.sleep_millis(3000).await;
+            let member = harness.cluster.get_member(1);
+            begin_job(&member, JOB_ID, NAME, None).await;
+            harness.sleep_millis(2000).await;
+            let [leader, lagging, _] = list_roles(harness, format_write_name(NAME, JOB_ID)).await;
+            // Only large entries are applied in these pools, so the node keeps up with the metadata.
+            let set_latency = |latency| {
+                for pool in [Pool::Compute, Pool::Background] {
+                    lagging.host.set_pool_latency(pool, latency..=latency);
+                }
+            };
+            set_latency(Duration::from_millis(300));
             for id in 0..DOCUMENT_COUNT {
                 restore_document(&leader, id).await.unwrap();
             }
@@ -80,35 +95,12 @@ fn lagging_replica_answers_no_search_with_a_part_of_a_restore() {
             };
             call_node(&leader, publish).await.unwrap();
             assert!(list_ending_flags(&leader).await.is_empty());
-            // The node gets the publication long before its replica has the documents.
-            let network = harness.cluster.simulation.get_network();
-            let set_throughput = |bytes_per_second| {
-                for source in [&leader, &other] {
-                    let conditions = LinkConditions { bytes_per_second, ..LinkConditions::default() };
-                    network.set_link_conditions(&source.host, &lagging.host, conditions);
-                }
-            };
-            network.heal();
-            set_throughput(Some(500_000));
-            let mut answer_count = 0;
-            for _ in 0..200 {
-                let request = SearchRequest {
-                    text: Some("restored".to_owned()),
-                    limit: 100,
-                    consistency: Consistency::Local,
-                    ..SearchRequest::default()
-                };
-                if let Ok(response) = call_node(&lagging, async |node| node.search(NAME, request).await).await {
-                    assert_eq!(response.hits.len(), DOCUMENT_COUNT);
-                    answer_count += 1;
-                    if answer_count == 10 {
-                        break;
-                    }
-                }
-                harness.sleep_millis(20).await;
+            for consistency in [Consistency::Local, Consistency::Validated] {
+                let request = SearchRequest { text: Some("restored".to_owned()), consistency, ..Default::default() };
+                let response = call_node(&lagging, async |node| node.search(NAME, request).await).await.unwrap();
+                assert_eq!(response.hits.len(), DOCUMENT_COUNT);
             }
-            assert!(answer_count > 0);
-            set_throughput(None);
+            set_latency(Duration::ZERO);
             drop_collection(&leader, NAME).await;
         });
     }
@@ -122,9 +114,7 @@ fn delayed_write_of_an_ended_merge_reverts_no_later_write() {
             let member = cluster.get_member(1);
             call_node(&member, async |node| node.create_collection(NAME, create_settings(3)).await).await.unwrap();
             harness.sleep_millis(2000).await;
-            let leader =
-                call_node(&member, async |node| node.get_shards(NAME, false).await).await.unwrap()[0].leader.unwrap();
-            let [leader, delayed, other] = [0, 1, 2].map(|offset| cluster.get_member((leader + offset - 1) % 3 + 1));
+            let [leader, delayed, other] = list_roles(harness, NAME.to_owned()).await;
             begin_job(&leader, JOB_ID, NAME, None).await;
             let limit_frames = |max_frame_bytes| {
                 for target in [&leader, &other] {
@@ -161,11 +151,9 @@ fn cancelled_merge_is_listed_as_ending_until_its_shard_has_the_fence() {
     run_scenario(0..2, (1, 3), async |harness| {
         let member = harness.cluster.get_member(1);
         call_node(&member, async |node| node.create_collection(NAME, create_settings(1)).await).await.unwrap();
-        let holder =
-            call_node(&member, async |node| node.get_shards(NAME, false).await).await.unwrap()[0].leader.unwrap();
-        let member = harness.cluster.get_member(holder % 3 + 1);
+        let [holder, member, _] = list_roles(harness, NAME.to_owned()).await;
         begin_job(&member, JOB_ID, NAME, None).await;
-        harness.isolate_node(holder as usize);
+        harness.cluster.isolate_member(&holder);
         harness.sleep_millis(3000).await;
         let result = call_node(&member, async |node| node.cancel_restore(JOB_ID).await).await;
         assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
