@@ -110,9 +110,11 @@ def test_earlier_backup_command_is_told_to_upgrade_for_a_newer_feature(cluster, 
     assert (result.returncode, "upgrade" in result.stderr) == ((0, False) if feature == "none" else (1, True))
 
 
-def test_earlier_export_command_names_no_false_cause_after_a_reindex(cluster):
+def test_earlier_export_command_names_no_false_cause_after_a_reindex_and_a_split(cluster):
     collection = create_tickets(cluster, "reindexed")
     cluster.send_checked(1, "POST", f"{collection}/reindex", {"shards": 2})
     wait_until(lambda: (info := cluster.read_json(collection)).get("shards") == 2 and "reindex" not in info)
+    cluster.send_checked(1, "POST", f"{collection}/shards/0/split")
+    wait_until(lambda: cluster.read_json(collection).get("shards") == 3)
     result = run_earlier_command(cluster, "export", "reindexed")
     assert result.returncode == 1 and "upgrade" in result.stderr, result.stderr

@@ -89,8 +89,8 @@ impl ClientKind {
         }
     }
 
-    /// The `export` of release 0.3.0 builds a token from a feed's cursor. That token is refused after a reindex, a restore,
-    /// a recovery or a split, and the command takes `invalid_token` for a change during the export.
+    /// The `export` of release 0.3.0 builds a token from a feed's cursor. That token is refused after the split of a
+    /// reindexed, restored or recovered collection, and the command takes `invalid_token` for a change during the export.
     pub fn explain_scroll_error(self, error: Error) -> Error {
         if self != Self::Outdated || error.code != ErrorCode::InvalidToken {
             return error;
