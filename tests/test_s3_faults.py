@@ -7,7 +7,7 @@ import pytest
 
 from support.backups import KEEP_ONLY_NEWEST, back_up, create_tickets, write_tickets
 from support.cluster import Cluster
-from support.proxy import ProxyResponse
+from support.proxy import Proxy, ProxyResponse
 from support.s3 import MockS3
 from support.system import run_checked_command, run_command, wait_until
 
@@ -121,6 +121,49 @@ def test_no_backup_builds_on_a_manifest_that_was_stored_after_its_command_failed
         back_up(cluster, LOCATION, environment=s3.environment)
         s3.forward_request(deletions[0])
         run_checked_command("check-backup", LOCATION, environment=s3.environment)
+
+
+def list_manifest_keys(s3):
+    return sorted(key for key in s3.objects if "/manifests/" in key)
+
+
+def hold_manifest_put(cluster, s3, puts, is_held, *options):
+    """Run a backup whose puts of manifests are appended to `puts` instead of stored, if `is_held` accepts them."""
+
+    def hold_put(request, forward):
+        if request.method == "PUT" and "/manifests/" in request.path and is_held(request):
+            puts.append(request)
+            return ProxyResponse(403)
+        return forward(request)
+
+    with Proxy(s3.server_port, hold_put) as proxy:
+        environment = s3.environment | {"AWS_ENDPOINT": proxy.url}
+        run_command("backup", LOCATION, "--url", cluster.get_url(), *options, environment=environment)
+
+
+def test_unconfirmed_manifest_displaces_no_backup(cluster):
+    with MockS3() as s3:
+        back_up(cluster, LOCATION, environment=s3.environment)
+        hold_manifest_put(cluster, s3, [], lambda request: b"is_unconfirmed" not in request.body)
+        keys = list_manifest_keys(s3)
+        back_up(cluster, LOCATION, "--keep=2", "--grace-hours=0", environment=s3.environment)
+        assert list_manifest_keys(s3)[:2] == keys
+        back_up(cluster, LOCATION, "--keep=2", "--grace-hours=0", environment=s3.environment)
+        assert set(keys).isdisjoint(list_manifest_keys(s3))
+
+
+def test_delayed_rewrite_of_a_manifest_brings_no_deleted_backup_back(cluster):
+    create_tickets(cluster, "other")
+    puts = []
+    with MockS3() as s3:
+        back_up(cluster, LOCATION, environment=s3.environment)
+        options = ("--collection=other", *KEEP_ONLY_NEWEST)
+        hold_manifest_put(cluster, s3, puts, lambda request: b"is_unconfirmed" not in request.body, *options)
+        back_up(cluster, LOCATION, "--full", *KEEP_ONLY_NEWEST, environment=s3.environment)
+        keys = list_manifest_keys(s3)
+        # One put confirms the second backup, and one removes `other` from the first.
+        assert [s3.forward_request(request).status for request in puts] == [412, 412]
+        assert list_manifest_keys(s3) == keys
 
 
 def test_unchanged_collection_adds_no_object_and_retention_frees_replaced_ones(cluster):

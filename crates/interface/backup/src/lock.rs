@@ -8,6 +8,8 @@ use std::fs::{File, TryLockError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use object_store::path::Path;
 use object_store::{Error, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use serde_json::json;
 
@@ -94,24 +96,56 @@ impl Repository {
             if !is_expected(holder) {
                 return Ok(false);
             }
-            match self.store.put_opts(&path, encode_lock(new_owner), condition.into()).await {
-                Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => continue,
-                // The operator has set `AWS_CONDITIONAL_PUT=disabled`.
-                Err(Error::NotImplemented { .. }) => self.store.put(&path, encode_lock(new_owner)).await?,
-                result => result.context("cannot write the lock of this location with a conditional put")?,
-            };
-            return Ok(true);
+            let put = self.put_conditionally(&path, encode_lock(new_owner), condition);
+            if put.await.context("cannot write the lock of this location with a conditional put")? {
+                return Ok(true);
+            }
         }
         bail!("the S3 server refused {MAX_PUT_ATTEMPTS} conditional puts of the lock, although each named its ETag")
     }
 
     /// Returns the holder, and the mode of a put that succeeds only while the lock is unchanged.
     async fn read_lock(&self) -> Result<(Holder, PutMode)> {
-        let object = match self.store.get(&LOCK_NAME.into()).await {
-            Err(Error::NotFound { .. }) => return Ok((None, PutMode::Create)),
+        Ok(match self.read_with_condition(&LOCK_NAME.into()).await? {
+            Some((content, condition)) => (serde_json::from_slice(&content).unwrap_or(None), condition),
+            None => (None, PutMode::Create),
+        })
+    }
+
+    /// Replaces the file at `path`, unless it is missing. If the put is delayed past a takeover of the lock, it neither
+    /// undoes a change of the new holder nor brings back a deleted file.
+    pub(crate) async fn replace_file(&self, path: &Path, content: PutPayload) -> Result<()> {
+        let try_replace = || async {
+            let Some((_, condition)) = self.read_with_condition(path).await? else { return Ok(true) };
+            self.renew_lock().await?;
+            self.put_conditionally(path, content.clone(), condition).await
+        };
+        for _ in 0..MAX_PUT_ATTEMPTS {
+            if self.retry_request(try_replace).await? {
+                return Ok(());
+            }
+        }
+        bail!("the S3 server refused {MAX_PUT_ATTEMPTS} conditional puts of {path}, although each named its ETag")
+    }
+
+    /// Returns the content at `path`, and the mode of a put that succeeds only while it is unchanged.
+    async fn read_with_condition(&self, path: &Path) -> Result<Option<(Bytes, PutMode)>> {
+        let object = match self.store.get(path).await {
+            Err(Error::NotFound { .. }) => return Ok(None),
             result => result?,
         };
         let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
-        Ok((serde_json::from_slice(&object.bytes().await?).unwrap_or(None), PutMode::Update(version)))
+        Ok(Some((object.bytes().await?, PutMode::Update(version))))
+    }
+
+    /// Returns `false` if `condition` does not hold.
+    async fn put_conditionally(&self, path: &Path, content: PutPayload, condition: PutMode) -> Result<bool> {
+        match self.store.put_opts(path, content.clone(), condition.into()).await {
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => return Ok(false),
+            // The location is a directory, or the operator has set `AWS_CONDITIONAL_PUT=disabled`.
+            Err(Error::NotImplemented { .. }) => self.store.put(path, content).await?,
+            result => result?,
+        };
+        Ok(true)
     }
 }

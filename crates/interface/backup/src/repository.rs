@@ -154,7 +154,9 @@ impl Repository {
     pub(crate) async fn add_manifest(&self, manifest: &Manifest) -> Result<()> {
         let is_unconfirmed = self.directory.is_none();
         let add = async {
-            self.write_manifest(&Manifest { is_unconfirmed, ..manifest.clone() }).await?;
+            let path = get_manifest_path(&manifest.id);
+            let content = PutPayload::from(Manifest { is_unconfirmed, ..manifest.clone() }.encode()?);
+            self.retry_under_lock(|| self.store.put(&path, content.clone())).await?;
             self.retry_request(|| self.renew_lock()).await
         };
         let result = add.await;
@@ -162,7 +164,7 @@ impl Repository {
             self.store.delete(&get_manifest_path(&manifest.id)).await.ok();
         } else if is_unconfirmed {
             // The backup is complete. After a failure here, the next one stores all of its objects again.
-            self.write_manifest(manifest).await.ok();
+            self.replace_manifest(manifest).await.ok();
         }
         result
     }
@@ -176,9 +178,8 @@ impl Repository {
         }
     }
 
-    pub(crate) async fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        let (path, content) = (get_manifest_path(&manifest.id), PutPayload::from(manifest.encode()?));
-        self.retry_under_lock(|| self.store.put(&path, content.clone())).await.map(drop)
+    pub(crate) async fn replace_manifest(&self, manifest: &Manifest) -> Result<()> {
+        self.replace_file(&get_manifest_path(&manifest.id), manifest.encode()?.into()).await
     }
 
     pub(crate) async fn write_object(&self, name: &str, content: Vec<u8>) -> Result<()> {

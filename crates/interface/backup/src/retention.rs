@@ -73,6 +73,8 @@ impl Repository {
             let mut manifest = self.read_manifest(&id).await?;
             let lease_time: i64 = self.read_json(&get_lease_path(&id)).await?.unwrap_or(0);
             let collection_count = manifest.collections.len();
+            // A backup that has lost the lock deletes its unconfirmed manifest when it reconnects.
+            let is_counted = !manifest.is_unconfirmed || id == newest.id;
             manifest.collections.retain(|name, _| {
                 let earlier_time = earlier_times.get(&id).and_then(|times| times.get(name)).copied();
                 let mut record_time = |time| surplus_times.entry(id.clone()).or_default().insert(name.clone(), time);
@@ -85,9 +87,10 @@ impl Repository {
                     }
                     return true;
                 };
-                *count += 1;
+                let newer_count = *count;
+                *count += usize::from(is_counted);
                 let is_in_series = Some(&id) >= newest.collections[name].first_backup.as_ref();
-                if is_in_series && *count <= kept_count {
+                if is_in_series && newer_count < kept_count {
                     return true;
                 }
                 if !is_in_series || restores.backup_ids.contains(&id) {
@@ -112,7 +115,7 @@ impl Repository {
             self.write_file(&SURPLUS_FILE.into(), serde_json::to_vec(&surplus_times)?).await?;
         }
         for manifest in &reduced_manifests {
-            self.write_manifest(manifest).await?;
+            self.replace_manifest(manifest).await?;
         }
         self.delete_paths(empty_ids.iter().map(|id| get_manifest_path(id)).collect()).await?;
         // The directory of the leases belongs to the user who ran the first restore.
