@@ -71,6 +71,9 @@ def test_forms_have_their_usual_meaning(cluster):
         "status:open and tags:*": "a",
         "card AND (the OR to)": "ab",
         "the -card": "",
+        "status:open AND the": "a",
+        "status:open the NOT the": "",
+        "card \uff2e\uff2f\uff34 lost": "b",
         "at -lost": "bc",
         'company:"Bar “Luna” SL"': "d",
         'NOT company:"Bar “Luna” SL"': "abcef",
@@ -96,7 +99,7 @@ def test_forms_have_their_usual_meaning(cluster):
         cluster.write_bulk(collection, [{"op": "delete", "id": f"x{index}"} for index in range(20)])
         cluster.send_checked(1, "POST", f"{collection}/purge")
     assert find_ids(cluster, collection, "note:*", field_weights={"note": 0}) == "d"
-    assert find_ids(cluster, collection, "status:open in at", prefix=True) == "ab"
+    assert find_ids(cluster, collection, "status:open card AND in at", prefix=True) == "ab"
 
 
 def test_other_operators_are_refused(cluster):
@@ -105,6 +108,7 @@ def test_other_operators_are_refused(cluster):
     operators += ';"lost card"~2;card~;card ! atm;status:!open;status:-open;status:open|closed'
     others = "card \u2013atm;priority:1..3;status:open,pending;status:'on hold';email:*@example.com;c*rd;c?rd"
     others += ';created:>yesterday;created:>03/15/2024;created:>2024-03-15 12:00;company:"Bar "Luna" SL";name:f(x)'
+    others += ';card \u2013"atm fee";card \u2013(atm);card \u20134012;card&!atm;card \u200e-atm;balance:\u22125'
     for text in f"{operators};{operators.translate(FULL_WIDTH)};{others}".split(";"):
         expect_invalid(send_query(cluster, collection, text), "quote")
     expect_invalid(send_query(cluster, collection, '"lost card”'), "not closed")
@@ -113,7 +117,7 @@ def test_other_operators_are_refused(cluster):
 
 def test_stop_word_decides_a_match_only_if_it_is_scored_and_highlighted(cluster):
     collection = load_tickets(cluster)
-    for text, expected_ids in [("after OR the", "d"), ("the OR NOT text:*", "aef"), ("refund OR (the -stolen)", "ac")]:
+    for text, expected_ids in [("after OR the", "ad"), ("the OR NOT text:*", "aef"), ("refund OR (the -stolen)", "ac")]:
         hits = send_query(cluster, collection, text, highlight=True).require_success()["hits"]
         assert "".join(sorted(hit["id"] for hit in hits)) == expected_ids, text
         assert all(hit["score"] > 0 and hit["highlights"] for hit in hits if hit["id"] < "e"), text

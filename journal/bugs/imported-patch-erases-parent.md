@@ -11,3 +11,5 @@
 **Tests.** `test_patch_and_delete_change_no_object_that_held_only_other_columns` in `tests/test_import_cells.py`.
 
 **Cost.** A patch or delete row is parsed twice; not measured.
+
+**What its tester found.** A model that wrote none of the fix found the same below `--metadata-column`, and in a list with an empty element. `patch_sends_no_object_that_held_only_its_text` tests both.

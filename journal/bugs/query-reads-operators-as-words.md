@@ -19,3 +19,5 @@
 **Tests.** `test_forms_have_their_usual_meaning` and `test_other_operators_are_refused`. The test of a long query nested `a:(a:(`, which is now refused, and nests only parentheses instead.
 
 **Cost.** Text with those signs, and a bound that is a string, need quotes.
+
+**What its tester found.** A model that wrote none of the fix found more negations that were read as required words: a full-width `NOT`, a typographic dash before a quotation, a group or a digit, and `card&!atm`. The first is now the operator, and the others are a 400.

@@ -16,4 +16,6 @@ An undefined field is absent, except inside a filter and among a deletion's fiel
 a `numpy.datetime64` outside the years 0 to 9999, and NumPy's masked value, which became null. They are now a `ValueError`, tested in `python/tests/test_encoding.py`.
 By reading, the Rust client's typed filters and strings allow none of these inputs.
 
+**What its tester found.** A model that wrote none of the fix showed that Python still sent the masked elements of an array as null. `test_masked_element_is_refused` tests that.
+
 **Cost.** One more copy of each request's tree, not measured. A program that passes null or `None` for an unused `text` or `filter` of a deletion must leave it out.

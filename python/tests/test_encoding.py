@@ -69,6 +69,15 @@ def test_value_that_would_become_another_one_is_refused(value: Any) -> None:
         encode_json({"metadata": {"due": value}})
 
 
+def test_masked_element_is_refused() -> None:
+    array = np.ma.masked_equal([7.0, 1.0], 1.0)
+    for body in ({"filter": {"customer": {"$in": array}}}, {"vector": array}):
+        for uses_base64 in (False, True):
+            with pytest.raises(ValueError):
+                encode_json(body, uses_base64)
+    assert encode_json({"filter": {"customer": np.ma.array([7])}}) == b'{"filter":{"customer":[7]}}'
+
+
 @pytest.mark.parametrize("arguments", [{"text": None}, {"text": "a", "filter": None}, {"dry_run": None}])
 def test_deletion_with_a_missing_value_is_not_sent(arguments: dict[str, Any]) -> None:
     with Client("127.0.0.1:10000", retry_timeout=0) as client, pytest.raises(ValueError, match="is None"):

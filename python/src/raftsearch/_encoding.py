@@ -61,6 +61,10 @@ def _convert_time(value: Any) -> object:
     return value.item() if isinstance(value.item(), date) and not is_period else str(value)
 
 
+def _has_masked_element(value: Any) -> bool:
+    return hasattr(value, "recordmask") and bool(value.recordmask.any())
+
+
 def _convert_value(value: Any) -> object:
     numpy_kind = getattr(getattr(value, "dtype", None), "kind", None)
     if numpy_kind == "M" and value.ndim:
@@ -68,7 +72,8 @@ def _convert_value(value: Any) -> object:
     if numpy_kind == "M" or isinstance(value, date):
         return _convert_time(value)
     if hasattr(value, "tolist") and numpy_kind != "m":
-        if (converted := value.tolist()) is None:
+        # `tolist` makes None of a masked element.
+        if (converted := value.tolist()) is None or _has_masked_element(value):
             raise ValueError(f"{value!r:.64} cannot be encoded as JSON; use None for a missing value")
         return converted
     if isinstance(value, UUID):
@@ -110,6 +115,8 @@ def _encode_chunk(parameter: str, chunk: object) -> bytes:
 
 
 def _encode_vector_value(vector: Any, uses_base64: bool) -> bytes:
+    if _has_masked_element(vector):
+        raise ValueError("`vector` has a masked element, but it must hold only finite numbers")
     encoded_vector = encode_vector(vector) if uses_base64 else None
     encoded_vector = encoded_vector or orjson.dumps(vector, _convert_value, orjson.OPT_SERIALIZE_NUMPY)
     if not encoded_vector.startswith(b'"') and b"null" in encoded_vector:

@@ -89,8 +89,10 @@ impl Candidate {
             return true;
         }
         if name_count > 1 {
-            let has_date = self.cells.as_slice().iter().any(u8::is_ascii_digit);
-            let is_certain = has_date || !is_as_wide || !header.may_match_by_chance(mapping);
+            // A row has a cell such as `Text` by chance, whether or not an option names that column.
+            let has_year =
+                self.cells.len() == 2 && self.cells[1].windows(4).any(|it| it.iter().all(u8::is_ascii_digit));
+            let is_certain = !is_as_wide || header.match_count > 1 || has_year;
             return self.is_prose() && !header.is_prose() && self.match_count == 0 && is_certain;
         }
         // A spreadsheet pads a title with blank cells after it.

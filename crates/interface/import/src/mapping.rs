@@ -237,7 +237,7 @@ impl Mapping {
             other_fields.0.extend(is_sent.then(|| (CHUNKS_COLUMN.to_owned(), chunks)));
             has_content_column = true;
         }
-        let object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
+        let mut object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
         ensure!(
             has_content_column || text.is_some() || columns.0.is_empty() || op.is_some(),
             "the row has neither a text nor a vector column; pass --text-column with one of {:?}",
@@ -245,7 +245,17 @@ impl Mapping {
         );
         if !is_put {
             // An emptied object would replace the stored one. A table has null in the other columns of a delete.
-            columns.remove_emptied_entries(&Object::parse(&row.json)?);
+            let mut original = Object::parse(&row.json)?;
+            columns.remove_emptied_entries(&original);
+            if let Some((value, original_value)) =
+                object.as_mut().zip(original.remove_value(self.get_metadata_column())?)
+                && let (Ok(mut entries), Ok(original)) =
+                    (Object::parse(value.get()), Object::parse(original_value.get()))
+                && value.get() != original_value.get()
+            {
+                entries.remove_emptied_entries(&original);
+                *value = Cow::Owned(serde_json::value::to_raw_value(&entries)?);
+            }
             columns.0.retain(|(_, value)| is_patch || value.get() != "null");
         }
         let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;

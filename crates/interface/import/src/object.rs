@@ -136,8 +136,11 @@ impl<'a> Object<'a> {
 fn is_emptied(original: &RawValue, value: &RawValue) -> bool {
     let is_object = |value: &&RawValue| value.get().starts_with('{');
     if let Some((originals, elements)) = parse_array(original).zip(parse_array(value)) {
-        let pairs = originals.into_iter().filter(is_object).zip(&elements);
-        return !elements.is_empty() && pairs.filter(|(old, new)| is_emptied(old, new)).count() == elements.len();
+        let is_blank =
+            |value: &RawValue| value.get() == "null" || Object::parse(value.get()).is_ok_and(|it| it.0.is_empty());
+        let pairs = originals.into_iter().zip(elements);
+        let results = Vec::from_iter(pairs.filter(|(old, _)| !is_blank(old)).map(|(old, new)| is_emptied(old, new)));
+        return !results.is_empty() && !results.contains(&false);
     }
     let [original, object] =
         [original, value].map(|value| is_object(&value).then(|| Object::parse(value.get()).ok())?);

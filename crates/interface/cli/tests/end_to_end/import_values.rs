@@ -29,6 +29,26 @@ fn data_row_is_never_the_header() {
 }
 
 #[test]
+fn header_with_spaces_after_its_commas_is_no_title() {
+    for (header, options) in [("Name, Address 1, Channel", ""), ("Name, Address, Channel", "--text-column=text")] {
+        expect_refusal(&format!("{header}\nAnn,Main St,Text\nBob,High St,Call\n"), options, "may be line 1 or line 2");
+    }
+    assert_eq!(select_values("Tickets, March 2024\nid,text\n1,a\n", &[], "/text"), json!(["a"]));
+}
+
+#[test]
+fn patch_sends_no_object_that_held_only_its_text() {
+    let row = json!({"op": "patch", "id": 1, "_source": {"fields": {"summary": "new"}, "status": "open"}});
+    let options = ["--metadata-column=_source", "--text-column=_source.fields.summary"];
+    assert_eq!(select_values(row.to_string(), &options, "/metadata"), json!([{"status": "open"}]));
+    for blank in [json!({}), json!(null)] {
+        let row = json!({"op": "patch", "id": 1, "comments": [blank, {"body": "a"}], "status": "open"});
+        let metadata = select_values(row.to_string(), &["--text-column=comments.body"], "/metadata");
+        assert_eq!(metadata, json!([{"status": "open"}]));
+    }
+}
+
+#[test]
 fn unnamed_index_column_does_not_make_a_row_the_header() {
     let rows = "0,1,text,hello\n1,2,text,world\n2,3,image,logo\n";
     expect_refusal(&format!(",id,type,body\n{rows}"), "", "pass --text-column");

@@ -3,9 +3,9 @@
 use crate::syntax::{QUOTES, split_field_name, starts_operand};
 use crate::tokens::is_unspaced;
 
-pub(super) const AND: [&str; 3] = ["AND", "&&", "＆＆"];
-pub(super) const OR: [&str; 3] = ["OR", "||", "｜｜"];
-pub(super) const NOT: [&str; 1] = ["NOT"];
+pub(super) const AND: [&str; 4] = ["AND", "ＡＮＤ", "&&", "＆＆"];
+pub(super) const OR: [&str; 4] = ["OR", "ＯＲ", "||", "｜｜"];
+pub(super) const NOT: [&str; 2] = ["NOT", "ＮＯＴ"];
 pub(super) const OPENING_PARENTHESES: [char; 2] = ['(', '（'];
 pub(super) const CLOSING_PARENTHESES: [char; 2] = [')', '）'];
 const COLONS: [char; 2] = [':', '：'];
@@ -24,7 +24,7 @@ fn ends_word(rest: &str) -> bool {
     !next.is_ascii_alphanumeric()
         && (next.is_whitespace()
             || [&OPENING_PARENTHESES[..], &CLOSING_PARENTHESES, &QUOTES].iter().any(|marks| marks.contains(&next))
-            || AND[1..].iter().chain(&OR[1..]).any(|symbol| rest.starts_with(symbol)))
+            || AND[2..].iter().chain(&OR[2..]).any(|symbol| rest.starts_with(symbol)))
 }
 
 pub(super) fn strip_operator<'a>(input: &'a str, spellings: &[&str]) -> Option<&'a str> {
@@ -46,6 +46,18 @@ pub(super) fn strip_negation_sign(input: &str, is_value: bool) -> Option<&str> {
     let rest = input.strip_prefix(['-', '－', '!', '！']).filter(|rest| starts_operand(rest))?;
     let is_number = is_value && get_word(input).parse().is_ok_and(f64::is_finite);
     (!is_number && !rest.starts_with('=')).then_some(rest)
+}
+
+/// Returns whether `input` starts with what looks like a negation sign: a dash, or a sign after invisible characters.
+pub(super) fn starts_with_lookalike_sign(input: &str) -> bool {
+    let is_invisible =
+        |next| matches!(next, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}');
+    let visible = input.trim_start_matches(is_invisible);
+    let starts_clause = |rest: &str| {
+        rest.starts_with(char::is_alphanumeric) || rest.starts_with(QUOTES) || rest.starts_with(OPENING_PARENTHESES)
+    };
+    visible.strip_prefix(DASHES).is_some_and(starts_clause)
+        || visible.len() < input.len() && strip_negation_sign(visible, false).is_some()
 }
 
 /// Returns the `name` and the `rest` of an `input` that starts with `name:rest`.
@@ -96,7 +108,7 @@ pub(super) fn find_value_problem(value: &str) -> Option<&str> {
 }
 
 const COMPARISON: &str = "a comparison; write `name:value`, `name:>=3` or `NOT name:value`";
-const NEGATION: &str = "a sign that may negate; write `NOT` before the clause";
+pub(super) const NEGATION: &str = "a sign that may negate; write `NOT` before the clause";
 
 /// Describes an operator that is refused in both words and values.
 fn find_operator(word: &str) -> Option<&'static str> {
@@ -111,7 +123,7 @@ fn find_operator(word: &str) -> Option<&'static str> {
         None
     } else if word.contains(['<', '>', '≤', '≥', '≠']) || word.starts_with('=') || word.contains("!=") {
         Some(COMPARISON)
-    } else if word.starts_with('!') || word.strip_prefix(DASHES).is_some_and(|it| it.starts_with(char::is_alphabetic)) {
+    } else if word.starts_with('!') || word.contains("&!") || starts_with_lookalike_sign(word) {
         Some(NEGATION)
     } else if word.strip_prefix('+').is_some_and(|rest| !rest.starts_with(char::is_numeric)) {
         Some("a `+`; remove it, since adjacent clauses are all required")

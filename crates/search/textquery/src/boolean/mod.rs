@@ -21,8 +21,8 @@ use raftsearch_model::limits::{MAX_FILTER_CONDITIONS, MAX_QUERY_DEPTH, MAX_QUERY
 use raftsearch_model::{Error, FieldWeights, Filter, Fuzziness, Operator, Result, Syntax, TextCondition, TextOptions};
 
 use self::lexing::{
-    AND, CLOSING_PARENTHESES, NOT, OPENING_PARENTHESES, OR, ends_conjunction, find_word_problem, get_word, split_field,
-    split_spaced_field, strip_negation_sign, strip_operator,
+    AND, CLOSING_PARENTHESES, NEGATION, NOT, OPENING_PARENTHESES, OR, ends_conjunction, find_word_problem, get_word,
+    split_field, split_spaced_field, starts_with_lookalike_sign, strip_negation_sign, strip_operator,
 };
 use self::operands::{Operand, combine_filters};
 use crate::TextQuery;
@@ -69,7 +69,7 @@ impl<'a> Parser<'a> {
         while self.take_operator(&AND) || !ends_conjunction(self.rest) {
             operands.push(self.parse_clause(nesting, MAX_QUERY_TERMS + 1)?);
         }
-        Ok(Operand::combine(operands, Filter::And))
+        Ok(Operand::from_conjunction(operands))
     }
 
     /// Parses a clause that has at most `max_item_count` adjacent items.
@@ -109,7 +109,7 @@ impl<'a> Parser<'a> {
             return self.parse_group(Nesting { field: Some(name), ..nesting });
         }
         self.count_clause()?;
-        self.parse_value(name, !nesting.is_negated).map(Operand::from_words)
+        self.parse_value(name, !nesting.is_negated).map(Operand::from_value)
     }
 
     /// Parses `name: value`, whose `value` starts `rest`. It is a test like `status: open`, or words like `Re: refund`.
@@ -150,7 +150,7 @@ impl<'a> Parser<'a> {
         }
         let prefixes = items.filter(|item| item.has_wildcard || (options.prefix && item.is_unfinished));
         let prefixes = self.create_text(Vec::from_iter(prefixes.map(|item| item.source)).join(" "), is_scored)?;
-        Ok(Operand::from_stop_words(filter, prefixes))
+        Ok(Operand::from_stop_words(text, filter, prefixes))
     }
 
     /// Returns the options of the text that was parsed last.
@@ -185,6 +185,9 @@ impl<'a> Parser<'a> {
             return Ok(());
         }
         let start = self.rest;
+        if starts_with_lookalike_sign(start) {
+            return Err(self.create_error(start, &format!("the clause has {NEGATION}, or quote it if it is text")));
+        }
         let operand = self.take_operand()?;
         self.refuse_operand(start, operand, find_word_problem)
     }

@@ -1,4 +1,4 @@
-//! Combines the clauses of the `query` syntax, and drops the stop words that stand beside other words.
+//! Combines the clauses of the `query` syntax, and drops the stop words that are required beside other words.
 //!
 //! Only a clause's own operands decide that, so a clause means the same inside a negation as outside.
 
@@ -12,12 +12,14 @@ pub(super) struct Operand {
 
 /// What a clause has outside its negations.
 enum Kind {
-    /// A word that is no stop word, a phrase or a value.
+    /// A word that is no stop word, or a phrase.
     Words,
     /// Only stop words. The filter is that of the prefixes among them, which count beside other words too.
     StopWords(Option<Filter>),
-    /// No word, or stop words whose removal would change what a negation beside them applies to.
-    Negations,
+    /// Only `and` as a stop word. Between two clauses it means the operator.
+    Connective,
+    /// Values, no word, or stop words whose removal would change what a value or a negation beside them applies to.
+    Other,
 }
 
 impl Operand {
@@ -25,35 +27,48 @@ impl Operand {
         Self { filter, kind: Kind::Words }
     }
 
-    pub fn from_stop_words(filter: Filter, prefixes: Option<Filter>) -> Self {
-        Self { filter, kind: Kind::StopWords(prefixes) }
+    pub fn from_value(filter: Filter) -> Self {
+        Self { filter, kind: Kind::Other }
+    }
+
+    pub fn from_stop_words(text: &str, filter: Filter, prefixes: Option<Filter>) -> Self {
+        let is_connective = text.eq_ignore_ascii_case("and") && prefixes.is_none();
+        Self { filter, kind: if is_connective { Kind::Connective } else { Kind::StopWords(prefixes) } }
     }
 
     pub fn negate(self) -> Self {
-        Self { filter: negate_filter(self.filter), kind: Kind::Negations }
+        Self { filter: negate_filter(self.filter), kind: Kind::Other }
     }
 
-    /// Returns the conjunction or the disjunction of the non-empty `operands`.
+    /// Returns the conjunction of the non-empty `operands`. As in the `simple` syntax, another word makes stop words optional.
+    pub fn from_conjunction(operands: Vec<Self>) -> Self {
+        let has_words = operands.iter().any(|operand| matches!(operand.kind, Kind::Words));
+        let inner_indexes = 1..operands.len() - 1;
+        let drop_stop_words = |(index, operand): (usize, Self)| match operand.kind {
+            Kind::StopWords(prefixes) if has_words => prefixes.map(Self::from_words),
+            Kind::Connective if has_words || inner_indexes.contains(&index) => None,
+            _ => Some(operand),
+        };
+        Self::combine(operands.into_iter().enumerate().filter_map(drop_stop_words).collect(), Filter::And)
+    }
+
+    /// Returns the conjunction or the disjunction of all non-empty `operands`.
     pub fn combine(operands: Vec<Self>, combine: fn(Vec<Filter>) -> Filter) -> Self {
-        if operands.iter().any(|operand| matches!(operand.kind, Kind::Words)) {
-            let drop_stop_words = |operand: Self| {
-                if let Kind::StopWords(prefixes) = operand.kind { prefixes } else { Some(operand.filter) }
-            };
-            return Self::from_words(combine_filters(
-                operands.into_iter().filter_map(drop_stop_words).collect(),
-                combine,
-            ));
-        }
-        let has_negation = operands.iter().any(|operand| matches!(operand.kind, Kind::Negations));
-        let (mut filters, mut prefixes) = (Vec::new(), Vec::new());
+        let (mut filters, mut prefixes, mut has_words, mut has_other) = (Vec::new(), Vec::new(), false, false);
         for Self { filter, kind } in operands {
             filters.push(filter);
-            if let Kind::StopWords(filter) = kind {
-                prefixes.extend(filter);
+            match kind {
+                Kind::Words => has_words = true,
+                Kind::StopWords(filter) => prefixes.extend(filter),
+                Kind::Connective => {}
+                Kind::Other => has_other = true,
             }
         }
-        let prefixes = (!prefixes.is_empty()).then(|| combine_filters(prefixes, combine));
-        let kind = if has_negation { Kind::Negations } else { Kind::StopWords(prefixes) };
+        let kind = match (has_words, has_other) {
+            (true, _) => Kind::Words,
+            (false, true) => Kind::Other,
+            (false, false) => Kind::StopWords((!prefixes.is_empty()).then(|| combine_filters(prefixes, combine))),
+        };
         Self { filter: combine_filters(filters, combine), kind }
     }
 }
