@@ -10,7 +10,8 @@ use raftsearch_protocol::recovery::{Call, Reply};
 use raftsearch_runtime::Instant;
 
 use crate::plan::{Plan, Step, format_group};
-use crate::{RETRY_INTERVAL, RecoveryService, call_node, create_plan};
+use crate::survey::Survey;
+use crate::{RETRY_INTERVAL, RecoveryService, call_node};
 
 /// A shard that elects no leader reports no epoch, which must not fail the recovery of the others.
 const EPOCH_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -21,14 +22,15 @@ pub async fn recover_groups(
     request: &RecoveryRequest,
     deadline: Instant,
 ) -> Result<RecoveryReport> {
-    let plan = create_plan(service, request, deadline).await?;
+    let mut survey = Survey::new(service, request, deadline);
+    let plan = survey.create_plan().await?;
     let mut report = plan.report.clone();
     if !request.accept_data_loss {
         report.groups.extend(plan.iter_steps().map(|step| step.description.clone()));
         return Ok(report);
     }
     let mut own_groups = Vec::new();
-    let result = execute_plan(service, request, plan, &mut own_groups, deadline).await;
+    let result = execute_plan(service, &mut survey, plan, &mut own_groups, deadline).await;
     let RecoveryReport { groups, skipped, deleted_collections, .. } = result.map_err(|error| {
         let mut message = format!("the recovery is incomplete: {}; repeat the request", error.message);
         // Below version 4, the report of the repeated request omits these groups.
@@ -44,7 +46,7 @@ pub async fn recover_groups(
 /// Appends each group that it recovers to `own_groups`, also if it fails.
 async fn execute_plan(
     service: &RecoveryService,
-    request: &RecoveryRequest,
+    survey: &mut Survey<'_>,
     mut plan: Plan,
     own_groups: &mut Vec<GroupRecovery>,
     deadline: Instant,
@@ -56,8 +58,8 @@ async fn execute_plan(
         for command in plan.commands.drain(..).filter(|_| plan.metadata_step.is_none()) {
             propose_with_retries(service, command, deadline).await?;
         }
-        // The nodes report at different times, so a group that is changing can seem lost in one plan.
-        let next_plan = create_plan(service, request, deadline).await?;
+        // A group may have resumed while the nodes stored the plan.
+        let next_plan = survey.create_plan().await?;
         let mut steps = plan.metadata_step.map_or(plan.shard_steps, |step| vec![step]);
         steps.retain(|step| !step.is_deferred && next_plan.iter_steps().any(|next| next.is_repetition_of(step)));
         let results = join_all(steps.into_iter().map(|step| execute_step(service, step, deadline))).await;
@@ -65,7 +67,7 @@ async fn execute_plan(
         results.into_iter().try_for_each(|result| result.map(drop))?;
         // Until these reports, a drain can remove the node of a kept replica. The next plan then readmits it.
         wait_for_epoch_reports(service, own_groups, compute_report_deadline()).await;
-        plan = create_plan(service, request, deadline).await?;
+        plan = survey.create_plan().await?;
     }
     let unstored_groups = Vec::from_iter(own_groups.iter().filter(|it| !plan.report.groups.contains(it)).cloned());
     plan.report.groups.extend(unstored_groups);
@@ -131,7 +133,7 @@ async fn propose_with_retries(service: &RecoveryService, command: Command, deadl
     }
 }
 
-/// Returns `None` if the replica has turned out to be damaged, or has been created since the plan.
+/// Returns `None` if the replica has turned out to be damaged, or has been created or has changed since the plan.
 async fn execute_step(
     service: &RecoveryService,
     Step { description: group, call, discard, .. }: Step,
@@ -140,7 +142,9 @@ async fn execute_step(
     if let Some(discard) = discard {
         call_node(service, group.node, discard, deadline).await;
     }
-    let replanning_causes = [ForcedRecoveryError::Damaged, ForcedRecoveryError::ReplicaExists].map(|it| it.to_string());
+    let replanning_causes =
+        [ForcedRecoveryError::Damaged, ForcedRecoveryError::ReplicaExists, ForcedRecoveryError::ReplicaChanged]
+            .map(|it| it.to_string());
     let cause = match call_node(service, group.node, call, deadline).await {
         Some(Reply::Recovered(Ok(_))) => return Ok(Some(group)),
         Some(Reply::Recovered(Err(cause))) if replanning_causes.contains(&cause) => return Ok(None),

@@ -67,7 +67,13 @@ pub(super) async fn create_inventory(service: &RecoveryService) -> Inventory {
             is_damaged: handle.is_damaged(),
         }
     });
-    Inventory { disk: service.member.multiraft.get_identity().get_disk_id(), state: Arc::new(state), replicas }
+    let tombstones = service.member.multiraft.list_tombstones().await;
+    Inventory {
+        disk: service.member.multiraft.get_identity().get_disk_id(),
+        state: Arc::new(state),
+        replicas,
+        tombstones,
+    }
 }
 
 pub(super) async fn create_progress(service: &RecoveryService) -> Progress {

@@ -12,8 +12,9 @@ mod plan;
 mod record;
 mod splits;
 mod superseded;
+mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::compute_index_offset;
-use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, RecoveryRequest, Result};
-use raftsearch_multiraft::{EpochStart, GroupId, ReplicaHandle};
+use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
 use raftsearch_protocol::recovery::{
     Call, Inventory, Participant, Progress, RecoveryRecord, ReplicaInventory, Reply, StoredPlan,
 };
@@ -34,9 +35,8 @@ use raftsearch_transport::Lane;
 
 pub use self::execution::recover_groups;
 pub use self::inventory::REPLAY_POLL_INTERVAL;
-use self::inventory::{complete_inventory, create_inventory, create_progress};
+use self::inventory::{create_inventory, create_progress};
 pub use self::last_copy::may_have_last_copy;
-use self::plan::{Plan, plan_recovery};
 use self::record::RecordStore;
 pub use self::superseded::{check_epochs_at_start, follow_epochs};
 
@@ -99,6 +99,13 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
             service.record_store.extend_content(&record, &plan).await;
             Ok(0)
         }
+        Call::IfUnchanged { group, replica, call } => {
+            let current = multiraft.get_replica(group).map(|it| (it.get_replica_id(), it.get_configuration().index));
+            if current == replica {
+                return Box::pin(handle_call(service, *call)).await;
+            }
+            Err(ForcedRecoveryError::ReplicaChanged)
+        }
         Call::Recover { group, epoch } => {
             let shard = multiraft.get_replica(group).filter(|_| group != GroupId::METADATA);
             let start = create_epoch_start(epoch, shard.as_deref().map(ReplicaHandle::get_descriptor));
@@ -159,49 +166,4 @@ async fn call_all_nodes(service: &RecoveryService, call: Call, deadline: Instant
         .into_iter()
         .map(|node| async move { Some((node, call_node(service, node, call.clone(), deadline).await?)) });
     join_all(calls).await.into_iter().flatten().collect()
-}
-
-async fn create_plan(service: &RecoveryService, request: &RecoveryRequest, deadline: Instant) -> Result<Plan> {
-    while service.member.runtime.now() < deadline {
-        let (mut progresses, mut inventories) = (BTreeMap::new(), BTreeMap::new());
-        // The first call waits for the nodes' replays, so that the inventories are of one moment.
-        for call in [Call::GetProgress, Call::GetInventory] {
-            for (node, reply) in call_all_nodes(service, call, deadline).await {
-                match reply {
-                    Reply::Progress(progress) => _ = progresses.insert(node, progress),
-                    Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
-                    _ => {}
-                }
-            }
-        }
-        for (node, inventory) in &mut inventories {
-            progresses.get(node).inspect(|progress| complete_inventory(inventory, progress));
-        }
-        let mut participants = BTreeMap::new();
-        // The recovered metadata may have missed the raise.
-        let has_stored_plans = service.record_store.get_plan() != StoredPlan::default()
-            || progresses.values().any(|progress| progress.version >= FormatVersion::V4);
-        if has_stored_plans {
-            for (node, reply) in call_all_nodes(service, Call::GetParticipant, deadline).await {
-                if let (Reply::Participant(participant), true) = (reply, inventories.contains_key(&node)) {
-                    participants.insert(node, participant);
-                }
-            }
-        }
-        // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
-        let is_decided = |node: &NodeId| match inventories.contains_key(node) {
-            true => progresses.contains_key(node),
-            false => service.member.multiraft.get_identity().is_peer_unreachable(*node),
-        };
-        if service.member.runtime.now() < deadline
-            && (!has_stored_plans || participants.len() == inventories.len())
-            && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided)
-        {
-            return plan_recovery(request, &inventories, &progresses, &participants);
-        }
-        service.member.runtime.clock.sleep_until(deadline.min(service.member.runtime.now() + RETRY_INTERVAL)).await;
-    }
-    let message = "a running node has not reported its replicas before the timeout; repeat the request, and stop the node \
-                   first if it is in `lost_nodes`";
-    Err(Error::new(ErrorCode::NoQuorum, message))
 }

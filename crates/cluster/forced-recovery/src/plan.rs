@@ -14,6 +14,7 @@ use raftsearch_protocol::recovery::{Participant, ReplicaProgress, StoredPlan};
 use super::continuation::{continue_stored_plan, find_current_epoch, is_leaving};
 use super::generations::{find_successor, has_lost_replacement, is_replaced, list_unknown_generations};
 use super::splits::{has_split_ids, restore_splits};
+use super::survey::Round;
 use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
 
 /// The recovery of one group.
@@ -42,9 +43,18 @@ impl Step {
     pub fn is_repetition_of(&self, earlier: &Self) -> bool {
         let get_decision = |step: &Self| {
             let GroupRecovery { node, epoch, .. } = step.description;
-            (step.group, node, epoch, std::mem::discriminant(&step.call), step.is_deferred)
+            let call = if let Call::IfUnchanged { call, .. } = &step.call { call } else { &step.call };
+            (step.group, node, epoch, std::mem::discriminant(call), step.is_deferred)
         };
         get_decision(self) == get_decision(earlier)
+    }
+
+    /// Makes the node refuse the step unless its replica is still the one in `inventory`.
+    fn require_unchanged_replica(&mut self, inventory: &Inventory) {
+        let replica = inventory.replicas.get(&self.group).map(|it| (it.replica, it.configuration.index));
+        for call in self.discard.iter_mut().chain([&mut self.call]) {
+            *call = Call::IfUnchanged { group: self.group, replica, call: Box::new(call.clone()) };
+        }
     }
 }
 
@@ -64,6 +74,10 @@ pub(crate) struct Plan {
     pub stored_plan: Option<StoredPlan>,
     /// The running nodes that support version 3.
     pub recording_nodes: Vec<NodeId>,
+    /// The groups that seem to need a recovery, but get no step, because their membership differs from the previous round's.
+    pub unconfirmed_groups: BTreeSet<GroupId>,
+    /// The shards that need no recovery.
+    pub healthy_shards: BTreeSet<GroupId>,
 }
 
 impl Plan {
@@ -80,6 +94,8 @@ pub(super) struct Planner<'a> {
     /// The nodes that answered.
     pub inventories: &'a BTreeMap<NodeId, Inventory>,
     pub progresses: &'a BTreeMap<NodeId, Progress>,
+    /// Tells whether the previous round has shown the same membership of a group.
+    pub is_confirmed: &'a dyn Fn(GroupId) -> bool,
 }
 
 pub(super) fn format_group(group: &GroupRecovery) -> String {
@@ -89,12 +105,8 @@ pub(super) fn format_group(group: &GroupRecovery) -> String {
     }
 }
 
-pub(super) fn plan_recovery(
-    request: &RecoveryRequest,
-    inventories: &BTreeMap<NodeId, Inventory>,
-    progresses: &BTreeMap<NodeId, Progress>,
-    participants: &BTreeMap<NodeId, Participant>,
-) -> Result<Plan> {
+pub(super) fn plan_recovery(request: &RecoveryRequest, round: &Round, previous_round: &Round) -> Result<Plan> {
+    let Round { inventories, progresses, participants } = round;
     let lineages = progresses.values().flat_map(|progress| progress.lineages.values());
     let mut replaced_ids = BTreeSet::from_iter(lineages.flat_map(|it| &it.ancestors).map(|ancestor| ancestor.id));
     replaced_ids.extend(progresses.values().flat_map(|progress| &progress.record.replaced_ids));
@@ -119,8 +131,12 @@ pub(super) fn plan_recovery(
             "the nodes {undecided_nodes:?} do not answer; start them, or list them in `lost_nodes` if their disks never return"
         )));
     }
-    let planner = Planner { request, state, is_metadata_outdated: false, inventories, progresses };
+    let is_confirmed = &|group| round.has_same_membership(previous_round, group);
+    let planner = Planner { request, state, is_metadata_outdated: false, inventories, progresses, is_confirmed };
     let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
+    if metadata_step.is_some() && !is_confirmed(GroupId::METADATA) {
+        return Ok(Plan { unconfirmed_groups: [GroupId::METADATA].into(), ..Plan::default() });
+    }
     let recording_nodes = progresses.keys().copied().collect();
     let mut plan = Plan { metadata_step, is_unfinished, recording_nodes, ..Plan::default() };
     let state = plan.metadata_step.as_ref().map_or(state, |step| &inventories[&step.description.node].state);
@@ -183,6 +199,12 @@ pub(super) fn plan_recovery(
     let readmissions =
         participants.iter().filter_map(|(&node, it)| planner.plan_readmission(node, it, &plan.shard_steps));
     plan.commands.extend(readmissions);
+    for step in plan.metadata_step.iter_mut().chain(&mut plan.shard_steps) {
+        let node = step.description.node;
+        if progresses[&node].removed_groups.is_some() {
+            step.require_unchanged_replica(&inventories[&node]);
+        }
+    }
     continue_stored_plan(&mut plan, &restored_state, inventories, participants);
     Ok(plan)
 }
@@ -217,11 +239,16 @@ impl Planner<'_> {
             let (group, placement) = (GroupId(shard_map.get_group(shard)), &collection.shards[shard as usize]);
             let is_live = shard_map.has_shard(shard);
             match self.plan_group(group, Some((collection, shard, placement)), excludes_dropped && is_live) {
+                Ok(None) => _ = plan.healthy_shards.insert(group),
+                _ if !(self.is_confirmed)(group) => {
+                    skipped_shards.push(shard);
+                    plan.unconfirmed_groups.insert(group);
+                }
                 Ok(Some(step)) if !is_live => {
                     let step = self.order_ancestor_step(collection, shard, step, &skipped_shards, &mut steps);
                     steps.extend(step);
                 }
-                Ok(step) => steps.extend(step),
+                Ok(Some(step)) => steps.push(step),
                 Err(error) => {
                     skipped_shards.push(shard);
                     plan.report.skipped.push(error.message);

@@ -38,6 +38,10 @@ pub struct Inventory {
     pub state: Arc<ClusterState>,
     /// The node's replicas.
     pub replicas: BTreeMap<GroupId, ReplicaInventory>,
+    /// The highest replica of each group that the disk has deleted, read after `replicas`. Release 0.4.0 neither sends nor
+    /// reads it.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "BTreeMap::is_empty")]
+    pub tombstones: BTreeMap<GroupId, ReplicaId>,
 }
 
 /// What one replica knows about its log.
@@ -166,8 +170,8 @@ pub struct Progress {
     pub destroyed_groups: BTreeSet<GroupId>,
     /// What the node has received in [`Call::ExtendRecord`].
     pub record: RecoveryRecord,
-    /// The groups of which the node's disk has deleted a replica. A node that sends it understands [`Call::Revive`], and
-    /// release 0.4.0 does neither.
+    /// The groups of which the node's disk has deleted a replica. A node that sends it understands [`Call::Revive`] and
+    /// [`Call::IfUnchanged`]. Release 0.4.0 does neither.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
     pub removed_groups: Option<BTreeSet<GroupId>>,
 }
@@ -226,6 +230,15 @@ pub enum Call {
         descriptor: Bytes,
         /// The membership that the group then moves to.
         target: Target,
+    },
+    /// Runs `call` unless the group has changed on the node since its inventory, and so may have a leader again.
+    IfUnchanged {
+        /// The group.
+        group: GroupId,
+        /// The id and the configuration index of the node's replica, if it had one.
+        replica: Option<(ReplicaId, LogIndex)>,
+        /// The step.
+        call: Box<Call>,
     },
 }
 

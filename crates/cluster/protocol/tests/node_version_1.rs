@@ -141,7 +141,12 @@ fn recovery_messages_keep_their_bytes() {
         is_halted: true,
         is_damaged: false,
     };
-    let inventory = Inventory { disk: 419, state: Arc::new(create_state()), replicas: [(group, replica)].into() };
+    let inventory = Inventory {
+        disk: 419,
+        state: Arc::new(create_state()),
+        replicas: [(group, replica)].into(),
+        tombstones: [].into(),
+    };
     assert_messages(
         "recovery_reply",
         [Reply::Inventory(inventory), Reply::Recovered(Ok(420)), Reply::Recovered(Err("cause".into()))],

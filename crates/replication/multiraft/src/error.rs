@@ -59,6 +59,9 @@ pub enum ForcedRecoveryError {
     /// The group cannot start empty, because this node has an intact replica.
     #[error("this node has a replica of the group")]
     ReplicaExists,
+    /// The replica or its configuration is not the one that the recovery was planned for.
+    #[error("the replica has changed since the plan")]
+    ReplicaChanged,
     /// The replica's state machine is damaged.
     #[error("the replica is damaged")]
     Damaged,

@@ -29,6 +29,7 @@ mod ranking;
 mod read_floods;
 mod readiness;
 mod rebalancing;
+mod recovery_during_moves;
 mod reindex;
 mod reindex_faults;
 mod restore;

@@ -1,0 +1,128 @@
+//! Asks all nodes for their replicas, in as many rounds as a plan needs.
+//!
+//! The replies of one round are of different moments, so a healthy group that is moving can seem to lack replicas. If a later
+//! round shows the same [`Membership`], the group had it on all nodes at once between the two rounds, because replica ids,
+//! configuration indexes and tombstones only rise. Only such a group gets a step or is skipped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, RecoveryRequest, Result};
+use raftsearch_multiraft::{DiskId, GroupId, ReplicaId};
+use raftsearch_protocol::recovery::{Call, Inventory, Participant, Progress, Reply, StoredPlan};
+use raftsearch_runtime::Instant;
+
+use crate::inventory::complete_inventory;
+use crate::plan::{Plan, plan_recovery};
+use crate::{RETRY_INTERVAL, RecoveryService, call_all_nodes};
+
+/// The replies of the running nodes.
+#[derive(Default)]
+pub(crate) struct Round {
+    pub inventories: BTreeMap<NodeId, Inventory>,
+    pub progresses: BTreeMap<NodeId, Progress>,
+    pub participants: BTreeMap<NodeId, Participant>,
+}
+
+/// One node's part in a group. It omits the log, which a leader on a node of `lost_nodes` may still extend.
+#[derive(PartialEq)]
+struct Membership {
+    disk: DiskId,
+    /// The id, the configuration index, and whether it is halted and damaged.
+    replica: Option<(ReplicaId, LogIndex, bool, bool)>,
+    tombstone: Option<ReplicaId>,
+    reported_configuration_index: Option<LogIndex>,
+}
+
+impl Membership {
+    fn new(inventory: &Inventory, group: GroupId) -> Self {
+        let replica = inventory.replicas.get(&group);
+        Self {
+            disk: inventory.disk,
+            replica: replica.map(|it| (it.replica, it.configuration.index, it.is_halted, it.is_damaged)),
+            tombstone: inventory.tombstones.get(&group).copied(),
+            reported_configuration_index: inventory.state.find_placement(group).map(|it| it.configuration_index),
+        }
+    }
+}
+
+impl Round {
+    /// Returns whether the same nodes have replied in `other`, each with the same membership of `group`.
+    pub fn has_same_membership(&self, other: &Self, group: GroupId) -> bool {
+        let [own, other] =
+            [self, other].map(|it| it.inventories.iter().map(|(node, it)| (node, Membership::new(it, group))));
+        own.eq(other)
+    }
+}
+
+/// The source of the plans of one request.
+pub(crate) struct Survey<'a> {
+    service: &'a RecoveryService,
+    request: &'a RecoveryRequest,
+    deadline: Instant,
+    previous_round: Round,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(service: &'a RecoveryService, request: &'a RecoveryRequest, deadline: Instant) -> Self {
+        Self { service, request, deadline, previous_round: Round::default() }
+    }
+
+    /// Returns the plan of the first round whose unconfirmed groups have all been healthy in an earlier round of this call.
+    pub async fn create_plan(&mut self) -> Result<Plan> {
+        let mut healthy_groups = BTreeSet::new();
+        loop {
+            let round = self.collect_round().await?;
+            let plan = plan_recovery(self.request, &round, &self.previous_round)?;
+            self.previous_round = round;
+            if plan.unconfirmed_groups.is_subset(&healthy_groups) {
+                return Ok(plan);
+            }
+            healthy_groups.extend(plan.healthy_shards);
+        }
+    }
+
+    async fn collect_round(&self) -> Result<Round> {
+        let Self { service, request, deadline, .. } = *self;
+        while service.member.runtime.now() < deadline {
+            let Round { mut inventories, mut progresses, mut participants } = Round::default();
+            // The first call waits for the nodes' replays, so that the inventories are close in time.
+            for call in [Call::GetProgress, Call::GetInventory] {
+                for (node, reply) in call_all_nodes(service, call, deadline).await {
+                    match reply {
+                        Reply::Progress(progress) => _ = progresses.insert(node, progress),
+                        Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
+                        _ => {}
+                    }
+                }
+            }
+            for (node, inventory) in &mut inventories {
+                progresses.get(node).inspect(|progress| complete_inventory(inventory, progress));
+            }
+            // The recovered metadata may have missed the raise.
+            let has_stored_plans = service.record_store.get_plan() != StoredPlan::default()
+                || progresses.values().any(|progress| progress.version >= FormatVersion::V4);
+            if has_stored_plans {
+                for (node, reply) in call_all_nodes(service, Call::GetParticipant, deadline).await {
+                    if let (Reply::Participant(participant), true) = (reply, inventories.contains_key(&node)) {
+                        participants.insert(node, participant);
+                    }
+                }
+            }
+            // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
+            let is_decided = |node: &NodeId| match inventories.contains_key(node) {
+                true => progresses.contains_key(node),
+                false => service.member.multiraft.get_identity().is_peer_unreachable(*node),
+            };
+            if service.member.runtime.now() < deadline
+                && (!has_stored_plans || participants.len() == inventories.len())
+                && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided)
+            {
+                return Ok(Round { inventories, progresses, participants });
+            }
+            service.member.runtime.clock.sleep_until(deadline.min(service.member.runtime.now() + RETRY_INTERVAL)).await;
+        }
+        let message = "a running node has not reported its replicas before the timeout; repeat the request, and stop the node \
+                       first if it is in `lost_nodes`";
+        Err(Error::new(ErrorCode::NoQuorum, message))
+    }
+}
