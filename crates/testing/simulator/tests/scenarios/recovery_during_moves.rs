@@ -24,7 +24,7 @@ fn recovery_leaves_moving_shards_alone_if_one_node_replies_late() {
     run_scenario_on(0..2, create_cluster, (8, 1), async |harness| {
         let (coordinator, is_finished) = (harness.cluster.get_member(4), Cell::new(false));
         let network = harness.cluster.simulation.get_network();
-        network.set_link_conditions(&coordinator.host, &harness.cluster.get_member(1).host, create_slow_link(200));
+        network.set_link_conditions(&coordinator.host, &harness.cluster.get_member(1).host, create_slow_link(800));
         let move_shards = async {
             for (id, replica_count) in [3, 1, 3, 1].into_iter().enumerate() {
                 let update = SettingsUpdate { replicas: Some(replica_count), ..SettingsUpdate::default() };
@@ -35,13 +35,13 @@ fn recovery_leaves_moving_shards_alone_if_one_node_replies_late() {
             is_finished.set(true);
         };
         let recover = async |index: NodeId| {
-            harness.sleep_millis(index * 100).await;
+            harness.sleep_millis(index * 200).await;
             while !is_finished.get() {
                 let report = recover_groups(&coordinator, &[], index % 2 == 0).await.unwrap();
                 assert!(report.groups.is_empty() && report.skipped.is_empty(), "{report:?}");
             }
         };
-        join(move_shards, join_all((0..6).map(recover))).await;
+        join(move_shards, join_all((0..12).map(recover))).await;
         harness.assert_tickets(0..4).await;
     });
 }
@@ -62,8 +62,8 @@ fn delayed_step_leaves_a_shard_alone_that_has_resumed() {
             while kept.host.get_disk().list_files().iter().all(|(path, _)| !path.ends_with("recovery-record")) {
                 harness.sleep_millis(1).await;
             }
-            // The last of the three calls of the second plan is then in flight, and the step follows it.
-            harness.sleep_millis(250).await;
+            // The three calls of the second plan have then been answered, and the step is in flight.
+            harness.sleep_millis(350).await;
             network.block_link(&coordinator.host, &kept.host);
             harness.sleep_millis(100).await;
         };
