@@ -24,7 +24,15 @@ fn recovery_leaves_moving_shards_alone_if_one_node_replies_late() {
     run_scenario_on(0..2, create_cluster, (8, 1), async |harness| {
         let (coordinator, is_finished) = (harness.cluster.get_member(4), Cell::new(false));
         let network = harness.cluster.simulation.get_network();
-        network.set_link_conditions(&coordinator.host, &harness.cluster.get_member(1).host, create_slow_link(800));
+        // A sudden rise would make the node seem to have failed.
+        for latency_ms in (100..=800).step_by(100) {
+            network.set_link_conditions(
+                &coordinator.host,
+                &harness.cluster.get_member(1).host,
+                create_slow_link(latency_ms),
+            );
+            harness.sleep_millis(500).await;
+        }
         let move_shards = async {
             for (id, replica_count) in [3, 1, 3, 1].into_iter().enumerate() {
                 let update = SettingsUpdate { replicas: Some(replica_count), ..SettingsUpdate::default() };
