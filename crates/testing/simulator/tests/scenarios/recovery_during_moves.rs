@@ -50,6 +50,8 @@ fn recovery_leaves_moving_shards_alone_if_one_node_replies_late() {
             }
         };
         join(move_shards, join_all((0..12).map(recover))).await;
+        network.heal();
+        harness.converge().await;
         harness.assert_tickets(0..4).await;
     });
 }
