@@ -45,7 +45,7 @@ fn recovery_leaves_moving_shards_alone_if_one_node_replies_late() {
         let recover = async |index: NodeId| {
             harness.sleep_millis(index * 200).await;
             while !is_finished.get() {
-                let report = recover_groups(&coordinator, &[], index % 2 == 0).await.unwrap();
+                let report = recover_groups(&coordinator, &[], index.is_multiple_of(2)).await.unwrap();
                 assert!(report.groups.is_empty() && report.skipped.is_empty(), "{report:?}");
             }
         };
