@@ -149,6 +149,7 @@ impl Driver {
                 self.handle_durable_record(owner, location);
             }
             if has_synced {
+                self.answer_log_probes();
                 self.update_own_health();
             }
             receive_available(&mut inbox.commands, &mut commands);
@@ -297,6 +298,7 @@ impl Driver {
             Command::SyncLog(sender) => {
                 self.maintenance.sync_waiters.push((self.context.writer.get_last_batch(), sender))
             }
+            Command::ProbeLog(sender) => self.probe_log(sender),
             Command::PurgeBelow(position, sender) => {
                 self.purge_below(position);
                 let _ = sender.send(());
