@@ -8,6 +8,6 @@
 
 **Fix.** It is scored whenever a word has a prefix and edits.
 
-**Tests.** `test_completion_of_a_short_prefix_ranks_above_a_typing_error` in `tests/test_hit_rules.py`.
+**Tests.** `test_completion_of_a_short_prefix_ranks_above_a_typing_error` in `tests/test_hit_rules.py`. The brute-force model of the random searches had the same limit of three letters, against the manual, and lost it too.
 
 **Cost.** None measured.

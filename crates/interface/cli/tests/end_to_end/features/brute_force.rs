@@ -126,8 +126,7 @@ impl TextSearch {
     pub fn compute_scores(&self, tickets: &[&Ticket]) -> Vec<f64> {
         let mut terms = Vec::new();
         for &word in self.clauses.iter().filter(|clause| clause.0 != Kind::Excluded).flat_map(|clause| &clause.1) {
-            let typed_prefix =
-                if word.is_prefix && word.text.len() >= 3 { Word { max_edits: 0, ..word } } else { word };
+            let typed_prefix = if word.is_prefix { Word { max_edits: 0, ..word } } else { word };
             for term in [Word { is_prefix: false, max_edits: 0, ..word }, typed_prefix, word] {
                 if !terms.contains(&term) {
                     terms.push(term);
@@ -146,7 +145,7 @@ impl TextSearch {
             let document_frequency = frequencies.iter().filter(|&&frequency| frequency > 0.0).count() as f64;
             let idf = (1.0 + (count - document_frequency + 0.5) / (document_frequency + 0.5)).ln();
             for ((score, frequency), ticket) in scores.iter_mut().zip(frequencies).zip(tickets) {
-                let is_fuzzy_prefix = term.is_prefix && term.max_edits > 0 && term.text.len() >= 3;
+                let is_fuzzy_prefix = term.is_prefix && term.max_edits > 0;
                 let exact_term = Word { is_prefix: is_fuzzy_prefix, max_edits: 0, ..term };
                 let is_exact_match = exact_term != term && self.contains_phrase(ticket, &[exact_term]);
                 let frequency = if is_exact_match { f64::from(u32::MAX) } else { frequency };
