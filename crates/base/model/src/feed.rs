@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_SHARDS;
 use crate::{
-    CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId, VectorEncoding,
+    CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId, SplitId,
+    VectorEncoding,
 };
 
 const CURSOR_FORMAT: u8 = 1;
@@ -173,6 +174,9 @@ pub struct FeedCursor {
     pub tenant: Option<String>,
     /// The shard that the next page asks first, so that none is starved.
     pub next_shard: ShardId,
+    /// A hash of the ids of the splits that decide which of `positions` cover the tenant. Its encoding is in `next_shard`.
+    #[serde(skip)]
+    pub split_digest: SplitId,
     /// The position in each shard.
     pub positions: Vec<FeedPosition>,
     /// For each shard that was read, an entry that covers the views that its changes came from. The position itself would
@@ -186,7 +190,8 @@ pub struct FeedCursor {
 
 impl fmt::Display for FeedCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(&(CURSOR_FORMAT, self)).map_err(|_| fmt::Error)?;
+        let packed = Self { next_shard: self.split_digest.pack(self.next_shard), ..self.clone() };
+        let mut bytes = postcard::to_stdvec(&(CURSOR_FORMAT, packed)).map_err(|_| fmt::Error)?;
         let mut records = self.version_3_hashes.clone();
         if !self.last_entries.is_empty() {
             // One record more than there are shards tells these from hashes.
@@ -216,6 +221,7 @@ fn decode_cursor(text: &str) -> Option<FeedCursor> {
     let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
     let (body, checksum) = bytes.split_last_chunk()?;
     let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(body).ok()?;
+    (cursor.next_shard, cursor.split_digest) = SplitId::unpack(cursor.next_shard);
     let records: Vec<FeedHistory> =
         if remainder.is_empty() { Vec::new() } else { postcard::from_bytes(remainder).ok()? };
     match records.len() > cursor.positions.len() {
@@ -318,7 +324,8 @@ mod tests {
             collection: 1,
             first_group: 2,
             tenant: None,
-            next_shard: 0,
+            next_shard: 3,
+            split_digest: SplitId::from_random(u64::MAX),
             positions: vec![FeedPosition::after_version(100); 6],
             last_entries: entries.into_iter().chain([None]).collect(),
             version_3_hashes: Vec::new(),

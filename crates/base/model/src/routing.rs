@@ -5,15 +5,16 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CollectionSettings, Error, FormatVersion, Result};
+use crate::{CollectionSettings, Error, FormatVersion, Result, ShardId};
 
 /// The random id of a split. The numbers of its children can repeat after a rollback or a forced recovery, but this does not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SplitId(pub(crate) u32);
+pub struct SplitId(u32);
 
 impl SplitId {
-    /// The width of an id. A token has it in the bits that no shard number uses.
-    pub(crate) const BITS: u32 = u32::BITS - crate::limits::MAX_SHARDS.ilog2();
+    /// Tokens and cursors have an id above these bits of a shard number, because clients of release 0.4.0 decode both.
+    const SHARD_BITS: u32 = crate::limits::MAX_SHARDS.ilog2();
+    const BITS: u32 = u32::BITS - Self::SHARD_BITS;
 
     /// Creates the id of a new split. It is never the default value.
     pub fn from_random(random: u64) -> Self {
@@ -23,6 +24,16 @@ impl SplitId {
     /// Returns whether this is the default value, which founding shards and splits below format version 5 have.
     pub fn is_absent(&self) -> bool {
         self.0 == 0
+    }
+
+    /// Returns one number for `shard` and the id. It is `shard` itself if the id is absent.
+    pub fn pack(self, shard: ShardId) -> u32 {
+        self.0 << Self::SHARD_BITS | shard
+    }
+
+    /// Reverses [`Self::pack`].
+    pub(crate) fn unpack(number: u32) -> (ShardId, Self) {
+        (number % (1 << Self::SHARD_BITS), Self(number >> Self::SHARD_BITS))
     }
 }
 

@@ -8,7 +8,9 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{CollectionId, Error, ErrorCode, HistoryHash, LeadershipId, LogIndex, Position, ShardId, get_epoch};
+use crate::{
+    CollectionId, Error, ErrorCode, HistoryHash, LeadershipId, LogIndex, Position, ShardId, SplitId, get_epoch,
+};
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_ENCODED_BYTES: usize = 32;
@@ -16,21 +18,45 @@ const CHECKSUM_BYTES: usize = 4;
 
 /// A [`Position`] in one shard, such as that of a committed write. A search that carries it reflects the write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedToken", into = "PackedToken")]
 pub struct Token {
     /// The collection's unique id XOR the [`LeadershipId`]. The high half thus identifies the collection, and a token of
     /// format version 3 has [`crate::NO_LEADERSHIP`].
-    #[serde(rename = "collection")]
     pub issuer: u64,
     /// The shard.
     pub shard: ShardId,
+    /// The split that has created the shard. It is absent in a token that a client has made from a cursor.
+    pub split_id: SplitId,
     /// The log index, which includes the recovery epoch.
     pub index: LogIndex,
 }
 
+/// The three numbers that encode a [`Token`].
+#[derive(Serialize, Deserialize)]
+struct PackedToken {
+    collection: u64,
+    shard: u32,
+    index: LogIndex,
+}
+
+impl From<Token> for PackedToken {
+    fn from(Token { issuer, shard, split_id, index }: Token) -> Self {
+        Self { collection: issuer, shard: split_id.pack(shard), index }
+    }
+}
+
+impl From<PackedToken> for Token {
+    fn from(PackedToken { collection, shard, index }: PackedToken) -> Self {
+        let (shard, split_id) = SplitId::unpack(shard);
+        Self { issuer: collection, shard, split_id, index }
+    }
+}
+
 impl Token {
-    /// Creates the token of `position` in `shard` of `collection`.
+    /// Creates the token of `position` in `shard` of `collection`, without a split id.
     pub fn new(collection: CollectionId, shard: ShardId, position: Position) -> Self {
-        Self { issuer: collection ^ u64::from(position.leadership), shard, index: position.index }
+        let issuer = collection ^ u64::from(position.leadership);
+        Self { issuer, shard, split_id: SplitId::default(), index: position.index }
     }
 
     /// Returns the collection's id without its low half, which is equal in all of its tokens.
@@ -119,12 +145,12 @@ impl FromStr for HashedToken {
 /// which a rollback or a forced recovery in between may have lost.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<Token>", into = "Vec<Token>")]
-pub struct TokenSet(BTreeMap<(ShardId, u64, u64), Token>);
+pub struct TokenSet(BTreeMap<(ShardId, SplitId, u64, u64), Token>);
 
 impl TokenSet {
     /// Adds `token`.
     pub fn insert(&mut self, token: Token) {
-        let newest = self.0.entry((token.shard, get_epoch(token.index), token.issuer)).or_insert(token);
+        let newest = self.0.entry((token.shard, token.split_id, get_epoch(token.index), token.issuer)).or_insert(token);
         newest.index = newest.index.max(token.index);
     }
 

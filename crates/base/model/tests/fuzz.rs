@@ -63,8 +63,8 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
     #[test]
-    fn any_token_round_trips(collection: u64, shard: u32, index: u64) {
-        let token = Token { issuer: collection, shard, index };
+    fn any_token_round_trips(collection: u64, shard in 0..4096u32, random: u64, index: u64) {
+        let token = Token { issuer: collection, shard, split_id: raftsearch_model::SplitId::from_random(random), index };
         prop_assert_eq!(token.to_string().parse(), Ok(token));
     }
 

@@ -16,7 +16,7 @@ fn create_content() -> Content {
 }
 
 fn create_token(shard: ShardId, index: LogIndex) -> Token {
-    Token { issuer: 7, shard, index }
+    Token { issuer: 7, shard, split_id: Default::default(), index }
 }
 
 #[track_caller]

@@ -52,7 +52,7 @@ impl ReplacedGeneration {
                 self.histories.get(&shard).unwrap_or(&History::default()).contains(position, last_index)
             })
         };
-        self.shard_map.is_known_shard(token.shard) && self.shard_map.iter_successors(token.shard).all(has_position)
+        self.shard_map.may_have_token_shard(token) && self.shard_map.iter_successors(token.shard).all(has_position)
     }
 }
 
@@ -104,7 +104,9 @@ impl<'a> TokenTranslator<'a> {
 
     /// Checks the `if_version` of a write of `key`, as far as the document's shard cannot.
     pub fn check_expected_version(self, token: &Token, key: &DocumentKey) -> Result<()> {
-        if !self.find_issuer(token).is_some_and(|issuer| issuer.is_key_in_shard(key, token.shard)) {
+        let is_misplaced =
+            |issuer: &Arc<ShardMap>| issuer.may_have_token_shard(token) && !issuer.is_key_in_shard(key, token.shard);
+        if self.find_issuer(token).is_none_or(is_misplaced) {
             let message = format!("`if_version` is \"{token}\", which is not a token of the document's shard");
             return Err(Error::new(ErrorCode::InvalidToken, message));
         }
@@ -118,8 +120,10 @@ impl<'a> TokenTranslator<'a> {
             match self.check_issuer(token)? {
                 Some(ancestor) => drop(sources.insert((ancestor.id, token.shard), &ancestor.shard_map)),
                 // A child's log continues its parent's, so the position holds there unchanged.
-                None => translated
-                    .extend(self.shard_map.iter_successors(token.shard).map(|shard| Token { shard, ..*token })),
+                None => translated.extend(
+                    (self.shard_map.iter_successors(token.shard))
+                        .map(|shard| self.shard_map.create_token(self.id, shard, token.get_position(self.id))),
+                ),
             }
         }
         let mut shards = BTreeSet::new();
@@ -128,12 +132,14 @@ impl<'a> TokenTranslator<'a> {
                 shards.extend(self.shard_map.iter_overlapping_shards(source_map, source_shard));
             }
         }
-        let create_token = |shard| Token::new(self.id, shard, self.lineage.import_indexes[shard as usize].into());
+        let create_token =
+            |shard| self.shard_map.create_token(self.id, shard, self.lineage.import_indexes[shard as usize].into());
         translated.extend(shards.into_iter().map(create_token));
         Ok(translated)
     }
 
-    /// Returns the tokens that `request` must reflect, which are all of shards of its span.
+    /// Returns the tokens that `request` must reflect, which are all of shards of its span. The caller must also check
+    /// [`Self::list_unproven_tokens`].
     pub fn translate_search_tokens(self, request: &SearchRequest) -> Result<Vec<Token>> {
         let (mut tokens, mut is_outside_span) = (request.tokens.clone(), self.create_span_filter(request));
         tokens.retain(|token| !is_outside_span(token) || self.check_issuer(token).is_ok());
@@ -145,15 +151,30 @@ impl<'a> TokenTranslator<'a> {
     /// Returns the [`raftsearch_model::SearchResponse::unchecked_shards`] of `request`.
     pub fn list_unchecked_shards(self, request: &SearchRequest) -> Vec<ShardId> {
         let unchecked = Vec::from_iter(request.tokens.iter().copied().filter(self.create_span_filter(request)));
-        let shards = Vec::from_iter(TokenSet::from(unchecked).iter().map(|token| token.shard));
-        shards.chunk_by(PartialEq::eq).filter_map(|repetitions| repetitions.get(1).copied()).collect()
+        let shards = Vec::from_iter(TokenSet::from(unchecked).iter().map(|token| (token.shard, token.split_id)));
+        let repeated = shards.chunk_by(PartialEq::eq).filter_map(|repetitions| repetitions.get(1));
+        // The clients know a child only by the number in its tokens.
+        let numbers = repeated.flat_map(|&(shard, split_id)| [shard, split_id.pack(shard)]);
+        BTreeSet::from_iter(numbers).into_iter().collect()
+    }
+
+    /// Returns the tokens of `request` that name a child outside its span, but not that child's split. They may be of an earlier
+    /// shard with that number, which had the request's tenants.
+    pub fn list_unproven_tokens(self, request: &SearchRequest) -> Vec<Token> {
+        let span = std::cell::LazyCell::new(|| self.shard_map.find_search_span(request));
+        let is_unproven = |token: &Token| {
+            token.is_from(self.id)
+                && !self.shard_map.has_token_shard(token)
+                && !self.shard_map.iter_successors(token.shard).any(|shard| span.has_shard(shard))
+        };
+        request.tokens.iter().copied().filter(is_unproven).collect()
     }
 
     /// Returns a function that tells whether a token is from a shard that cannot have held the tenants of `request`.
     fn create_span_filter(self, request: &SearchRequest) -> impl FnMut(&Token) -> bool {
         let mut spans = BTreeMap::new();
         move |token| {
-            self.find_issuer(token).filter(|issuer| issuer.is_known_shard(token.shard)).is_some_and(|issuer| {
+            self.find_issuer(token).filter(|issuer| issuer.has_token_shard(token)).is_some_and(|issuer| {
                 let span = spans.entry(token.get_collection_tag()).or_insert_with(|| issuer.find_search_span(request));
                 !issuer.iter_successors(token.shard).any(|shard| span.has_shard(shard))
             })
@@ -163,8 +184,8 @@ impl<'a> TokenTranslator<'a> {
     /// Returns `None` for a token of this generation, whose shards know their history. Any other must be in the history that the
     /// shards have inherited from the returned generation.
     fn check_issuer(self, token: &Token) -> Result<Option<&'a ReplacedGeneration>> {
-        if token.is_from(self.id) && self.shard_map.is_known_shard(token.shard) {
-            return Ok(None);
+        if token.is_from(self.id) {
+            return self.shard_map.may_have_token_shard(token).then_some(None).ok_or_else(|| token.create_loss_error());
         }
         let ancestor = self.find_ancestor(token).ok_or_else(|| self.create_foreign_token_error(token))?;
         match ancestor.has_token(token) && !self.has_recovered_copy(token, ancestor) {

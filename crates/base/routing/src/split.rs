@@ -1,6 +1,7 @@
 //! Replaces a shard by two children.
 
-use raftsearch_model::{KeyRange, RoutingKey, ShardId, SplitId};
+use raftsearch_model::{CollectionId, FeedCursor, KeyRange, Position, RoutingKey, ShardId, SplitId, Token};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{InvalidShardMap, ShardEntry, ShardMap};
 
@@ -39,6 +40,31 @@ impl ShardMap {
         Self::new(self.get_layout(), self.entries.get(..id_limit)?.to_vec()).ok()
     }
 
+    /// Returns whether the map has the shards that `cursor` has read.
+    pub fn has_cursor_shards(&self, cursor: &FeedCursor) -> bool {
+        let id_limit = cursor.positions.len();
+        id_limit <= self.entries.len()
+            && self.compute_split_digest(cursor.tenant.as_deref(), id_limit) == cursor.split_digest
+    }
+
+    /// Returns the [`FeedCursor::split_digest`] of `tenant` and the shards below `id_limit`. It is absent if their ids are.
+    pub fn compute_split_digest(&self, tenant: Option<&str>, id_limit: usize) -> SplitId {
+        let layout = self.get_layout();
+        let range = tenant.map_or(layout.get_full_range(), |tenant| layout.compute_tenant_range(tenant));
+        let entries = (0..).zip(&self.entries[..id_limit]);
+        let children =
+            entries.filter(|(_, entry)| !entry.split_id.is_absent() && entry.range.intersect(range).is_some());
+        let hash = children.fold(None, |hash, (shard, entry)| {
+            Some(xxh3_64_with_seed(&entry.split_id.pack(shard).to_le_bytes(), hash.unwrap_or(0)))
+        });
+        hash.map(SplitId::from_random).unwrap_or_default()
+    }
+
+    /// Returns the token of `position` in `shard` of the generation `id`.
+    pub fn create_token(&self, id: CollectionId, shard: ShardId, position: Position) -> Token {
+        Token { split_id: self.get_split_id(shard), ..Token::new(id, shard, position) }
+    }
+
     /// Returns the shard that `shard` was split from.
     pub fn get_parent(&self, shard: ShardId) -> Option<ShardId> {
         self.entries.get(shard as usize)?.parent
@@ -67,8 +93,13 @@ impl ShardMap {
         ranks.into_iter().flatten().map(|rank| self.sorted_ranges[rank].1)
     }
 
-    /// Returns whether `shard` is live or has been split.
-    pub fn is_known_shard(&self, shard: ShardId) -> bool {
-        (shard as usize) < self.entries.len()
+    /// Returns whether the shard of `token` is one of the map, live or split, and not another one with the same number.
+    pub fn has_token_shard(&self, token: &Token) -> bool {
+        self.entries.get(token.shard as usize).is_some_and(|entry| entry.split_id == token.split_id)
+    }
+
+    /// Like [`Self::has_token_shard`], but a token without a split id passes too. Only the shard's history decides on that.
+    pub fn may_have_token_shard(&self, token: &Token) -> bool {
+        self.has_token_shard(token) || (token.split_id.is_absent() && (token.shard as usize) < self.entries.len())
     }
 }

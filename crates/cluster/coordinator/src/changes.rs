@@ -12,6 +12,7 @@ use raftsearch_model::{
 use raftsearch_routing::Span;
 use raftsearch_runtime::{Instant, MemoryUse};
 
+use crate::history::LOST_CURSOR_CAUSE;
 use crate::protocol::{ChangesCall, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
 
@@ -43,6 +44,14 @@ impl Coordinator {
             if request.start == FeedStart::Now {
                 *position = FeedPosition::after_version(read_index);
             } else if *position == FeedPosition::default() {
+                // The first page has given each shard of its span a position. So the cursor is from a lost split, which had
+                // no id below version 5.
+                if request.start != FeedStart::Beginning
+                    && routes.shard_map.get_parent(shard).is_some()
+                    && request.tenant.is_some()
+                {
+                    return Err(create_expiry_error(LOST_CURSOR_CAUSE));
+                }
                 // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
                 position.start = read_index;
             } else if position.get_minimum_index() > read_index {
@@ -292,6 +301,7 @@ fn rewind_to_last_change(reply: &mut ShardChanges, start: LogIndex) {
 pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -> Result<FeedCursor> {
     let (collection, first_group, shard_count) =
         (routes.id, routes.first_group, routes.shard_map.get_id_limit() as u32);
+    let split_digest = routes.shard_map.compute_split_digest(request.tenant.as_deref(), shard_count as usize);
     let FeedStart::Cursor(cursor) = &request.start else {
         let positions = vec![FeedPosition::default(); shard_count as usize];
         return Ok(FeedCursor {
@@ -299,6 +309,7 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
             first_group,
             tenant: request.tenant.clone(),
             next_shard: 0,
+            split_digest,
             positions,
             last_entries: Vec::new(),
             version_3_hashes: Vec::new(),
@@ -312,11 +323,13 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
     }
     let create_error = || create_expiry_error("it belongs to another collection, or to this one before a reindex");
     if (cursor.collection, cursor.first_group) != (collection, first_group)
-        || !(cursor.next_shard as usize + 1..=shard_count as usize).contains(&cursor.positions.len())
+        || cursor.next_shard as usize >= cursor.positions.len()
     {
         return Err(create_error());
+    } else if !routes.shard_map.has_cursor_shards(cursor) {
+        return Err(create_expiry_error(LOST_CURSOR_CAUSE));
     }
-    let mut cursor = cursor.clone();
+    let mut cursor = FeedCursor { split_digest, ..cursor.clone() };
     // Both children of a split continue at their parent's position.
     for shard in cursor.positions.len() as ShardId..shard_count {
         let parent = routes.shard_map.get_parent(shard).ok_or_else(create_error)? as usize;

@@ -88,7 +88,7 @@ impl Coordinator {
         }
         let shard = routes.shard_map.get_first_shard();
         let summary = self.fetch_history(routes, shard, LogIndex::MAX, false, deadline).await?;
-        Ok(Some(Token::new(routes.id, shard, summary.history.find_position(summary.read_index))))
+        Ok(Some(routes.create_token(shard, summary.history.find_position(summary.read_index))))
     }
 
     async fn raise_versions(

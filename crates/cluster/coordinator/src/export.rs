@@ -33,7 +33,9 @@ impl Coordinator {
         }
         let create_unreachable_error = || routes.create_shard_error(ErrorCode::ShardsUnreachable, vec![shard]);
         let earlier = since.filter(|token| {
-            token.is_from(routes.id) && routes.shard_map.iter_successors(token.shard).any(|it| it == shard)
+            token.is_from(routes.id)
+                && routes.shard_map.may_have_token_shard(token)
+                && routes.shard_map.iter_successors(token.shard).any(|it| it == shard)
         });
         let earlier = earlier.map(|token| token.get_position(routes.id)).unwrap_or_default();
         let (start, nodes, since_index, position) = match cursor {
@@ -67,7 +69,7 @@ impl Coordinator {
             match self.supervise_call(node, request.clone(), deadline, || false).await {
                 Ok(Response::Export(Some(reply))) => {
                     let token = match position {
-                        Some(position) => Token::new(routes.id, shard, position),
+                        Some(position) => routes.create_token(shard, position),
                         None => self.issue_tokens(routes, vec![(shard, reply.position)], deadline).await?[0],
                     };
                     let decisions = match token.get_position(routes.id) {
@@ -80,6 +82,7 @@ impl Coordinator {
                         |(export, RowAddress { source, row })| format!("{node}-{export}-{source}-{row}{decisions}");
                     return Ok(ExportPage {
                         token,
+                        // The `backup` command of release 0.4.0 takes the shard's number from it, so it has no split id.
                         position: Token::new(routes.id, shard, reply.position.into()),
                         range: Some(routes.shard_map.get_range(shard)),
                         document_count: reply.document_count,

@@ -86,19 +86,30 @@ impl CollectionRoutes {
     pub fn get_translator(&self) -> TokenTranslator<'_> {
         TokenTranslator { id: self.id, name: &self.name, shard_map: &self.shard_map, lineage: &self.generation.lineage }
     }
-
-    /// Returns `request` with tokens of the shards of its span. The other shards have no write that it could reflect.
-    pub(crate) fn translate_search<'a>(&self, request: &'a SearchRequest) -> Result<Cow<'a, SearchRequest>> {
-        let span = std::cell::LazyCell::new(|| self.find_search_span(request));
-        if request.tokens.iter().all(|token| token.is_from(self.id) && span.has_shard(token.shard)) {
-            return Ok(Cow::Borrowed(request));
-        }
-        let tokens = self.get_translator().translate_search_tokens(request)?;
-        Ok(Cow::Owned(SearchRequest { tokens, ..request.clone() }))
-    }
 }
 
 impl Coordinator {
+    /// Returns `request` with tokens of the shards of its span. The other shards have no write that it could reflect.
+    pub(crate) async fn translate_search<'a>(
+        &self,
+        routes: &CollectionRoutes,
+        request: &'a SearchRequest,
+        deadline: Instant,
+    ) -> Result<Cow<'a, SearchRequest>> {
+        let is_translated = {
+            let span = std::cell::LazyCell::new(|| routes.find_search_span(request));
+            request.tokens.iter().all(|token| {
+                token.is_from(routes.id) && span.has_shard(token.shard) && routes.shard_map.has_token_shard(token)
+            })
+        };
+        if is_translated {
+            return Ok(Cow::Borrowed(request));
+        }
+        let tokens = routes.get_translator().translate_search_tokens(request)?;
+        Box::pin(self.resolve_tokens(routes, &routes.get_translator().list_unproven_tokens(request), deadline)).await?;
+        Ok(Cow::Owned(SearchRequest { tokens, ..request.clone() }))
+    }
+
     /// Returns whether a shard of `routes` refuses reads as replaced, or `None` if that is unknown.
     pub async fn has_retired_shard(&self, routes: &CollectionRoutes, deadline: Instant) -> Option<bool> {
         let action = LeaderAction::Get(DocumentKey::new("", ""));

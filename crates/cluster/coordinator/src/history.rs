@@ -68,7 +68,7 @@ impl Coordinator {
                 true => self.fetch_history(routes, shard, index, false, deadline).await?.history,
                 false => History::default(),
             };
-            Ok(Token::new(routes.id, shard, history.find_position(index)))
+            Ok(routes.create_token(shard, history.find_position(index)))
         };
         try_join_all(indexes.into_iter().map(issue_token)).await
     }
@@ -88,7 +88,7 @@ impl Coordinator {
             let Token { shard, index, .. } = shard_tokens[0];
             match shard_tokens.iter().find(|token| !summary.contains(token.get_position(routes.id))) {
                 Some(lost) => Err(lost.create_loss_error()),
-                None => Ok(Token::new(routes.id, shard, summary.history.find_position(index))),
+                None => Ok(routes.create_token(shard, summary.history.find_position(index))),
             }
         };
         let mut resolutions = Vec::new();

@@ -139,10 +139,15 @@ impl CollectionRoutes {
         self.set_distances(distances);
     }
 
+    /// Returns the token of `position` in `shard`.
+    pub(crate) fn create_token(&self, shard: ShardId, position: raftsearch_model::Position) -> Token {
+        self.shard_map.create_token(self.id, shard, position)
+    }
+
     /// Returns a token that stands for no write.
     pub fn create_initial_token(&self) -> Token {
         let shard = self.shard_map.get_first_shard();
-        Token::new(self.id, shard, (self.get_group(shard).get_placement().epoch << EPOCH_SHIFT).into())
+        self.create_token(shard, (self.get_group(shard).get_placement().epoch << EPOCH_SHIFT).into())
     }
 
     /// Returns the route of `shard`.

@@ -34,6 +34,7 @@ mod split;
 mod state;
 mod state_machine;
 mod synonyms;
+mod token_issuers;
 mod topology;
 mod voters;
 
@@ -52,5 +53,6 @@ pub use split::{Split, SplitCommand};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};
+pub use token_issuers::DroppedGenerations;
 pub use topology::Topology;
 pub use voters::plan_metadata_voters;

@@ -343,6 +343,7 @@ impl ClusterState {
         let current_id = self.find_successor(id).map_or(id, |collection| collection.id);
         self.cancel_restore_targets(|_, target| target.generation == current_id);
         let Some(name) = self.find_successor(id).map(|collection| collection.name.clone()) else { return };
+        self.record_dropped_generations(&name);
         self.aliases.retain(|_, target| *target != name);
         self.retain_alias_moves(|_, target| target != name);
         self.synonyms.remove_collection(&name);

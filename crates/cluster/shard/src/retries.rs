@@ -377,7 +377,10 @@ mod tests {
         let host = Simulation::new(0).add_host("host");
         let mut table =
             KeyTable::load(&host.start(), Path::new("/"), Retention::default(), TableManifest::default()).unwrap();
-        let result = (Token { issuer: 1, shard: 0, index: 1 }, Outcome::Written(WriteEffect::Updated));
+        let result = (
+            Token { issuer: 1, shard: 0, split_id: Default::default(), index: 1 },
+            Outcome::Written(WriteEffect::Updated),
+        );
         for first_line in [0, 10, 20, 30, 40] {
             let write = create_write(&[first_line, first_line + 5]);
             let record = write.prepare_records(&write.find_earlier_results(&table).unwrap()).pop().unwrap();

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, ReplicaChecksum, View};
 use raftsearch_model::{
     ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, History,
-    HistoryHash, LogIndex, Operation, Position, ShardChanges, Token, decode_with_extensions, encode_with_extensions,
+    HistoryHash, LogIndex, Operation, Position, ShardChanges, SplitId, Token, decode_with_extensions,
+    encode_with_extensions,
 };
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
 use raftsearch_routing::KeyLayout;
@@ -295,6 +296,7 @@ pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'
 pub struct ShardStateMachine {
     /// The highest version of the descriptor and the applied entries. It selects the rules by which entries are applied.
     format_version: FormatVersion,
+    split_id: SplitId,
     runtime: Runtime,
     directory: PathBuf,
     index: Index,
@@ -322,7 +324,7 @@ impl ShardStateMachine {
         options: IndexOptions,
         checkpoint: Option<&Checkpoint>,
     ) -> anyhow::Result<Self> {
-        let (descriptor, DescriptorExtension { range, .. }) =
+        let (descriptor, descriptor_extension @ DescriptorExtension { range, .. }) =
             ShardDescriptor::decode_extended(descriptor).context("cannot decode the shard descriptor")?;
         let owned_keys = OwnedKeys { layout: KeyLayout::from_settings(&descriptor.settings), range };
         let (format_version, manifest, extension, histories) = match checkpoint {
@@ -383,6 +385,7 @@ impl ShardStateMachine {
         let mut machine = Self {
             reindex,
             format_version,
+            split_id: descriptor_extension.get_split_id(),
             runtime: runtime.clone(),
             directory: directory.to_owned(),
             index,
@@ -593,7 +596,7 @@ impl ShardStateMachine {
         self.unpublished_work_bytes += work_bytes;
         self.applied_operations.increment(outcomes.len() as u64);
         let position = Position { index: log_index, ..self.reader.history.get_last_position() };
-        let token = Token::new(descriptor.collection, descriptor.shard, position);
+        let token = Token { split_id: self.split_id, ..Token::new(descriptor.collection, descriptor.shard, position) };
         self.record_deletions(log_index, &deleted_keys);
         Ok(Output::Applied { token, outcomes })
     }

@@ -79,7 +79,7 @@ impl Replica {
         let results = decode_output(&self.fixtures.check_bytes(&format!("{name}.output"), &output));
         let actual = results.map(|results| results.into_iter().map(|result| result.map_err(|error| error.code)));
         let expected = expected.map(|(index, effects)| {
-            let token = Token { issuer: 900, shard: 3, index };
+            let token = Token { issuer: 900, shard: 3, split_id: Default::default(), index };
             effects.iter().map(|effect| effect.map(|effect| WriteResult { token, effect })).collect()
         });
         assert_eq!(actual.map(Vec::from_iter).map_err(|error| error.code), expected, "{name}");

@@ -152,8 +152,8 @@ mod tests {
 
     #[test]
     fn a_token_supersedes_one_of_another_leadership_only_after_a_search_has_accepted_both() {
-        let [old, other_shard, new, unchecked] =
-            [(1, 0, 5), (2, 1, 1), (3, 0, 7), (4, 0, 9)].map(|(issuer, shard, index)| Token { issuer, shard, index });
+        let [old, other_shard, new, unchecked] = [(1, 0, 5), (2, 1, 1), (3, 0, 7), (4, 0, 9)]
+            .map(|(issuer, shard, index)| Token { issuer, shard, split_id: Default::default(), index });
         let mut tokens = SessionTokens::default();
         [old, other_shard, new, unchecked].into_iter().for_each(|token| insert_token(&mut tokens, token));
         assert_eq!(tokens.newest.len(), 4);

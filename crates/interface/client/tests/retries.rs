@@ -50,7 +50,7 @@ fn open_collection(nodes: &[&MockNode], retry_timeout: Duration) -> Collection {
 }
 
 fn create_result(shard: ShardId, index: LogIndex) -> WriteResult {
-    WriteResult { token: Token { issuer: 1, shard, index }, effect: WriteEffect::Deleted }
+    WriteResult { token: Token { issuer: 1, shard, split_id: Default::default(), index }, effect: WriteEffect::Deleted }
 }
 
 fn create_success(result: WriteResult) -> Response {
@@ -278,7 +278,12 @@ async fn session_resolves_16_times_while_its_unchanged_token_is_foreign() {
 async fn tokens_beyond_the_limit_of_one_request_are_resolved_in_batches() {
     let resolved = vec![create_result(0, 5).token];
     let node = start_mock_node(vec![(StatusCode::OK, json::encode(&json::TokenListJson::new(&resolved)))]).await;
-    let tokens = Vec::from_iter((2..9000).map(|collection| Token { issuer: collection, shard: 0, index: 1 }));
+    let tokens = Vec::from_iter((2..9000).map(|collection| Token {
+        issuer: collection,
+        shard: 0,
+        split_id: Default::default(),
+        index: 1,
+    }));
     assert_eq!(open_collection(&[&node], LONG_TIMEOUT).resolve_tokens(&tokens).await, Ok(resolved.clone()));
     let requests = node.requests.lock();
     let sent_tokens = requests.iter().flat_map(|(_, body)| json::decode_tokens(body).unwrap());

@@ -56,7 +56,7 @@ pub enum PartState {
 }
 
 /// Returns whether `collection` has the position of each of `tokens`.
-async fn has_positions(collection: &Collection, tokens: &TokenSet) -> Result<bool> {
+pub async fn has_positions(collection: &Collection, tokens: &TokenSet) -> Result<bool> {
     // An alias leaves out the tokens of other collections, so those of each must resolve by themselves.
     for tokens in tokens.group_by_collection() {
         match collection.resolve_tokens(&tokens).await {
@@ -76,14 +76,6 @@ async fn has_hashes(collection: &Collection, tokens: &[HashedToken]) -> Result<b
     match collection.hash_tokens(&[], tokens).await {
         Err(error) if error.get_code() == Some(ErrorCode::InvalidToken) => Ok(false),
         result => Ok(result.map(|_| true)?),
-    }
-}
-
-/// Returns false if `tokens` span several collection ids or leaderships of a shard, and `collection` lacks one of them.
-pub async fn has_all_rows(collection: &Collection, tokens: &TokenSet) -> Result<bool> {
-    match &tokens.group_by_collection()[..] {
-        [tokens] if tokens.is_sorted_by(|left, right| left.shard < right.shard) => Ok(true),
-        _ => has_positions(collection, tokens).await,
     }
 }
 

@@ -102,7 +102,7 @@ pub async fn import_file(
     let tokens = report.lock().checkpoint.tokens.clone();
     // The checkpoint outlasts a failure of this check, because another import would repeat appends.
     let result = match result {
-        Ok(()) => checkpoint::has_all_rows(&collection, &tokens).await,
+        Ok(()) => checkpoint::has_positions(&collection, &tokens).await,
         Err(error) => Err(error),
     };
     let is_split = matches!(result, Ok(false));

@@ -53,7 +53,7 @@ fn create_delete(id: &str) -> Operation {
 }
 
 fn create_token(index: LogIndex) -> Token {
-    Token { issuer: 1, shard: 0, index }
+    Token { issuer: 1, shard: 0, split_id: Default::default(), index }
 }
 
 fn succeed(index: LogIndex, effect: WriteEffect) -> Result<WriteResult> {
@@ -446,6 +446,7 @@ fn create_feed_page(reader: &FeedReader, version: LogIndex, changes: Vec<Documen
     let cursor = FeedCursor {
         collection: 1,
         first_group: 1,
+        split_digest: Default::default(),
         tenant,
         next_shard: 0,
         positions,

@@ -146,7 +146,7 @@ impl SimulatedNode {
     }
 
     /// Kills the process, and rolls its disk back to `image`, in place or as a copy of the files.
-    pub(crate) fn restore_disk(&self, image: &DiskImage, is_block_level: bool) {
+    pub fn restore_disk(&self, image: &DiskImage, is_block_level: bool) {
         tracing::info!(node = self.id, is_block_level, "rolling a disk back");
         self.host.kill();
         self.votes.take();

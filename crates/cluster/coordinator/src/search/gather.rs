@@ -304,7 +304,7 @@ impl Gathering<'_, '_> {
                     if let Omission::OutsideHistory(leadership) = omission
                         && let Some(&index) = self.search.minimum_indexes.get(&(shard, leadership))
                     {
-                        let token = Token::new(self.search.routes.id, shard, Position { index, leadership });
+                        let token = self.search.routes.create_token(shard, Position { index, leadership });
                         return Err(token.create_loss_error());
                     }
                 }

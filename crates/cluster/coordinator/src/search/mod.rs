@@ -172,7 +172,7 @@ impl Coordinator {
         known_version: &mut FormatVersion,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        let request = &*routes.translate_search(request)?;
+        let request = &*self.translate_search(routes, request, deadline).await?;
         let request = &*remove_sort_tag(request);
         let vector = match &request.similar_to {
             Some(id) => Some(Box::pin(self.read_similar_vector(routes, request, id, deadline)).await?),
@@ -215,7 +215,7 @@ impl Coordinator {
         request: &SearchRequest,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        let request = &*routes.translate_search(request)?;
+        let request = &*self.translate_search(routes, request, deadline).await?;
         let (analyzer, weights, version) =
             (routes.analyzer, routes.settings.field_weights.clone(), self.get_cluster_version());
         let parse = move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, None, request, version);

@@ -8,6 +8,7 @@ mod data;
 mod deleted_versions;
 mod deletions;
 mod documents;
+mod foreign_tokens;
 mod keys;
 mod progress;
 mod reindex;

@@ -141,12 +141,13 @@ impl Node {
     }
 
     /// Returns tokens of the current shards of `name` that stand for `tokens`. If `name` is an alias, the tokens of other
-    /// collections are left out, because it may have moved since they were issued.
+    /// collections are left out, because it may have moved since they were issued. A token of no known collection is lost.
     pub async fn resolve_tokens(&self, name: &str, tokens: Vec<Token>) -> Result<Vec<Token>> {
         let (context, tokens) = (&self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?, &tokens);
         context.sync_catalog().await?;
         let resolve = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
+            context.check_foreign_tokens(routes, tokens).await?;
             let tokens =
                 Vec::from_iter(tokens.iter().copied().filter(|it| routes.name == name || routes.has_issued(it)));
             context.member.coordinator.resolve_tokens(routes, &tokens, context.deadline).await
@@ -175,8 +176,9 @@ impl Node {
     pub async fn check_token(&self, name: &str, token: Token, timeout: Duration) -> Result<()> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
         let check = |entry: Arc<CollectionEntry>| async move {
-            if super::splits::has_unknown_shard(&entry.routes, [&token]) {
+            if super::splits::has_unknown_shard(&entry.routes, [&token]) || !entry.routes.has_issued(&token) {
                 Box::pin(context.confirm_shard_map(&entry.routes)).await?;
+                Box::pin(context.check_foreign_tokens(&entry.routes, &[token])).await?;
             }
             member.coordinator.resolve_tokens(&entry.routes, &[token], deadline).await.map(drop)
         };
@@ -207,7 +209,8 @@ impl Node {
         if find_current().is_none_or(|shard_map| shard_map.get_id_limit() < cursor.positions.len()) {
             context.sync_catalog().await?;
         }
-        Ok(find_current().and_then(|shard_map| match shard_map.get_id_limit() == cursor.positions.len() {
+        let shard_map = find_current().filter(|shard_map| shard_map.has_cursor_shards(cursor));
+        Ok(shard_map.and_then(|shard_map| match shard_map.get_id_limit() == cursor.positions.len() {
             true => Some(shard_map),
             false => shard_map.revert_splits(cursor.positions.len()).map(Arc::new),
         }))

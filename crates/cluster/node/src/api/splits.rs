@@ -53,7 +53,7 @@ pub(super) fn iter_expected_tokens(operations: &[Operation]) -> impl Iterator<It
 
 /// Returns whether one of `tokens` is from a shard that `routes` lack, and that a split may have created.
 pub(super) fn has_unknown_shard<'a>(routes: &CollectionRoutes, tokens: impl IntoIterator<Item = &'a Token>) -> bool {
-    tokens.into_iter().any(|token| !routes.shard_map.is_known_shard(token.shard) && token.is_from(routes.id))
+    tokens.into_iter().any(|token| token.is_from(routes.id) && !routes.shard_map.may_have_token_shard(token))
 }
 
 impl Context<'_> {

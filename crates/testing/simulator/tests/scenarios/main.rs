@@ -36,6 +36,7 @@ mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
 mod split_recovery;
+mod split_rollback;
 mod split_support;
 mod stalls;
 mod text_settings;
