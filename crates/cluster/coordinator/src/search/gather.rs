@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::Query;
-use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId, Token};
+use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 

@@ -3,7 +3,7 @@
 use futures::future::join;
 use raftsearch_model::{
     ChangesRequest, ErrorCode, ExpectedVersion, FeedCursor, FeedStart, FormatVersion, Operation, Result, ShardId,
-    SplitId, Token,
+    SplitId, Token, VersionExportRequest,
 };
 use raftsearch_node::Tuning;
 use raftsearch_simulator::{Cluster, SimulatedNode};
@@ -69,11 +69,8 @@ fn lost_positions_are_refused_although_their_shard_numbers_are_in_use_again() {
                 ];
                 assert_eq!(results.map(get_code), [Err(ErrorCode::InvalidToken); 3]);
             }
-            let request = ChangesRequest {
-                start: FeedStart::Cursor(lost_cursor.clone()),
-                tenant: lost_cursor.tenant.clone(),
-                ..ChangesRequest::default()
-            };
+            let request =
+                VersionExportRequest { cursor: Some(lost_cursor.to_string()), tenant: lost_cursor.tenant.clone() };
             let results = [
                 read_cursor(&member, 0, FeedStart::Cursor(lost_cursor)).await.map(drop),
                 call_node(&member, async |node| node.export_deleted_versions(NAME, request).await).await.map(drop),
