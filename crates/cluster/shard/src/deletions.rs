@@ -173,12 +173,18 @@ impl DeletionLog {
         }
     }
 
-    /// Erases the keys of the deletions through `last_version`.
-    pub(crate) fn erase_keys(&mut self, last_version: LogIndex) -> anyhow::Result<()> {
+    /// Erases the keys of the deletions through `last_version`. It removes those whose tenant and id fail `is_owned`, because
+    /// an erased key expires the cursors that precede it.
+    pub(crate) fn erase_keys(
+        &mut self,
+        last_version: LogIndex,
+        is_owned: impl Fn(&str, &str) -> bool,
+    ) -> anyhow::Result<()> {
         let erase_records = |records: &[u8]| {
             let mut erased = Vec::new();
             for (version, key) in iterate_records(records) {
                 let key = match key {
+                    DeletedKey::Known { tenant, id } if version <= last_version && !is_owned(tenant, id) => continue,
                     DeletedKey::Known { tenant, .. } if version <= last_version => {
                         DeletedKey::Erased { tenant_hash: DocumentKey::hash_tenant(tenant) }
                     }
@@ -192,6 +198,7 @@ impl DeletionLog {
         for (_, chunk) in chunks.iter_mut().filter(|(end, _)| end.version > self.erased_through) {
             *chunk = Arc::new(Chunk::new(FILE_PREFIX, erase_records(&self.read_chunk(chunk)?)));
         }
+        chunks.retain(|(_, chunk)| chunk.get_byte_count() > 0);
         (self.full_bytes, self.resident_bytes) = (0, 0);
         self.full_chunks.clear();
         chunks.into_iter().for_each(|(end, chunk)| self.push_chunk(end, chunk));

@@ -744,7 +744,10 @@ impl StateMachine for ShardStateMachine {
                 Output::Done.encode()
             }
             Entry::EraseKeys(last_version) => {
-                self.reader.deletions.lock().erase_keys(last_version)?;
+                // The child of a split of version 4 keeps its sibling's deletions, as its replicas of release 0.4.0 do.
+                let is_owned =
+                    |tenant: &str, id: &str| self.split_id.is_absent() || self.reader.owned_keys.has_key(tenant, id);
+                self.reader.deletions.lock().erase_keys(last_version, is_owned)?;
                 self.index.purge();
                 Output::Done.encode()
             }

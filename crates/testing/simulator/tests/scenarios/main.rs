@@ -35,6 +35,7 @@ mod restore;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
+mod split_feed;
 mod split_recovery;
 mod split_rollback;
 mod split_support;
