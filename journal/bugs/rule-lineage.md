@@ -30,4 +30,4 @@ A session on an alias fails if it holds a token of a collection that was dropped
 ## What remains
 
 At version 4 nothing may be added to a token or to the metadata. There, a search can still ignore the token of a lost split, and an alias's session that of a lost reindex.
-The feed needs no id: a cursor without a position in a child of its span expires.
+The feed needs no id: a cursor without a position in a shard of its span expires.

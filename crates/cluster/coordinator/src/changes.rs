@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{
     ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
-    FeedPosition, FeedStart, LogIndex, Result, ShardChanges, ShardId,
+    FeedPosition, FeedStart, LogIndex, Result, Routing, ShardChanges, ShardId,
 };
 use raftsearch_routing::Span;
 use raftsearch_runtime::{Instant, MemoryUse};
@@ -46,10 +46,7 @@ impl Coordinator {
             } else if *position == FeedPosition::default() {
                 // The first page has given each shard of its span a position. So the cursor is from a lost split, which had
                 // no id below version 5.
-                if request.start != FeedStart::Beginning
-                    && routes.shard_map.get_parent(shard).is_some()
-                    && request.tenant.is_some()
-                {
+                if request.start != FeedStart::Beginning && routes.settings.routing == Routing::Tenant {
                     return Err(create_expiry_error(LOST_CURSOR_CAUSE));
                 }
                 // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
