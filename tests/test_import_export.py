@@ -141,7 +141,7 @@ def test_slow_batch_keeps_the_concurrency_low(importer):
     events = []
 
     def delay_batch(request, forward):
-        if request.body:
+        if request.body and "/bulk" in request.path:
             events.append("start")
             time.sleep(8.5 if len(events) == 1 else 0.3)
             events.append("end")
