@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use event_listener::Event;
+use parking_lot::Mutex;
 use raftsearch_coordinator::{CollectionRoutes, ViewSet};
 use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::{ClusterState, Collection};
@@ -99,9 +100,9 @@ pub struct LocalReplicas {
     pub views: ArcSwap<ViewSet>,
     /// That of the [`CollectionEntry`], if the node knows the collection.
     pub combined: Option<Arc<CombinedIndex>>,
-    /// Whether the shards are the target of a reindex that has not switched, as far as this node knows.
+    /// Whether the shards are the hidden target of a reindex or a restore, as far as this node knows.
     pub is_importing: bool,
-    /// The `import_indexes` of the lineage. It is empty before the first reindex.
+    /// The `import_indexes` of the lineage. It is empty before the first reindex or restore.
     pub import_indexes: Vec<LogIndex>,
     /// Chooses the shard that is charged for the next search of several.
     pub metering_sequence: std::sync::atomic::AtomicU32,
@@ -113,7 +114,7 @@ impl LocalReplicas {
         self.by_shard.get(shard as usize)?.as_ref()
     }
 
-    /// Returns the log index before which a view of `shard` lacks documents of the shards that it replaces.
+    /// Returns the log index before which a view of `shard` lacks documents that a reindex or a restore has written.
     pub fn get_import_index(&self, shard: ShardId) -> LogIndex {
         if self.is_importing { LogIndex::MAX } else { self.import_indexes.get(shard as usize).copied().unwrap_or(0) }
     }
@@ -132,8 +133,9 @@ impl LocalReplicas {
 pub struct CollectionEntry {
     /// Where the shards are.
     pub routes: Arc<CollectionRoutes>,
-    /// The shards on this node.
-    pub replicas: ArcSwap<LocalReplicas>,
+    /// The shards on this node. All entries of a generation share them, so that a request which holds a replaced entry
+    /// keeps no cached view.
+    pub replicas: Arc<ArcSwap<LocalReplicas>>,
     /// The node's index over its small shards.
     pub combined: Arc<CombinedIndex>,
 }
@@ -178,6 +180,8 @@ pub struct Catalog {
     pub replaced: Event,
     /// Notified when the local replicas of a collection include a cold one.
     pub cold_replica_found: Event,
+    /// The combined indexes of removed generations that still have files, with the collection's name.
+    closed_indexes: Mutex<Vec<(String, Arc<CombinedIndex>)>>,
     /// It may be ahead of `snapshot`, which begins at an old state after a restart.
     cluster_version: AtomicU8,
 }
@@ -208,6 +212,19 @@ impl Catalog {
         let snapshot = self.snapshot.load();
         let entry = snapshot.find_entry(snapshot.state.aliases.get(name).map_or(name, String::as_str));
         entry.or_else(|| snapshot.entries.get(&snapshot.state.find_by_write_name(name)?.first_group).cloned())
+    }
+
+    /// Discards the combined index of `entry`, whose generation is leaving the catalog.
+    pub fn close_combined_index(&self, entry: &CollectionEntry) {
+        entry.combined.close();
+        let mut indexes = self.closed_indexes.lock();
+        indexes.push((entry.routes.name.clone(), entry.combined.clone()));
+        indexes.retain(|(_, index)| index.has_files());
+    }
+
+    /// Returns whether the combined index of a removed generation of the collection `name` still has files.
+    pub fn has_closed_index_files(&self, name: &str) -> bool {
+        self.closed_indexes.lock().iter().any(|(owner, index)| owner == name && index.has_files())
     }
 
     /// Returns the local replicas of all collections.

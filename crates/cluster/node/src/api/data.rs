@@ -82,6 +82,22 @@ impl Node {
         context.run_on_collection(collection, |_| false, export).await
     }
 
+    /// Describes a feature of version 4 that the settings or the shards of `collection` use, as this node knows them.
+    pub async fn find_version_4_feature(&self, collection: &str) -> Result<Option<&'static str>> {
+        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let find_feature = |entry: Arc<CollectionEntry>| async move {
+            let (settings, shard_map) = (&entry.routes.settings, &entry.routes.shard_map);
+            let features = [
+                (!settings.routing.is_hash(), "`tenant` routing"),
+                (!settings.vector_type.is_f32(), "another `vector_type` than f32"),
+                (settings.max_shard_documents.is_some(), "`max_shard_documents`"),
+                (shard_map.get_id_limit() != shard_map.count_shards() as usize, "a split shard"),
+            ];
+            Ok(features.into_iter().find_map(|(is_used, feature)| is_used.then_some(feature)))
+        };
+        context.run_on_collection(collection, Option::is_some, find_feature).await
+    }
+
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
@@ -120,14 +136,7 @@ impl Node {
         let (context, list_nodes) = (&context, || Vec::from_iter(member.catalog.get_state().nodes.keys().copied()));
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
-            if member.catalog.get_state().reindexes.contains_key(&routes.name) {
-                let message = format!(
-                    "collection \"{}\" is being reindexed, and the copy may hold deleted documents; purge after the \
-                     reindex, or cancel it",
-                    routes.name
-                );
-                return Err(Error::new(ErrorCode::AlreadyExists, message));
-            }
+            check_no_reindex(&member.catalog.get_state(), &routes.name)?;
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
@@ -136,6 +145,7 @@ impl Node {
                 let nodes = list_nodes();
                 member.coordinator.purge(routes, &nodes, deadline).await?;
                 context.sync_catalog().await?;
+                check_no_reindex(&member.catalog.get_state(), &routes.name)?;
                 // The children of a split that has begun meanwhile may have linked old files.
                 let is_splitting = member.catalog.get_state().iter_splits(routes.id).next().is_some();
                 context.check_shard_map(routes)?;
@@ -146,4 +156,16 @@ impl Node {
         };
         context.run_on_collection(collection, |_| false, purge).await
     }
+}
+
+/// Refuses a purge of the collection `name` during its reindex.
+fn check_no_reindex(state: &raftsearch_metadata::ClusterState, name: &str) -> Result<()> {
+    if !state.reindexes.contains_key(name) {
+        return Ok(());
+    }
+    let message = format!(
+        "collection \"{name}\" is being reindexed, and the copy may hold deleted documents; purge after the reindex, or \
+         cancel it"
+    );
+    Err(Error::new(ErrorCode::AlreadyExists, message))
 }
