@@ -5,6 +5,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.assertions import expect_success, search_ids, send_search
 from support.cluster import Cluster
 from support.disks import Ext4Volume, copy_directory, find_files_containing
@@ -28,7 +30,8 @@ def wait_for_temporary_segment(cluster):
     wait_until(lambda: list(cluster.get_data_directory(1).glob("data/groups/*/*.building")))
 
 
-def test_purge_covers_the_shards_that_an_alias_retains_of_a_dropped_collection():
+@pytest.mark.parametrize("successor", ["tickets", "other"])
+def test_purge_covers_the_shards_that_an_alias_retains_of_a_dropped_collection(successor):
     with Cluster() as cluster:
         collection = cluster.create_collection()
         cluster.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})
@@ -36,8 +39,7 @@ def test_purge_covers_the_shards_that_an_alias_retains_of_a_dropped_collection()
         time.sleep(4)  # An idle shard builds a segment, which stays temporary until a checkpoint.
         assert cluster.send_checked(1, "GET", f"{collection}/shards/0/export")["next"]
         cluster.send_checked(1, "DELETE", collection)
-        cluster.create_collection()
-        cluster.send_checked(1, "POST", f"{collection}/purge")
+        cluster.send_checked(1, "POST", f"{cluster.create_collection(successor)}/purge")
         assert find_files_containing(cluster.directory, MARKER) == []
 
 

@@ -18,7 +18,7 @@ def convert_file(tmp_path):
             path.write_bytes(content.encode())
         elif content is not None:
             pyarrow.parquet.write_table(content, path)
-        result = run_command("import", "tickets", path, "--dry-run", *arguments)
+        result = run_command("import", "tickets", path, "--dry-run", *arguments, cwd=tmp_path)
         return [json.loads(line) for line in result.stdout.splitlines()], result.stderr if result.returncode else ""
 
     return run_dry_import
@@ -277,3 +277,18 @@ def test_rows_with_only_chunks_are_not_taken_for_wrappers(convert_file):
 def test_dump_whose_objects_are_no_rows_is_refused(convert_file, content, cause):
     lines, error = convert_file(content, "--text-column=body")
     assert not lines and cause in error
+
+
+def test_chunks_column_hides_neither_a_missing_text_column_nor_vectors(convert_file):
+    assert "rejected" in convert_file('{"id": 1, "body": "hello", "chunks": null}')[1]
+    row = {"id": 1, "chunks": [{"id": "a", "text": "first", "vector": [1, 2]}]}
+    [line], _ = convert_file(json.dumps(row), "--text-column=chunks.text")
+    assert (line["text"], line["chunks"]) == ("first", [{"id": "a", "vector": [1, 2]}])
+
+
+def test_row_whose_vector_is_as_long_as_a_list_is_no_table(convert_file):
+    assert len(convert_file('{"text": "a", "vector": [1, 2], "tags": ["x", "y"]}')[0]) == 1
+
+
+def test_header_with_spaces_is_no_title_above_a_row_with_known_names(convert_file):
+    assert "may be line 1 or line 2" in convert_file("Name, Country, Channel\nAnn,ID,Text\nBob,US,Call\n")[1]

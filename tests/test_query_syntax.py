@@ -146,3 +146,10 @@ def test_clause_and_its_negation_partition_the_tenant(cluster, analyzer):
         assert find_ids(cluster, collection, f"{clause} OR NOT {clause}") == "".join(TICKETS), clause
         selective_count += bool(ids and other_ids)
     assert selective_count > 50
+
+
+def test_url_needs_no_quotes(cluster):
+    urls = ["s3://bucket/date=2024", "https://en.wikipedia.org/w/Foo_(bar)?action=edit"]
+    collection = cluster.create_collection("urls")
+    cluster.write_bulk(collection, [{"id": str(index), "text": f"see {url}"} for index, url in enumerate(urls)])
+    assert [find_ids(cluster, collection, f"(see {url})") for url in urls] == ["0", "1"]

@@ -12,4 +12,4 @@
 
 **Cost.** A file with a title such as `Exported by,Jo` needs `--header-line`. Before the last refinement, the finder's fuzzer of misleading files had 46 misread files of 1,500 instead of 57. In 13 of the 14 that I read, a title above the table names `id` or `text` itself, and so is the header by the rule. The refinement refuses the other one.
 
-**A later variant.** A model that tested the next fix of this rule showed that `Name, Address 1, Channel` was skipped as a title with a date, a regression. A phrase as wide as the header below it is now a title only if that header has two known names, or if it is two cells with a year. The test is `header_with_spaces_after_its_commas_is_no_title`.
+**A later variant.** A model that tested the next fix of this rule showed that `Name, Address 1, Channel` was skipped as a title with a date, a regression. A phrase as wide as the header below it is now a title only if it has two cells, and a year or two known names below it. The test is `header_with_spaces_after_its_commas_is_no_title`.

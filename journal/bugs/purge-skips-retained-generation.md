@@ -11,3 +11,5 @@
 **Tests.** `test_purge_covers_the_shards_that_an_alias_retains_of_a_dropped_collection` in `tests/test_erasure.py`.
 
 **Cost.** For 15 minutes after such a drop, a purge of that name truncates the log once more.
+
+**What its tester found.** A model that wrote none of the fix showed that no purge reached those files if the successor had another name, as after the move of an alias. A purge now covers every dropped collection whose drop has finished.

@@ -20,4 +20,4 @@
 
 **Cost.** Text with those signs, and a bound that is a string, need quotes.
 
-**What its tester found.** A model that wrote none of the fix found more negations that were read as required words: a full-width `NOT`, a typographic dash before a quotation, a group or a digit, and `card&!atm`. The first is now the operator, and the others are a 400.
+**What its tester found.** A model that wrote none of the fix found more negations that were read as required words: a full-width `NOT`, a typographic dash before a quotation, a group or a digit, and `card&!atm`. The first is now the operator, and the others are a 400. It also found that a URL with parentheses, or with a digit in its scheme, was refused; `test_url_needs_no_quotes` tests that.

@@ -180,8 +180,8 @@ pub struct Catalog {
     pub replaced: Event,
     /// Notified when the local replicas of a collection include a cold one.
     pub cold_replica_found: Event,
-    /// The combined indexes of removed generations that still have files, with the collection's name.
-    closed_indexes: Mutex<Vec<(String, Arc<CombinedIndex>)>>,
+    /// The combined indexes of removed generations that still have files.
+    closed_indexes: Mutex<Vec<Arc<CombinedIndex>>>,
     /// It may be ahead of `snapshot`, which begins at an old state after a restart.
     cluster_version: AtomicU8,
 }
@@ -218,13 +218,13 @@ impl Catalog {
     pub fn close_combined_index(&self, entry: &CollectionEntry) {
         entry.combined.close();
         let mut indexes = self.closed_indexes.lock();
-        indexes.push((entry.routes.name.clone(), entry.combined.clone()));
-        indexes.retain(|(_, index)| index.has_files());
+        indexes.push(entry.combined.clone());
+        indexes.retain(|index| index.has_files());
     }
 
-    /// Returns whether the combined index of a removed generation of the collection `name` still has files.
-    pub fn has_closed_index_files(&self, name: &str) -> bool {
-        self.closed_indexes.lock().iter().any(|(owner, index)| owner == name && index.has_files())
+    /// Returns whether the combined index of a removed generation still has files.
+    pub fn has_closed_index_files(&self) -> bool {
+        self.closed_indexes.lock().iter().any(|index| index.has_files())
     }
 
     /// Returns the local replicas of all collections.

@@ -206,7 +206,7 @@ impl Service {
     }
 
     /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex, and
-    /// all documents of the dropped collections called `name`.
+    /// with `name` all documents of dropped collections. Of the unfinished drops, it awaits only those of that name.
     async fn purge_dropped_collections(&self, name: Option<&str>, deadline: Instant) -> anyhow::Result<()> {
         let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
         ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
@@ -214,14 +214,14 @@ impl Service {
         let Some(name) = name else { return Ok(()) };
         let snapshot = self.catalog.snapshot.load_full();
         for generation in snapshot.state.collections.values() {
-            if generation.name == name
+            if (generation.name == name || !generation.is_dropping)
                 && snapshot.state.is_retained(generation)
                 && let Some(entry) = snapshot.entries.get(&generation.first_group)
             {
                 self.purge_retained_generation(entry).await?;
             }
         }
-        while self.catalog.has_closed_index_files(name) {
+        while self.catalog.has_closed_index_files() {
             self.runtime.sleep(BUILD_POLL_INTERVAL).await;
         }
         Ok(())

@@ -90,9 +90,8 @@ impl Candidate {
         }
         if name_count > 1 {
             // A row has a cell such as `Text` by chance, whether or not an option names that column.
-            let has_year =
-                self.cells.len() == 2 && self.cells[1].windows(4).any(|it| it.iter().all(u8::is_ascii_digit));
-            let is_certain = !is_as_wide || header.match_count > 1 || has_year;
+            let has_year = self.cells[1].windows(4).any(|it| it.iter().all(u8::is_ascii_digit));
+            let is_certain = !is_as_wide || self.cells.len() == 2 && (header.match_count > 1 || has_year);
             return self.is_prose() && !header.is_prose() && self.match_count == 0 && is_certain;
         }
         // A spreadsheet pads a title with blank cells after it.

@@ -281,7 +281,9 @@ impl<'a> Probe<'a> {
         let hashes = self.columns.iter().filter_map(|(name, hasher)| Some((name, hasher.as_ref()?.finish())));
         let is_content = |name: &str| self.mapping.iter_content_columns().any(|column| is_same_name(column, name));
         let mut content_hashes = hashes.clone().filter(|(name, _)| is_content(name));
-        content_hashes.any(|(_, hash)| hashes.clone().any(|(name, other)| other == hash && !is_content(name)))
+        let has_single_value = self.columns.iter().any(|(name, hasher)| hasher.is_none() && is_content(name));
+        !has_single_value
+            && content_hashes.any(|(_, hash)| hashes.clone().any(|(name, other)| other == hash && !is_content(name)))
     }
 
     /// Fails if the file's only value has a column of a row, but may also hold many rows.

@@ -231,11 +231,16 @@ impl Mapping {
         let vector = columns.remove_value(self.get_vector_column())?;
         let mut has_content_column =
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
-        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|_| self.is_chunks_column(CHUNKS_COLUMN)) {
+        // The vectors stay chunks if an option has taken only their texts.
+        let has_chunks = self.is_chunks_column(CHUNKS_COLUMN)
+            || !self.chunks_as_metadata
+                && self.get_role(CHUNKS_COLUMN) == Role::MetadataEntry
+                && columns.contains(&format!("{CHUNKS_COLUMN}.vector"));
+        if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|_| has_chunks) {
             let chunks = columns.0.remove(index).1;
             let is_sent = chunks.get() != "null" && (count_chunks(&chunks)? > 0 || is_patch);
+            has_content_column |= chunks.get() != "null";
             other_fields.0.extend(is_sent.then(|| (CHUNKS_COLUMN.to_owned(), chunks)));
-            has_content_column = true;
         }
         let mut object = columns.remove_value(self.get_metadata_column())?.filter(|value| value.get() != "null");
         ensure!(

@@ -12,10 +12,22 @@ const COLONS: [char; 2] = [':', '：'];
 /// The dashes into which editors turn a hyphen.
 const DASHES: [char; 5] = ['‐', '‑', '–', '—', '−'];
 
-/// Returns the start of `input` up to whitespace, a parenthesis, a quotation mark, `&&` or `||`.
+/// Returns the start of `input` up to whitespace, a parenthesis, a quotation mark, `&&` or `||`. A URL keeps its own parentheses.
 pub(super) fn get_word(input: &str) -> &str {
-    let end = input.char_indices().map(|(offset, _)| offset).find(|&offset| ends_word(&input[offset..]));
-    &input[..end.unwrap_or(input.len())]
+    let find_end = |start: usize| {
+        let mut offsets = input[start..].char_indices().map(|(offset, _)| start + offset);
+        offsets.find(|&offset| ends_word(&input[offset..])).unwrap_or(input.len())
+    };
+    let mut end = find_end(0);
+    if is_url(&input[..end]) {
+        while input[end..].starts_with('(')
+            && let closing = find_end(end + 1)
+            && input[closing..].starts_with(')')
+        {
+            end = find_end(closing + 1);
+        }
+    }
+    &input[..end]
 }
 
 /// Returns whether a word cannot continue with `rest`.
@@ -140,7 +152,10 @@ fn find_operator(word: &str) -> Option<&'static str> {
 
 fn is_url(word: &str) -> bool {
     word.starts_with("www.")
-        || word.split_once("://").is_some_and(|(scheme, _)| scheme.chars().all(char::is_alphabetic))
+        || word.split_once("://").is_some_and(|(scheme, _)| {
+            scheme.starts_with(char::is_alphabetic)
+                && scheme.chars().all(|it| it.is_alphanumeric() || "+-.".contains(it))
+        })
 }
 
 /// Replaces the full-width forms of ASCII, except for `？`, which no space follows in Chinese and Japanese prose.
