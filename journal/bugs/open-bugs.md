@@ -15,7 +15,6 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
-| 429 from a node without a majority | `known_issue_isolated_node_reports_no_overload_under_ordinary_load` |
 | The console | The expected failures of `python/tests/test_console.py` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 

@@ -101,7 +101,7 @@ class Attempt:
             self.get_url() + request.path,
             params={name: value for name, value in request.parameters.items() if value is not None} or None,
             content=request.body,
-            headers={name: value.encode() for name, value in headers.items() if value is not None},
+            headers={name.encode(): value.encode() for name, value in headers.items() if value is not None},
             timeout=httpx.Timeout(request.timeout + _TRANSFER_TIMEOUT, connect=CONNECT_TIMEOUT),
         )
 

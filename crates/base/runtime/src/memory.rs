@@ -11,6 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 /// the second, so that a few large requests do not get all ordinary ones refused.
 const SMALL_RESERVATION_DIVISOR: u64 = 256;
 const HEADROOM_DIVISOR: u64 = 8;
+/// A connection with more memory is receiving a large request, and leaves the headroom within the share to the others.
+const SMALL_CONNECTION_BYTES: u64 = 64 << 10;
 
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -195,9 +197,15 @@ impl Reservation {
     fn resize_or_fall_back(&mut self, byte_count: u64, refused_byte_count: u64) -> Result<(), MemoryError> {
         let (memory_use, account) = (self.memory_use, self.budget.get_account(self.memory_use));
         let (share_bytes, own_bytes) = (self.budget.get_share_bytes(memory_use), self.byte_count);
-        let is_small = matches!(memory_use, MemoryUse::Requests | MemoryUse::Searches)
-            && byte_count <= share_bytes / SMALL_RESERVATION_DIVISOR;
-        let max_bytes = share_bytes + if is_small { share_bytes / HEADROOM_DIVISOR } else { 0 };
+        let max_bytes = match memory_use {
+            MemoryUse::Requests | MemoryUse::Searches if byte_count <= share_bytes / SMALL_RESERVATION_DIVISOR => {
+                share_bytes + share_bytes / HEADROOM_DIVISOR
+            }
+            MemoryUse::Connections if byte_count > SMALL_CONNECTION_BYTES => {
+                share_bytes - share_bytes / HEADROOM_DIVISOR
+            }
+            _ => share_bytes,
+        };
         // At most one read is this large. The replies that it receives are other reservations, which must not refuse it.
         let is_largest = memory_use == MemoryUse::Searches && own_bytes > share_bytes / 2;
         let fits = |used_bytes: u64| {

@@ -34,6 +34,7 @@ pub struct Permit<'a> {
     /// When the request stopped waiting for admission.
     start: Instant,
     is_fast_search: bool,
+    is_released: bool,
     throttle_permit: Option<ThrottlePermit<'a>>,
 }
 
@@ -89,7 +90,15 @@ impl Admission {
         if matches!(access, Access::Read) {
             self.write_limiter.record_read();
         }
-        let mut permit = Permit { admission: self, flow, class, start, is_fast_search: false, throttle_permit: None };
+        let mut permit = Permit {
+            admission: self,
+            flow,
+            class,
+            start,
+            is_fast_search: false,
+            is_released: false,
+            throttle_permit: None,
+        };
         if class == Class::Flood {
             self.throttled_requests.increment(1);
             let throttle_permit =
@@ -164,18 +173,27 @@ impl Permit<'_> {
             Some(_) => {}
         }
     }
-}
 
-impl Drop for Permit<'_> {
-    fn drop(&mut self) {
+    /// Stops counting the request toward any limit.
+    pub fn release(&mut self) {
+        if std::mem::replace(&mut self.is_released, true) {
+            return;
+        }
+        let throttle_permit = self.throttle_permit.take();
         let mut controller = self.admission.controller.lock();
-        if self.class == Class::Flood && self.throttle_permit.is_none() {
+        if self.class == Class::Flood && throttle_permit.is_none() {
             controller.end_wait();
         }
         if self.is_fast_search {
             controller.record_fast_search(self.flow);
         }
         controller.end_request(self.flow, self.class);
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        self.release();
     }
 }
 

@@ -85,6 +85,8 @@ impl LargeBody {
             JsonBody::Encoded(json) => json.len(),
             JsonBody::Pending(chunks) => chunks.get_source_bytes().max(CHUNK_BYTES),
         } as u64;
+        // The JSON of a vector is larger than its source, so encoding ahead takes more memory than is reserved.
+        let min_buffered_bytes = if matches!(body, JsonBody::Encoded(_)) { byte_count } else { CHUNK_BYTES as u64 };
         let (memory_use, reservation) = match progress.may_have_effect {
             true => (MemoryUse::Requests, memory.charge(MemoryUse::Requests, byte_count)),
             false => match memory.try_reserve(MemoryUse::Searches, byte_count) {
@@ -97,7 +99,7 @@ impl LargeBody {
         let (mut buffered_chunks, mut buffered_bytes) = (Vec::new(), 0);
         let deadline = progress.compute_deadline();
         while buffered_bytes <= MAX_BUFFERED_BYTES
-            && (buffered_bytes as u64 <= byte_count || !memory.is_exceeded(memory_use))
+            && (buffered_bytes as u64 <= min_buffered_bytes || !memory.is_exceeded(memory_use))
             && let Ok(Some(chunk)) = runtime.timeout_at(deadline, chunks.next()).await
         {
             buffered_bytes += chunk.len();

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
-    CollectionId, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result, SearchRequest,
-    SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
+    CollectionId, Consistency, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result,
+    SearchRequest, SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
 };
 use raftsearch_shard::WriteOrigin;
 
@@ -133,13 +133,15 @@ impl Node {
     /// Reads a document linearizably.
     pub async fn get_document(&self, collection: &str, key: DocumentKey, timeout: Duration) -> Result<Document> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, &key.tenant).await?;
+        let mut permit = context.admit_request(collection, &key.tenant).await?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
             member.coordinator.get_document(&entry.routes, key, deadline).await
         };
-        let result = context.run_on_collection(collection, |_| false, read).await;
+        let read = context.run_on_collection(collection, |_| false, read);
+        let result =
+            context.await_read(&mut permit, collection, |routes| vec![routes.shard_map.find_shard(key)], read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -151,13 +153,15 @@ impl Node {
         timeout: Duration,
     ) -> Result<(Document, Token)> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, &key.tenant).await?;
+        let mut permit = context.admit_request(collection, &key.tenant).await?;
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
             member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
         };
-        let result = context.run_on_collection(collection, |_| false, read).await;
+        let read = context.run_on_collection(collection, |_| false, read);
+        let result =
+            context.await_read(&mut permit, collection, |routes| vec![routes.shard_map.find_shard(key)], read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -182,7 +186,12 @@ impl Node {
             })
         };
         let search = || context.run_on_collection(collection, |_| false, search);
-        let result = context.search_with_current_settings(collection, request, search).await;
+        let list_required_shards = |routes: &CollectionRoutes| {
+            let needs_majorities = !request.allow_partial && request.consistency != Consistency::Local;
+            if needs_majorities { routes.find_search_span(request).get_shards().to_vec() } else { Vec::new() }
+        };
+        let search = context.search_with_current_settings(collection, request, search);
+        let result = context.await_read(&mut permit, collection, list_required_shards, search).await;
         permit.record_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result.map_err(|error| context.report_error(&permit, collection, error))
     }

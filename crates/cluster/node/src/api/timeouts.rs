@@ -1,11 +1,41 @@
 //! Tells the timeouts of an overload from those of a failure, and reports the former to admission control.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use raftsearch_admission::{Bottleneck, Permit};
-use raftsearch_model::{Error, ErrorCode};
+use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_model::{Error, ErrorCode, ShardId};
 
 use super::Context;
 
+const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 impl Context<'_> {
+    /// Awaits `read`, and releases `permit` once one of the shards of `list_shards` lacks a live majority. Such a read only
+    /// waits until its deadline, which must not get the requests of other shards refused.
+    pub(super) async fn await_read<T>(
+        &self,
+        permit: &mut Permit<'_>,
+        collection: &str,
+        list_shards: impl Fn(&CollectionRoutes) -> Vec<ShardId>,
+        read: impl Future<Output = T>,
+    ) -> T {
+        let (member, mut read) = (self.member, pin!(read));
+        loop {
+            let check_time = member.runtime.now() + MAJORITY_CHECK_INTERVAL;
+            if let Ok(result) = member.runtime.timeout_at(check_time, &mut read).await {
+                return result;
+            }
+            let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
+            let has_live_majority = |shard| member.coordinator.has_live_majority(entry.routes.get_group(shard));
+            if !list_shards(&entry.routes).into_iter().all(has_live_majority) {
+                permit.release();
+                return read.await;
+            }
+        }
+    }
+
     /// Returns the error for the client. If `error` is a timeout that an overload explains, that is `overloaded`, unless
     /// the request may have had an effect.
     pub(super) fn report_error(&self, permit: &Permit, collection: &str, error: Error) -> Error {

@@ -23,6 +23,8 @@ use crate::{GroupId, ReplicaHandle, ReplicaId};
 
 /// The first attempt of a call times out after the quorum timeout, and each further one after twice the previous.
 const CALL_ATTEMPT_COUNT: u32 = 4;
+/// An attempt outlasts its timeout while the lane's backlog moves, but not this long.
+const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(120);
 /// A replica gives up its files for a smaller snapshot once none has fitted for this many quorum timeouts.
 const BLOCKED_QUORUM_TIMEOUTS: u32 = 5;
 /// Syncing this often keeps the kernel from flushing a whole file at once, which would stall the WAL.
@@ -320,7 +322,8 @@ impl Fetcher {
         self.shared.runtime.run_blocking(Pool::Disk, job).await
     }
 
-    /// Calls `source`, again after each timeout for as long as it is connected.
+    /// Calls `source`, again after each timeout for as long as it is connected. A response may be behind others on a slow
+    /// link, where a repetition would only lengthen the backlog.
     async fn call<T: DeserializeOwned>(
         &self,
         fetch: &Fetch,
@@ -330,9 +333,21 @@ impl Fetcher {
         let payload = encode_message(&SnapshotCall { group: fetch.group, replica: fetch.replica, operation });
         let mut timeout: Duration = self.shared.tuning.quorum_timeout;
         for _ in 0..CALL_ATTEMPT_COUNT {
-            ensure!(!fetch.is_cancelled.load(Relaxed), "a purge has cancelled the transfer");
-            let deadline = self.shared.runtime.now() + timeout;
-            match self.transport.call(source, Lane::Bulk, SNAPSHOT_SERVICE, &payload, deadline).await {
+            let (runtime, mut activity_time) = (&self.shared.runtime, self.shared.runtime.now());
+            let deadline = activity_time + MAX_ATTEMPT_DURATION;
+            let mut call =
+                std::pin::pin!(self.transport.call(source, Lane::Bulk, SNAPSHOT_SERVICE, &payload, deadline));
+            let result = loop {
+                ensure!(!fetch.is_cancelled.load(Relaxed), "a purge has cancelled the transfer");
+                if let Ok(result) = runtime.timeout_at(activity_time + timeout, &mut call).await {
+                    break result;
+                }
+                match self.transport.get_last_transfer_time(source, Lane::Bulk) {
+                    Some(time) if time > activity_time => activity_time = time,
+                    _ => break Err(raftsearch_transport::CallError::Timeout),
+                }
+            };
+            match result {
                 Ok(response) => return decode_message::<Option<T>>(&response)?.context("the source has refused"),
                 Err(raftsearch_transport::CallError::Timeout) => timeout *= 2,
                 Err(error) => return Err(error.into()),

@@ -10,6 +10,7 @@ use raftsearch_simulation::{NetworkCapacity, Simulation};
 use raftsearch_simulator::Cluster;
 
 use crate::harness::*;
+use crate::split_support;
 
 const NODE_COUNT: u64 = 36;
 const COLLECTION: (u32, u32) = (NODE_COUNT as u32, 3);
@@ -115,8 +116,7 @@ fn dead_zone_is_dialed_within_the_budget_and_reconnects_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "searches are overloaded")]
-fn known_issue_isolated_node_reports_no_overload_under_ordinary_load() {
+fn isolated_node_reports_no_overload_under_ordinary_load() {
     run_scenario(0..1, (1, 3), async |harness| {
         let member = harness.cluster.get_member(1);
         harness.commit(&member, [create_put(0, "open")]).await;
@@ -128,6 +128,34 @@ fn known_issue_isolated_node_reports_no_overload_under_ordinary_load() {
         let codes = join_all((0..2000).map(send_search)).await;
         let refusal_count = codes.iter().filter(|&&code| code == ErrorCode::Overloaded).count();
         assert_eq!(refusal_count, 0, "{refusal_count} searches are overloaded");
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn reads_of_a_lost_shard_get_no_request_of_another_shard_refused() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let (tokens, member) = (harness.create_tenant_collection(3, 1).await, harness.cluster.get_member(1));
+        let shards = split_support::list_shards(&member).await;
+        let lost_shard = shards.iter().find(|shard| shard.replicas[0].node == 3).unwrap().shard;
+        harness.isolate_node(3);
+        harness.sleep_millis(3000).await;
+        let read = async |index: usize| {
+            harness.sleep_millis(index as u64).await;
+            let id = index % tokens.len();
+            let (key, timeout) = (split_support::create_tenant_key(id), Duration::from_secs(10));
+            let read = async move |node: raftsearch_node::Node| match index % 3 {
+                0 => node.get_document(split_support::NAME, key, timeout).await.map(drop),
+                _ => {
+                    let request =
+                        SearchRequest { tenant: key.tenant, timeout, ..create_search(Consistency::Validated) };
+                    node.search(split_support::NAME, request).await.map(drop)
+                }
+            };
+            let result = split_support::call_node(&member, read).await;
+            assert_eq!(result.is_ok(), tokens[id].shard != lost_shard, "{result:?}");
+        };
+        join_all((0..6000).map(read)).await;
         harness.cluster.simulation.get_network().heal();
     });
 }

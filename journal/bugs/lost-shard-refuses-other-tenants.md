@@ -1,0 +1,13 @@
+# Searches of a lost shard got the other tenants refused
+
+**Found by** a model that tested the core of release 0.4.0 under faults, and wrote none of the code.
+
+**How it showed.** Under `tenant` routing, 4 of 10 shards had no majority. At 400 requests/s with a timeout of 10 s, 36% of the intact shards' searches got 429 from a nearly idle node. An isolated node likewise answered 429 instead of 503.
+
+**Cause.** A read retries such a shard until its deadline, and counted toward the node's limit of requests meanwhile.
+
+**Fix.** Every 100 ms, a search or a get checks whether a shard that it needs lacks a live majority. It then stops counting, as an `mget` does.
+
+**Tests.** `reads_of_a_lost_shard_get_no_request_of_another_shard_refused`, and `isolated_node_reports_no_overload_under_ordinary_load`, which was an expected failure.
+
+**Cost.** One more timer for each read. Only the limit of connections bounds the reads that wait.

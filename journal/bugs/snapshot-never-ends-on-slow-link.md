@@ -1,0 +1,13 @@
+# A snapshot on a slow link never stored a byte
+
+**Found by** a model that tested the core of release 0.4.0 under faults, and wrote none of the code.
+
+**How it showed.** Behind links of 200 KB/s, the sources sent over 50 MB of a 15 MB data set in 120 s, and the emptied node kept none.
+
+**Cause.** Each chunk had a fixed timeout, after which it was requested again. The abandoned responses stayed ahead of the new one.
+
+**Fix.** The timeout counts from the last time that the lane's backlog moved.
+
+**Tests.** `a_snapshot_completes_on_a_link_that_takes_longer_than_all_timeouts_for_one_chunk`.
+
+**Cost.** A request that its source has dropped is repeated only after 120 s if other transfers keep the lane busy.
