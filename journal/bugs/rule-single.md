@@ -27,8 +27,7 @@ A model that wrote none of this code found two faults in `657bfa36`, and fixed t
 Three histories on 3 and 5 nodes recorded changes and linearizable searches under 54 partitions, pauses and kills. Before the fix, 1 of 38,732 answers was outdated.
 After it, none of 36,359 was. Two of five nodes kept serving their shard's searches and deletions, also after their restart.
 
-Found by reading and not reproduced: a node that reaches no metadata leader counts the replicas that it last knew, which may all have missed both a move of the shard
-and the change. A node that has missed the raise to cluster version 4 confirms nothing.
+[Replaced replicas confirmed outdated settings](replaced-replicas-confirm-settings.md) until a later fix. Found by reading and not reproduced: a node that has missed the raise to cluster version 4 confirms nothing.
 
 ## Strings that differ after 1,023 bytes
 

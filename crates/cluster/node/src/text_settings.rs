@@ -1,8 +1,9 @@
 //! Lets a node find out that it has missed a change of the synonyms or field weights, also without the metadata group.
 //!
-//! A change returns once half the replicas of one shard of its collection have stored it. So a majority of every shard's
-//! replicas includes one that knows of it, and a complete linearizable search needs those majorities anyway. A partial one
-//! lacks some of them, and so needs the metadata group. See `journal/bugs/rule-single.md`.
+//! A change of synonyms returns once half the replicas of one shard of its collection have stored it. So the majorities of
+//! all shards include a node that knows of it, and a complete linearizable search needs those majorities anyway. A change of
+//! field weights waits for every shard, so the majority of any one includes such a node. A majority counts only if it confirms
+//! that the shard has not moved. See `journal/bugs/rule-single.md` and `journal/bugs/replaced-replicas-confirm-settings.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,6 +35,22 @@ pub(crate) enum Round {
     Replies(Arc<BTreeMap<NodeId, LogIndex>>),
 }
 
+/// How many live shards of a collection must take part in a confirmation.
+#[derive(Clone, Copy)]
+pub(crate) enum RequiredShards {
+    One,
+    All,
+}
+
+impl RequiredShards {
+    fn get_count(self, collection: &Collection) -> usize {
+        match self {
+            Self::One => 1,
+            Self::All => collection.shard_map.iter_shards().count(),
+        }
+    }
+}
+
 /// Returns a log index after which `state` has no change of synonyms or field weights.
 pub(crate) fn get_change_index(state: &ClusterState) -> LogIndex {
     state.synonyms.last_index.max(state.last_settings_index)
@@ -52,17 +69,33 @@ pub(crate) fn register_service(member: &Arc<Member>) {
     });
 }
 
-/// Returns an index that covers every change of the collection `name` which has returned. It waits for the metadata group,
-/// or for a majority of the replicas of every shard.
-pub(crate) async fn fetch_required_index(member: &Member, name: &str, deadline: Instant) -> LogIndex {
+/// Returns an index that covers the returned changes of the collection `name`: those of field weights, and with
+/// [`RequiredShards::All`] those of synonyms too. It waits for the metadata group, or for the majorities of `required_shards`.
+pub(crate) async fn fetch_required_index(
+    member: &Member,
+    name: &str,
+    required_shards: RequiredShards,
+    deadline: Instant,
+) -> LogIndex {
     let attempt = || async move {
         let Round::Replies(replies) = run_round(member).await else { return Some(0) };
-        let state = member.catalog.get_state();
-        let has_majorities = state.find_live_collection(name)?.shards.iter().all(|shard| {
-            let nodes = &shard.current_nodes;
-            2 * nodes.iter().filter(|node| replies.contains_key(node)).count() > nodes.len()
-        });
-        replies.values().copied().max().filter(|_| has_majorities)
+        let snapshot = member.catalog.snapshot.load_full();
+        let (collection, entry) = (snapshot.state.find_live_collection(name)?, snapshot.find_entry(name)?);
+        let (mut configurations, mut nodes) = (Vec::new(), BTreeSet::new());
+        for shard in collection.shard_map.iter_shards() {
+            let placement = &collection.shards[shard as usize];
+            let responders = placement.current_nodes.iter().filter(|node| replies.contains_key(node));
+            if 2 * responders.clone().count() > placement.current_nodes.len() {
+                configurations.push((shard, placement.configuration_index));
+                nodes.extend(responders);
+            }
+        }
+        let (required_count, call_deadline) =
+            (required_shards.get_count(collection), member.runtime.now() + CALL_TIMEOUT);
+        let confirmation =
+            member.coordinator.count_current_configurations(&entry.routes, &configurations, &nodes, call_deadline);
+        let is_confirmed = configurations.len() >= required_count && confirmation.await >= required_count;
+        replies.values().copied().max().filter(|_| is_confirmed)
     };
     if let Some(index) = attempt().await {
         return index;
@@ -106,28 +139,31 @@ async fn run_round(member: &Member) -> Round {
     round
 }
 
-/// Returns once half the replicas of one shard of `collection` have stored the changes up to `index`.
+/// Returns once half the replicas of each of the `required_shards` of `collection` have stored the changes up to `index`.
 pub(crate) async fn wait_until_change_holds(
     member: &Member,
     collection: &Collection,
     index: LogIndex,
+    required_shards: RequiredShards,
     deadline: Instant,
 ) -> Result<()> {
     let index = index.min(get_change_index(&member.catalog.get_state()));
     if index == 0 || member.catalog.get_cluster_version() < FormatVersion::V4 {
         return Ok(());
     }
-    let mut outdated_nodes = BTreeSet::from_iter(collection.shards.iter().flat_map(|it| &it.current_nodes).copied());
+    let node_lists = Vec::from_iter(collection.iter_live_groups().map(|(_, placement)| &placement.current_nodes));
+    let mut outdated_nodes = BTreeSet::from_iter(node_lists.iter().copied().flatten().copied());
     let mut polls = FuturesUnordered::from_iter(outdated_nodes.iter().map(|&node| async move {
         while fetch_change_index(member, node, index).await < Some(index) {
             member.runtime.sleep(RETRY_INTERVAL).await;
         }
         node
     }));
-    while collection.shards.iter().all(|shard| {
-        let nodes = &shard.current_nodes;
-        2 * nodes.iter().filter(|node| outdated_nodes.contains(node)).count() > nodes.len()
-    }) {
+    let count_confirmed_shards = |outdated_nodes: &BTreeSet<NodeId>| {
+        let count_outdated = |nodes: &[NodeId]| nodes.iter().filter(|node| outdated_nodes.contains(node)).count();
+        node_lists.iter().filter(|nodes| 2 * count_outdated(nodes) <= nodes.len()).count()
+    };
+    while count_confirmed_shards(&outdated_nodes) < required_shards.get_count(collection) {
         let Ok(Some(node)) = member.runtime.timeout_at(deadline, polls.next()).await else {
             let message = format!(
                 "the change is committed, but the nodes {outdated_nodes:?} have not confirmed it, and may search with the \

@@ -145,8 +145,8 @@ pub enum Response {
     Probe(Vec<ShardWrites>),
     /// The response to [`Request::ReadIndexes`], with `None` for a group that has refused, or has taken half of the time.
     ReadIndexes(Vec<Option<LogIndex>>),
-    /// A response to [`Request::Search`]: the shards have data that only a query of this version can search. Such data
-    /// proves that the cluster has reached the version. It needs version 4.
+    /// A response to [`Request::Search`]: the node's catalog or data shows that the cluster has reached this version, which
+    /// is later than the query's. It needs version 4.
     NeedsVersion(FormatVersion),
 }
 

@@ -35,6 +35,12 @@ impl Service {
         origin: Origin,
         deadline: Instant,
     ) -> Result<Response, DroppedError> {
+        // The caller may have missed the rise, for example if it is no member anymore. A list of tenants ranks nothing.
+        let version = self.catalog.get_cluster_version();
+        let lists_tenants = call.query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
+        if version >= FormatVersion::V4 && call.query.version < version && !lists_tenants {
+            return Ok(Response::NeedsVersion(version));
+        }
         self.multiraft.record_read();
         self.search_call_count.fetch_add(1, Ordering::Relaxed);
         let mut replicas = self.get_replicas(call.collection)?;

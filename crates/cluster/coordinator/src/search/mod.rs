@@ -4,6 +4,7 @@
 //! replaced as a whole. Every step may discard parts, after which the search repeats from the first step.
 
 mod calls;
+mod configurations;
 mod confirm;
 mod evaluation;
 mod fetch;
@@ -163,7 +164,7 @@ impl Coordinator {
         }
     }
 
-    /// Follows the rules of `known_version`. Fails and raises it if a replica has data that needs a later one.
+    /// Follows the rules of `known_version`. Fails and raises it if a replica knows of a later one.
     async fn search_at_version(
         &self,
         routes: &CollectionRoutes,
@@ -216,12 +217,19 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let request = &*routes.translate_search(request)?;
-        let (analyzer, weights, version) =
-            (routes.analyzer, routes.settings.field_weights.clone(), self.get_cluster_version());
-        let parse = move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, None, request, version);
-        let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
-        let queries = QueryBuilder::new(self, routes, request, text, None, version)?;
-        self.begin_search(routes, request, queries, deadline)?.build_response().await
+        let mut version = self.get_cluster_version();
+        loop {
+            let (analyzer, weights) = (routes.analyzer, routes.settings.field_weights.clone());
+            let parse =
+                move |(): &mut (), request: &SearchRequest| parse_text(analyzer, &weights, None, request, version);
+            let text = SearchResources::new(self, routes, request, deadline).run_step(&mut (), parse).await?;
+            let queries = QueryBuilder::new(self, routes, request, text, None, version)?;
+            let mut search = self.begin_search(routes, request, queries, deadline)?;
+            match search.build_response().await {
+                Err(_) if search.required_version > version => version = search.required_version,
+                result => return result,
+            }
+        }
     }
 
     fn begin_search<'a>(

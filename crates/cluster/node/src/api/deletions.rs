@@ -16,6 +16,7 @@ use super::requests::create_committed_error;
 use super::synonyms::plan_synonyms;
 use super::{Access, Context, RequestScope, create_not_found_error};
 use crate::Node;
+use crate::text_settings::RequiredShards;
 
 impl Node {
     /// Deletes the documents that match the tenant, text and filter of `request`.
@@ -44,9 +45,7 @@ impl Node {
             context.check_share(&caller)?;
         }
         context.wait_for_text_settings(&request.selection).await?;
-        if request.selection.matches_text() {
-            context.confirm_text_settings(collection).await?;
-        }
+        context.confirm_text_settings(collection, &request.selection).await?;
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();
         let run_steps = async {
@@ -72,7 +71,7 @@ impl Node {
             }
             if removes_synonyms {
                 let index = context.member.catalog.get_state().get_synonyms_index(tenant);
-                context.wait_until_text_settings_hold(collection, index).await?;
+                context.wait_until_text_settings_hold(collection, index, RequiredShards::One).await?;
             }
             Ok(deletion)
         };

@@ -18,6 +18,7 @@ use super::capacity::{check_copy_space, check_replica_memory};
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
+use crate::text_settings::RequiredShards;
 
 const TENANT_PAGE_SIZE: usize = 100_000;
 
@@ -135,7 +136,7 @@ impl Node {
         if update.field_weights.is_some() {
             let index = context.member.catalog.get_state().index;
             context.persist_catalog(index).await?;
-            context.wait_until_text_settings_hold(name, index).await?;
+            context.wait_until_text_settings_hold(name, index, RequiredShards::All).await?;
         }
         Ok(description)
     }

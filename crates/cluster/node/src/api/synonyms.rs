@@ -9,6 +9,7 @@ use raftsearch_model::{CollectionId, Result, SynonymPage, SynonymSet};
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
+use crate::text_settings::RequiredShards;
 
 impl Node {
     /// Returns the synonyms of `tenant`. It is linearizable, and this node's later searches use at least these.
@@ -55,7 +56,7 @@ impl Node {
         context.commit_request(|state| Ok(plan_synonyms(state, id.clone()?, tenant, &set))).await?;
         let index = member.catalog.get_state().get_synonyms_index(tenant);
         context.persist_catalog(index).await?;
-        context.wait_until_text_settings_hold(collection, index).await
+        context.wait_until_text_settings_hold(collection, index, RequiredShards::One).await
     }
 }
 

@@ -22,9 +22,14 @@ const REWRITE_PAUSE_FACTOR: u32 = 3;
 
 /// Records the cluster version on the disk and, on the metadata leader, raises it once every member allows that.
 pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
-    let (identity, mut last_result) = (member.multiraft.get_identity(), Ok(()));
-    let mut recorded_version = None;
+    futures::join!(record_cluster_version(member), raise_cluster_version(member)).0
+}
+
+/// Records each version as soon as the catalog has it, because handshakes tell it to the nodes that have missed the rise.
+async fn record_cluster_version(member: &Member) -> Infallible {
+    let (identity, mut recorded_version) = (member.multiraft.get_identity(), None);
     loop {
+        let replacement = member.catalog.replaced.listen();
         let version = member.catalog.get_cluster_version();
         metrics::gauge!("raftsearch_cluster_version").set(u8::from(version));
         if version >= FormatVersion::V3 && member.config.tuning.uses_relays {
@@ -34,6 +39,13 @@ pub(super) async fn follow_cluster_version(member: &Member) -> Infallible {
             tracing::info!("the cluster is at version {version}");
             recorded_version = Some(version);
         }
+        member.runtime.timeout_at(member.runtime.now() + CHECK_INTERVAL, replacement).await.ok();
+    }
+}
+
+async fn raise_cluster_version(member: &Member) -> Infallible {
+    let mut last_result = Ok(());
+    loop {
         member.runtime.sleep(CHECK_INTERVAL).await;
         if member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader()) {
             let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use raftsearch_model::{
     Change, ChangesRequest, CollectionRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation,
-    SearchRequest, SynonymSet, Text, WriteOptions,
+    SearchRequest, SynonymSet, Text, TextOptions, WriteOptions,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Node;
@@ -182,7 +182,7 @@ fn search_during_slow_replay(replay_duration: Duration) {
 }
 
 #[test]
-fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
+fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
     run_scenario(0..2, (1, 3), async |harness| {
         let member = set_synonyms_after_checkpoint(harness).await;
         restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
@@ -193,6 +193,7 @@ fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
                         &member,
                         SearchRequest {
                             text: None,
+                            text_options: TextOptions { field_weights: Some(Default::default()), ..Default::default() },
                             vector: Some(vec![1.0, 0.0].into()),
                             timeout: TIMEOUT,
                             ..create_search(Consistency::Linearizable)

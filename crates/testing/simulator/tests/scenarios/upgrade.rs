@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use raftsearch_model::{
     Change, ChangesRequest, Consistency, Content, ErrorCode, ExpectedVersion, FeedStart, FormatVersion, Operation,
     ReindexRequest, Text, WriteOptions,
@@ -163,5 +164,38 @@ fn a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
         let score = get_score(&stale).await;
         assert_ne!(score, previous_score);
         assert_eq!(score, get_score(&leader).await);
+    });
+}
+
+#[test]
+fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
+    let create_cluster = |simulation| {
+        Cluster::with_held_version(simulation, 4, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
+    };
+    run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
+        let (cluster, [member, drained]) = (harness.cluster, [1, 4].map(|node| harness.cluster.get_member(node)));
+        write_tickets_that_score_by_version(harness, &member).await;
+        drained.host.kill();
+        let drain_and_upgrade = async {
+            cluster.wait_until(TIMEOUT, async || cluster.drain_member(&drained).await).await.unwrap();
+            let upgrade = async || {
+                let result = member.call(TIMEOUT, async |node| node.finish_upgrade().await).await.unwrap();
+                result.map_err(|error| error.message)
+            };
+            cluster.wait_until(TIMEOUT, upgrade).await.unwrap();
+        };
+        cluster.keep_stopped(&drained, drain_and_upgrade).await;
+        drained.start();
+        let search = |node: Node| async move { node.search("main", create_search(Consistency::Validated)).await };
+        let expected_score = member.call(TIMEOUT, search).await.unwrap().unwrap().hits[0].score;
+        while cluster.list_members().len() == 4 {
+            let searches = join_all((0..20).map(async |delay| {
+                harness.sleep_millis(delay).await;
+                drained.call(TIMEOUT, search).await
+            }));
+            for response in searches.await.into_iter().flatten().flatten() {
+                assert_eq!(response.hits[0].score, expected_score);
+            }
+        }
     });
 }
