@@ -6,8 +6,8 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_model::WriteEffect::{Created, Deleted, Updated};
 use raftsearch_model::{
     Change, ChangesPage, CollectionSettings, Consistency, Content, Cursor, Document, DocumentChange, DocumentKey,
-    Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric, Operation, Result, SearchRequest,
-    SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
+    EPOCH_SHIFT, Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric, Operation, Result,
+    SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
 };
 use raftsearch_oracle::{Call, Event, FeedReader, History, Oracle, ViolationKind, check_history};
 use raftsearch_routing::ShardMap;
@@ -552,6 +552,29 @@ fn lines_of_one_request_take_effect_together_in_a_parent() {
     let unknown = unknown.write(create_put("a", 4), succeed(3, Updated));
     unknown.clone().get(create_document(upper, 3, 2)).assert_accepted();
     unknown.get_absent(upper).assert_rejected(ViolationKind::StaleRead);
+}
+
+#[test]
+fn only_lines_of_the_same_request_share_a_revealed_index_after_a_reindex() {
+    let (mut history, [lower, upper]) = create_split_history();
+    history.0.reindexes.push(history.0.settings.clone());
+    let first_index = (1 << EPOCH_SHIFT) + 1;
+    let history = history.write(create_put("a", 2), succeed(first_index, Updated));
+    let lines = [create_put(lower, 3), create_put(upper, 4)].map(|line| (line, fail(ErrorCode::OutcomeUnknown)));
+    // The index of the first line is the only one at which the second can have created its document.
+    let update_upper = |history: Builder| {
+        history
+            .get(create_document(lower, 3, first_index + 1))
+            .write(create_put(upper, 5), succeed(first_index + 2, Updated))
+    };
+    update_upper(history.clone().send(None, lines.to_vec())).assert_accepted();
+    let [first_line, second_line] = lines;
+    let separate_requests = history.clone().send(None, vec![first_line.clone()]).send(None, vec![second_line.clone()]);
+    update_upper(separate_requests).assert_rejected(ViolationKind::WriteResult);
+    // A write that precedes that index cannot have seen the line.
+    let earlier_update = history.send(None, vec![first_line, second_line]);
+    let earlier_update = earlier_update.write(create_put(upper, 5), succeed(first_index + 1, Updated));
+    earlier_update.get(create_document(lower, 3, first_index + 2)).assert_rejected(ViolationKind::WriteResult);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::classes::KeyClasses;
 use super::reads::Read;
 use super::searches::Search;
 use super::writes::{Outcome, Write};
-use super::{Verdict, ViolationKind};
+use super::{History, Verdict, ViolationKind};
 
 /// An event's proof about a log index at a time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +28,8 @@ pub(super) struct ShardOrder {
     proposals: Vec<Evidence>,
     /// The indexes of the known writes, ascending.
     used_indexes: Vec<LogIndex>,
+    /// The used indexes that only other classes' writes have, each with the event of such a write.
+    sibling_indexes: Vec<(LogIndex, usize)>,
 }
 
 impl ShardOrder {
@@ -47,6 +49,12 @@ impl ShardOrder {
     pub fn has_unused_index(&self, after: LogIndex, last: LogIndex) -> bool {
         let count_up_to = |bound| self.used_indexes.partition_point(|&index| index <= bound) as u64;
         after < last && count_up_to(last) - count_up_to(after) < last - after
+    }
+
+    /// Returns the used indexes that the write `event` may share, because only other lines of its request have them.
+    pub fn list_shared_indexes(&self, history: &History, event: usize) -> Vec<LogIndex> {
+        let siblings = self.sibling_indexes.iter().filter(|&&(_, other)| history.is_same_request(event, other));
+        siblings.map(|&(index, _)| index).collect()
     }
 
     /// Returns whether a known write has an index above `after`, up to `last`.
@@ -92,7 +100,12 @@ pub(super) fn build_orders(
             entries.entry((class, index)).or_default().push(write);
         }
     }
-    entries.keys().for_each(|&(class, index)| orders[class as usize].used_indexes.push(index));
+    for (&(class, index), writes) in &entries {
+        let order = &mut orders[class as usize];
+        order.used_indexes.push(index);
+        // Writes of different requests at one index are reported below.
+        order.sibling_indexes.extend(writes.iter().all(|it| it.shard != class).then_some((index, writes[0].event)));
+    }
     for read in reads.iter().filter(|read| read.position.is_none()) {
         let Some(document) = read.document else { continue };
         for &class in classes.get_log_classes(classes.get_class(read.key), document.version) {

@@ -45,8 +45,17 @@ pub(super) struct Timeline<'a> {
     order: &'a ShardOrder,
     /// By ascending index, a write before the reads at its index.
     points: Vec<Point<'a>>,
-    /// The unlocated writes, newest first, each with an index that its own must exceed.
-    unlocated_writes: Vec<(LogIndex, &'a Write<'a>)>,
+    /// The unlocated writes, newest first.
+    unlocated_writes: Vec<UnlocatedWrite<'a>>,
+}
+
+#[derive(Debug)]
+struct UnlocatedWrite<'a> {
+    write: &'a Write<'a>,
+    /// The write's index exceeds this one.
+    floor: LogIndex,
+    /// See [`ShardOrder::list_shared_indexes`].
+    shared_indexes: Vec<LogIndex>,
 }
 
 /// Everything that a history says about one document.
@@ -124,11 +133,15 @@ impl<'a> Timeline<'a> {
 
     /// Adds the states that unlocated writes above `after`, up to `last`, lead to. Fails if there are too many.
     fn add_unlocated_effects(&self, states: &mut Vec<State>, after: LogIndex, last: LogIndex) -> Option<()> {
-        let fits = |(floor, _): &&(LogIndex, _)| self.order.has_unused_index(after.max(*floor), last);
+        let fits = |it: &&UnlocatedWrite| {
+            let after = after.max(it.floor);
+            self.order.has_unused_index(after, last)
+                || it.shared_indexes.iter().any(|&index| after < index && index <= last)
+        };
         let writes: Vec<_> = self.unlocated_writes.iter().filter(fits).collect();
         let mut number = 0;
         while let Some(state) = states.get(number).cloned() {
-            for (_, write) in &writes {
+            for UnlocatedWrite { write, .. } in &writes {
                 insert_state(states, self.apply_write(&state, write, UNKNOWN_VERSION).0);
             }
             if states.len() > MAX_STATE_COUNT {
@@ -181,12 +194,14 @@ impl<'a> Timeline<'a> {
             match write.index {
                 Some(index) => facts.push((index, Fact::Write(write))),
                 None if write.outcome == Outcome::Unknown => {
-                    self.unlocated_writes.push((self.order.get_floor(write.start).index, write));
+                    let floor = self.order.get_floor(write.start).index;
+                    let shared_indexes = self.order.list_shared_indexes(history, write.event);
+                    self.unlocated_writes.push(UnlocatedWrite { write, floor, shared_indexes });
                 }
                 None => {}
             }
         }
-        self.unlocated_writes.sort_by_key(|(_, write)| std::cmp::Reverse(write.start));
+        self.unlocated_writes.sort_by_key(|it| std::cmp::Reverse(it.write.start));
         for &read in &records.reads {
             let Some(document) = read.document else { continue };
             let seen_index = read.position.unwrap_or(document.version);
