@@ -74,7 +74,8 @@ pub enum LeaderFailure {
 
 impl Coordinator {
     /// Performs `action` on the leader of `route`. It waits for an election until `deadline`, but fails at once if no
-    /// replica has contact with a majority. A proposal with an unresolved attempt is retried until `deadline`.
+    /// replica has contact with a majority, or no majority stores entries. A proposal with an unresolved attempt is retried
+    /// until `deadline`.
     pub async fn call_leader(
         &self,
         route: &GroupRoute,
@@ -137,12 +138,15 @@ impl Coordinator {
                 Refusal::NotLeader(leader) => (hint, may_have_leader) = (leader, true),
                 Refusal::Overloaded if !is_unresolved => break LeaderFailure::Overloaded,
                 Refusal::DiskFull if !is_unresolved => break LeaderFailure::DiskFull,
+                Refusal::NoStoringMajority if !is_unresolved => break LeaderFailure::NoQuorum,
                 // Its followers would only name it again, and a call that one of them does not answer has no known outcome.
-                Refusal::NoQuorum if self.cluster.get_known_leader(route.group) == Some(node) => {
+                Refusal::NoQuorum | Refusal::NoStoringMajority
+                    if self.cluster.get_known_leader(route.group) == Some(node) =>
+                {
                     may_have_leader |= self.choose_leader(route, None, &asked).is_some();
                     asked.extend(route.get_placement().nodes.iter().copied());
                 }
-                Refusal::NoQuorum | Refusal::Overloaded | Refusal::DiskFull => {}
+                Refusal::NoQuorum | Refusal::NoStoringMajority | Refusal::Overloaded | Refusal::DiskFull => {}
                 Refusal::Unknown => {
                     on_unknown_outcome();
                     is_unresolved |= is_proposal;

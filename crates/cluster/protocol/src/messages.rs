@@ -460,6 +460,8 @@ pub enum Refusal {
     DiskFull,
     /// The proposal was appended, and its fate is not known.
     Unknown,
+    /// The replica leads, but no majority stores entries, so no other leader could commit either. It needs version 5.
+    NoStoringMajority,
 }
 
 /// The state of one replica.

@@ -117,7 +117,11 @@ impl Service {
             return Err(Refusal::NoQuorum);
         }
         if get_shard_reader(handle).is_some_and(|reader| reader.lacks_memory(&entry, is_exempt, &self.runtime.memory)) {
-            return Err(Refusal::Overloaded);
+            return Err(if handle.lacks_majority() {
+                self.describe_missing_majority(handle)
+            } else {
+                Refusal::Overloaded
+            });
         }
         let entry = match handle.get_group() {
             GroupId::METADATA => {
@@ -131,10 +135,19 @@ impl Service {
             Ok(applied) => Ok(LeaderReply { output: applied.output, ..create_reply(applied.index) }),
             Err(ProposeError::NotLeader { hint }) => Err(Refusal::NotLeader(hint)),
             Err(ProposeError::Dropped) => Err(Refusal::NotLeader(handle.get_leader())),
-            Err(ProposeError::NoQuorum) => Err(Refusal::NoQuorum),
+            Err(ProposeError::NoQuorum) => Err(self.describe_missing_majority(handle)),
             Err(ProposeError::Overloaded | ProposeError::InvalidSize) => Err(Refusal::Overloaded),
             Err(ProposeError::DiskFull) => Err(Refusal::DiskFull),
             Err(ProposeError::Unknown) => Err(Refusal::Unknown),
+        }
+    }
+
+    fn describe_missing_majority(&self, handle: &ReplicaHandle) -> Refusal {
+        // A leader without contact may be the only replica that is cut off.
+        let is_final = handle.is_leader() && handle.has_quorum_contact() && handle.lacks_storing_majority();
+        match is_final && self.catalog.get_cluster_version() >= FormatVersion::V5 {
+            true => Refusal::NoStoringMajority,
+            false => Refusal::NoQuorum,
         }
     }
 

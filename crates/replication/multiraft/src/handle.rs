@@ -72,6 +72,7 @@ pub struct ReplicaHandle {
     pub(crate) confirmed_other_disk_count: AtomicU64,
     pub(crate) has_quorum_contact: AtomicBool,
     pub(crate) is_commit_stalled: AtomicBool,
+    pub(crate) lacks_storing_majority: AtomicBool,
     pub(crate) is_lagging: AtomicBool,
     pub(crate) is_under_pressure: AtomicBool,
     pub(crate) is_halted: AtomicBool,
@@ -117,6 +118,7 @@ impl ReplicaHandle {
             confirmed_other_disk_count: AtomicU64::new(ABSENT),
             has_quorum_contact: AtomicBool::new(false),
             is_commit_stalled: AtomicBool::new(false),
+            lacks_storing_majority: AtomicBool::new(false),
             is_lagging: AtomicBool::new(false),
             is_under_pressure: AtomicBool::new(false),
             is_halted: AtomicBool::new(record.is_halted),
@@ -212,6 +214,17 @@ impl ReplicaHandle {
     /// Returns whether the replica leads, but refuses proposals because no majority stores its entries.
     pub fn is_commit_stalled(&self) -> bool {
         self.is_commit_stalled.load(Relaxed)
+    }
+
+    /// Returns whether the group has long failed to commit or to elect, and the voters that are down or report a slow disk
+    /// leave no majority. No other leader could commit either.
+    pub fn lacks_storing_majority(&self) -> bool {
+        self.lacks_storing_majority.load(Relaxed)
+    }
+
+    /// Returns whether no majority answers, or none stores entries. It precedes every other cause of a refusal.
+    pub fn lacks_majority(&self) -> bool {
+        !self.has_quorum_contact() || self.lacks_storing_majority()
     }
 
     /// Returns whether the replica was removed, or replaced by another handle.

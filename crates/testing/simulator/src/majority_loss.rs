@@ -17,6 +17,8 @@ use crate::workload::Workload;
 
 /// The promised time from the loss of a majority until writes are refused.
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// How long a refusal may take after [`REFUSAL_DELAY`]. It allows for one call to each replica.
+const MAX_REFUSAL_LATENCY: Duration = Duration::from_millis(250);
 /// It outlasts [`REFUSAL_DELAY`] and the default timeout of a write.
 const OUTAGE_DURATION: Duration = Duration::from_secs(8);
 /// It outlasts the repair of a group after the loss of a disk.
@@ -112,11 +114,20 @@ impl Workload<'_> {
     }
 
     async fn check_refusal(&self, member: &SimulatedNode, shard: ShardId, outage: Outage) {
+        let cluster = self.client.cluster;
+        // Below version 5, a leader cannot tell the coordinator that a retry is futile.
+        let is_prompt = outage != Outage::HungLog || cluster.has_latest_version();
+        let start = cluster.simulation.get_elapsed();
         let result = self.write_to_shard(member, shard).await;
-        if !matches!(&result, Some(Err(error)) if error.code == ErrorCode::NoQuorum) {
-            let message =
-                format!("after {outage:?}, node {} answered a write to shard {shard} with {result:?}", member.id);
-            self.client.cluster.report_violation("refusal", message);
+        let latency = cluster.simulation.get_elapsed() - start;
+        if !matches!(&result, Some(Err(error)) if error.code == ErrorCode::NoQuorum)
+            || (is_prompt && latency > MAX_REFUSAL_LATENCY)
+        {
+            let node = member.id;
+            let message = format!(
+                "after {outage:?}, node {node} answered a write to shard {shard} in {latency:?} with {result:?}"
+            );
+            cluster.report_violation("refusal", message);
         }
     }
 

@@ -211,12 +211,13 @@ fn fail_fenced_lines(mut results: Vec<Result<WriteResult>>, error: &Error) -> Ve
 }
 
 /// If no shard has evaluated a line and some have timed out, nothing confirms the settings by which the others are invalid.
+/// They share that outcome, because a refusal would also stand for the later lines of their shards.
 fn withhold_unconfirmed_errors(mut results: Vec<Result<WriteResult>>) -> Vec<Result<WriteResult>> {
     if !results.iter().any(is_evaluated) && results.iter().any(is_unknown) {
         let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
         for error in errors.filter(|error| error.code == ErrorCode::InvalidRequest) {
-            let cause = format!("the node cannot confirm that the line is invalid ({error})");
-            *error = super::create_unavailable_error(Access::Write, &cause);
+            let message = format!("the node cannot confirm that the line is invalid ({error}); it was not applied");
+            *error = Error::new(ErrorCode::OutcomeUnknown, message);
         }
     }
     results
@@ -242,8 +243,8 @@ mod tests {
 
     #[test]
     fn a_line_that_failed_in_its_shard_confirms_the_invalid_ones() {
-        use ErrorCode::{InvalidRequest, NoQuorum, OutcomeUnknown, VersionConflict};
-        for (other_code, expected_code) in [(VersionConflict, InvalidRequest), (OutcomeUnknown, NoQuorum)] {
+        use ErrorCode::{InvalidRequest, OutcomeUnknown, VersionConflict};
+        for (other_code, expected_code) in [(VersionConflict, InvalidRequest), (OutcomeUnknown, OutcomeUnknown)] {
             let results = [InvalidRequest, other_code, OutcomeUnknown].map(|code| Err(Error::new(code, "")));
             assert_eq!(withhold_unconfirmed_errors(results.into()).remove(0).unwrap_err().code, expected_code);
         }

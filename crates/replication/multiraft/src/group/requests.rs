@@ -43,14 +43,19 @@ impl Group {
         }
     }
 
+    /// Names the cause that keeps this replica from appending any entry. A missing majority comes first, because entries that
+    /// cannot commit also cause a backlog.
     fn find_refusal(&self, context: &Context) -> Option<ProposeError> {
-        if !self.has_quorum_contact(context) {
+        let is_stalled = self.handle.is_commit_stalled();
+        if !self.has_quorum_contact(context) || self.handle.lacks_storing_majority() {
             Some(ProposeError::NoQuorum)
         } else if !self.is_leader() || self.handle.is_damaged() {
             Some(ProposeError::NotLeader { hint: self.get_leader_hint() })
-        } else if self.is_backlogged(context, if self.handle.is_commit_stalled() { 1 } else { 2 }) {
+        } else if is_stalled && self.lacks_majority_with_space(context) {
+            Some(ProposeError::DiskFull)
+        } else if self.is_backlogged(context, if is_stalled { 1 } else { 2 }) {
             Some(ProposeError::Overloaded)
-        } else if self.handle.is_commit_stalled() {
+        } else if is_stalled && !self.is_transferring(context) {
             Some(ProposeError::NoQuorum)
         } else {
             None

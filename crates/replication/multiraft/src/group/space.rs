@@ -105,7 +105,7 @@ impl Context {
 
 impl Group {
     /// Returns `None` if `member` is not live.
-    fn find_member_health(&self, context: &Context, member: &GroupMember) -> Option<ReportedHealth> {
+    pub(super) fn find_member_health(&self, context: &Context, member: &GroupMember) -> Option<ReportedHealth> {
         if member.replica == self.raft.id {
             return Some(context.peers.own_health);
         }
@@ -118,17 +118,23 @@ impl Group {
         self.configuration.has_quorum(has_space)
     }
 
+    /// Returns whether a live member's disk is full, and the voters with space are no majority.
+    pub(super) fn lacks_majority_with_space(&self, context: &Context) -> bool {
+        let is_full = |member| self.find_member_health(context, member).is_some_and(|health| health.is_disk_full);
+        self.configuration.iter_members().any(is_full) && !self.has_quorum_with_space(context)
+    }
+
     /// Refuses the queued proposals that must not take space now.
     pub(super) fn refuse_proposals_without_space(&mut self, context: &mut Context) {
         // Without a leader, full disks may be what keeps the group from electing one.
         let is_responsible = self.is_leader() || self.raft.leader_id == raft::INVALID_ID;
-        if self.id == GroupId::METADATA || !is_responsible || !self.handle.has_quorum_contact() {
+        if self.id == GroupId::METADATA || !is_responsible || self.handle.lacks_majority() {
             return;
         }
         let list_healths =
             || self.configuration.iter_members().filter_map(|member| self.find_member_health(context, member));
         let refuses_loads = list_healths().any(|health| health.is_disk_full);
-        let refuses_writes = refuses_loads && !self.has_quorum_with_space(context);
+        let refuses_writes = self.lacks_majority_with_space(context);
         let has_backlog = list_healths().any(|health| health.delays_bulk_writes && !health.is_disk_full);
         let max_in_flight_bytes =
             (context.space.headroom_bytes.max(0) as u64 + context.space.margin_bytes) / IN_FLIGHT_DIVISOR;

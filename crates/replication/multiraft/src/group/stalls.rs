@@ -33,6 +33,8 @@ impl StallTimer {
 #[derive(Default)]
 pub(super) struct Stalls {
     commit: StallTimer,
+    /// Unlike `commit`, it also runs on followers, and during elections.
+    progress: StallTimer,
     apply: StallTimer,
     /// A leader that has resigned declines the leadership before this tick.
     penalty_end_tick: u64,
@@ -63,7 +65,10 @@ impl Group {
         let has_uncommitted_entries = self.is_leader() && log.committed < log.last_index();
         self.stalls.commit.record_tick(context.tick, log.committed, has_uncommitted_entries);
         self.stalls.apply.record_tick(context.tick, applied_index, applied_index < self.dispatched_index);
+        let awaits_majority = log.committed < log.last_index() || self.raft.leader_id == raft::INVALID_ID;
+        self.stalls.progress.record_tick(context.tick, log.committed, awaits_majority);
         self.handle.is_commit_stalled.store(self.is_commit_stalled(context), Relaxed);
+        self.handle.lacks_storing_majority.store(self.lacks_storing_majority(context), Relaxed);
         if let Some((_, tick)) = self.stalls.awaited_commit.take_if(|(index, _)| *index <= applied_index) {
             self.stalls.caught_up_tick = self.stalls.caught_up_tick.max(tick);
         }
@@ -81,6 +86,28 @@ impl Group {
             && self.configuration.iter_voters().count() > 1
     }
 
+    /// See [`crate::ReplicaHandle::lacks_storing_majority`]. Full disks are a cause of their own.
+    fn lacks_storing_majority(&self, context: &Context) -> bool {
+        let is_healthy = |voter: &GroupMember| {
+            self.find_member_health(context, voter).is_some_and(|health| !health.declines_leadership)
+        };
+        self.stalls.progress.count_ticks(context) >= get_commit_timeout_ticks(context)
+            && self.configuration.iter_voters().count() > 1
+            && !self.configuration.has_quorum(is_healthy)
+            && !self.lacks_majority_with_space(context)
+    }
+
+    /// Returns whether a backlog has lately moved on the link to a voter, which explains a late commit.
+    pub(super) fn is_transferring(&self, context: &Context) -> bool {
+        let timeout = context.shared.tuning.heartbeat_interval * get_commit_timeout_ticks(context) as u32;
+        let transport = context.peers.get_identity().get_transport();
+        self.configuration.iter_voters().any(|voter| {
+            transport
+                .get_last_transfer_time(voter.node, Lane::Replication)
+                .is_some_and(|time| context.now < time + timeout)
+        })
+    }
+
     /// Returns whether this replica should not lead. A follower's timeout is shorter, so that an entry which takes long
     /// on every replica causes no transfer.
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
@@ -91,20 +118,13 @@ impl Group {
     /// Resigns if this leader commits nothing, no slow link explains that, and healthy followers are a quorum without it.
     /// Returns whether it did.
     pub(super) fn resign_if_commit_is_stalled(&mut self, context: &mut Context) -> bool {
-        let timeout = context.shared.tuning.heartbeat_interval * get_commit_timeout_ticks(context) as u32;
-        let is_transferring = |voter: &GroupMember| {
-            let transport = context.peers.get_identity().get_transport();
-            transport
-                .get_last_transfer_time(voter.node, Lane::Replication)
-                .is_some_and(|time| context.now < time + timeout)
-        };
         let is_healthy_follower = |voter: &GroupMember| {
             self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
         };
         let must_resign = self.handle.is_commit_stalled()
             && self.may_abandon_entries(context)
-            && !self.configuration.iter_voters().any(is_transferring)
+            && !self.is_transferring(context)
             && self.configuration.has_quorum(is_healthy_follower);
         if must_resign {
             tracing::warn!(group = %self.id, "resigning, because followers answer heartbeats but store no entries");

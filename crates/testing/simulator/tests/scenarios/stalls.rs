@@ -9,10 +9,10 @@ use raftsearch_model::{
     SearchRequest, SynonymSet, Text, TextOptions, WriteOptions,
 };
 use raftsearch_multiraft::GroupId;
-use raftsearch_node::Node;
+use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
-use raftsearch_simulator::SimulatedNode;
+use raftsearch_simulator::{Cluster, SimulatedNode};
 use serde_json::json;
 
 use crate::harness::*;
@@ -80,6 +80,74 @@ fn write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown() {
         let (_, codes) = futures::join!(write_after(0), join_all((2000..4000).step_by(7).map(write_after)));
         assert!(codes.iter().all(|&code| code == ErrorCode::NoQuorum), "{codes:?}");
         set_log_latency(Duration::from_millis(1));
+    });
+}
+
+/// Hangs the logs of two replicas behind a write of `pending_bytes`. Each node must then refuse writes at once.
+fn check_refusals_with_hung_logs(includes_leader: bool, pending_bytes: usize) {
+    let create_cluster = |simulation| {
+        let mut tuning = Tuning::create_for_simulation();
+        tuning.raft.max_group_unapplied_bytes = 2 << 10;
+        Cluster::new(simulation, 3, 0, tuning)
+    };
+    run_scenario_on(0..3, create_cluster, (1, 3), async |harness| {
+        let members = harness.list_roles().await;
+        let hung_members = if includes_leader { &members[..2] } else { &members[1..] };
+        let set_log_latency =
+            |latency| hung_members.iter().for_each(|member| member.host.set_pool_latency(Pool::Log, latency..=latency));
+        set_log_latency(Duration::from_secs(10));
+        let content = Content { text: Some(Text::Plain("x ".repeat(pending_bytes / 2))), ..Content::default() };
+        let pending_write = Operation { change: Change::Put(content), ..create_delete(0) };
+        let check_refusal = async |member: &Rc<SimulatedNode>| {
+            for delay_ms in [2000, 1000, 3000] {
+                harness.sleep_millis(delay_ms).await;
+                let start = harness.cluster.simulation.get_elapsed();
+                let options = WriteOptions { timeout: TIMEOUT, ..WriteOptions::default() };
+                let result = harness.write(member, create_put(1, "open"), options).await.unwrap();
+                let latency = harness.cluster.simulation.get_elapsed() - start;
+                assert_eq!(result.map(drop).map_err(|error| error.code), Err(ErrorCode::NoQuorum), "after {latency:?}");
+                assert!(latency < Duration::from_millis(100), "node {} took {latency:?}", member.id);
+            }
+        };
+        let write = harness.write(&members[0], pending_write, WriteOptions::default());
+        join(write, join_all(members.iter().map(check_refusal))).await;
+        set_log_latency(Duration::from_millis(1));
+    });
+}
+
+#[test]
+fn leader_whose_followers_hang_holds_no_write() {
+    check_refusals_with_hung_logs(false, 100);
+}
+
+#[test]
+fn election_that_hung_logs_prevent_holds_no_write() {
+    check_refusals_with_hung_logs(true, 100);
+}
+
+#[test]
+fn backlog_behind_hung_logs_is_no_overload() {
+    check_refusals_with_hung_logs(false, 8 << 10);
+}
+
+#[test]
+fn write_behind_a_slow_transfer_is_not_refused_for_a_missing_majority() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let ([leader, ..], network) = (harness.list_roles().await, harness.cluster.simulation.get_network());
+        network.set_conditions(LinkConditions { bytes_per_second: Some(20 << 10), ..Default::default() });
+        let content = Content { text: Some(Text::Plain("refund ".repeat(16 << 10))), ..Content::default() };
+        let large_write = Operation { change: Change::Put(content), ..create_delete(0) };
+        let write_after = async |delay_ms, operation, timeout| {
+            harness.sleep_millis(delay_ms).await;
+            let result = harness.write(&leader, operation, WriteOptions { timeout, ..WriteOptions::default() }).await;
+            result.unwrap().map(drop).map_err(|error| error.code)
+        };
+        let small_write = write_after(2500, create_put(1, "open"), Duration::from_millis(500));
+        assert_eq!(
+            join(write_after(0, large_write, TIMEOUT), small_write).await,
+            (Ok(()), Err(ErrorCode::OutcomeUnknown))
+        );
+        network.set_conditions(LinkConditions::default());
     });
 }
 
