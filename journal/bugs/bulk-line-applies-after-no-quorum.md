@@ -6,6 +6,8 @@
 
 **Cause,** from reading. The refusal of the invalid line cannot be confirmed, and that is reported as `no_quorum` instead of `outcome_unknown`.
 
-**Open:** no fix has been tried yet.
+**Fix.** Such a line ends as `outcome_unknown`, like the lines whose outcome would have confirmed it.
 
-**Test.** `test_no_quorum_for_a_bulk_line_also_refuses_the_later_lines_of_its_shard`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_no_quorum_for_a_bulk_line_also_refuses_the_later_lines_of_its_shard`.

@@ -1,0 +1,28 @@
+# A shard whose majority's logs hung held writes, or called them an overload
+
+**Found by** the simulator (seed 413 of `--split --chunks`, and 93000098 with `--reindex`). A model that wrote none of the code traced both causes, and repeated them on real processes.
+
+**How it showed.** 4 s after both followers' `fdatasync` had hung, a write with a timeout of 15 s got its `no_quorum` after 14.9 s. With 32 MiB of pending entries, writes got 429 for the whole outage.
+
+**Causes.**
+
+- The leader refused at once, but the coordinator could not tell it from a leader that is merely cut off, and repeated the write.
+- If the leader's own log hung, it handed over to a node that could not be elected, and every replica answered that an election was under way.
+- The leader tested its backlog before the stall, although entries that cannot commit never leave the backlog.
+
+**Fix.** A replica concludes that no majority stores entries once it has waited 1.75 s for a commit or a leader, and the voters that are down or report a slow disk leave no majority.
+That cause precedes all others, also a lack of memory. A leader says so with `Refusal::NoStoringMajority`, which ends the retries. Without a leader, every replica refuses, which ends them too.
+
+A stall alone no longer names a missing majority if something else explains it. With full disks the error is `disk_full`, and behind a transfer that moves, the write is appended.
+
+| Option | Result |
+|---|---|
+| End the retries at any stall | Followers that are behind with applying drop appends too, so an overload would fail writes that only have to wait. Not built |
+| A flag for a hung log in every frame | The header has no free bit, and the flag of a slow disk is set after 1 s already |
+
+**Tests.** `leader_whose_followers_hang_holds_no_write`, `election_that_hung_logs_prevent_holds_no_write`, `backlog_behind_hung_logs_is_no_overload` and `write_behind_a_slow_transfer_is_not_refused_for_a_missing_majority`.
+The simulator's `refusal` check now also limits the latency.
+
+**Cost.** While the syncs of a majority take over 1.75 s, new writes fail instead of waiting for them.
+
+**Limits.** The new refusal needs cluster version 5, so until then a leader's refusals are still repeated. So are those of a leader whose only majority is behind a link that loses large packets, since no node reports that fault.
