@@ -350,6 +350,17 @@ fn a_failed_search_names_its_shards_unless_the_node_does_not_know_the_collection
 }
 
 #[test]
+fn a_failed_search_names_only_the_split_of_a_shard_that_it_needs() {
+    let add_failure = |shard| {
+        let message = format!("shard {shard} of collection \"main\" has not finished its split by the deadline");
+        let result = Some(Err(Error::new(ErrorCode::NoQuorum, message)));
+        create_split_history().0.push(Call::Search { request: SearchRequest::default(), result })
+    };
+    add_failure(0).assert_accepted();
+    add_failure(3).assert_rejected(ViolationKind::UnexpectedResponse);
+}
+
+#[test]
 fn a_search_never_sees_another_tenant() {
     let history = Builder::new().search(Consistency::Validated, 1, &[create_document("a", 1, 1)]);
     let history = history.edit_search(|request, _| request.tenant = "globex".to_owned());

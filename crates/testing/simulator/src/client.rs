@@ -187,11 +187,12 @@ impl<'a> Client<'a> {
             keys.retain(|key| self.history.borrow().list_shards(key, position).contains(&shard));
             create_reads(keys, Some(Ok(documents)))
         };
+        // The last reindex may not have switched yet.
+        let first_generation = self.history.borrow().reindexes.len().saturating_sub(1);
         let Some(Err(error)) = self.send(member, PROGRESS_TIMEOUT, request, create_calls).await else { return };
-        let may_lack_shard = self.history.borrow().iterate_settings().any(|settings| shard >= settings.shards)
-            || raftsearch_model::SplitResult::parse_export_error(&error.message).is_some();
+        let named_children = raftsearch_model::SplitResult::parse_export_error(&error.message);
         let is_expected = match error.code {
-            ErrorCode::InvalidRequest => may_lack_shard,
+            ErrorCode::InvalidRequest => self.may_lack_shard(shard, named_children, first_generation),
             ErrorCode::NotFound => error.message.contains("cursor"),
             _ => is_read_outage(&error, |named_shard| named_shard == shard),
         };
@@ -212,6 +213,11 @@ impl<'a> Client<'a> {
         let timeout = request.timeout;
         let call = |node: Node| async move { node.read_changes(COLLECTION_NAME, request).await };
         let create_calls = |result: Option<Result<_>>| {
+            if let Some(Err(error)) = &result
+                && !error.unreachable_shards.iter().all(|&shard| self.may_have_shard(shard))
+            {
+                self.cluster.report_violation("feed", format!("{error:?} names a shard that never existed"));
+            }
             let reads = result.map_or(Ok(Vec::new()), |result| reader.apply_response(result, keys));
             let reads = reads.inspect_err(|message| self.cluster.report_violation("feed", message.clone()));
             reads

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{Change, Consistency, DocumentKey, ErrorCode, Operation, SearchRequest, ShardId, WriteOptions};
-use raftsearch_multiraft::{Configuration, GroupMember};
+use raftsearch_multiraft::{Configuration, GroupId, GroupMember};
 use raftsearch_runtime::Pool;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -80,6 +80,10 @@ impl Workload<'_> {
                 configurations.filter(|(_, it)| !it.as_deref().is_some_and(has_quorum)).map(|(shard, _)| shard),
             )
         };
+        let has_metadata_majority = || {
+            let configuration = cluster.find_newest_configurations().remove(&GroupId::METADATA);
+            configuration.is_some_and(|it| it.has_quorum(|voter| !failed_nodes.contains(&voter.node)))
+        };
         let lost_shards = list_lost_shards();
         tracing::info!(?outage, ?failed_nodes, ?lost_shards, "shards lose their majority");
         for member in &failed_members {
@@ -100,7 +104,7 @@ impl Workload<'_> {
             let current_shards = list_lost_shards();
             let overdue_shards = lost_shards.iter().filter(|shard| current_shards.contains(shard));
             let writes = join_all(overdue_shards.map(|&shard| self.check_refusal(member, shard, outage)));
-            futures::join!(writes, self.check_shard_list(member, &current_shards, outage));
+            futures::join!(writes, self.check_shard_lists(member, &current_shards, outage, has_metadata_majority()));
         };
         futures::join!(
             join_all(failed_members.iter().map(end_outage)),
@@ -131,12 +135,35 @@ impl Workload<'_> {
         }
     }
 
-    async fn check_shard_list(&self, member: &SimulatedNode, lost_shards: &[ShardId], outage: Outage) {
+    /// Under tenant routing, searches a tenant of each shard, so both tenants that have lost a shard and ones that have not.
+    async fn check_shard_lists(
+        &self,
+        member: &SimulatedNode,
+        lost_shards: &[ShardId],
+        outage: Outage,
+        has_metadata_majority: bool,
+    ) {
         if outage == Outage::HungLog {
             return;
         }
-        let request =
-            SearchRequest { consistency: Consistency::Linearizable, tokens: Vec::new(), ..self.create_search() };
+        let mut requests = vec![self.create_search()];
+        if !self.client.get_settings().routing.is_hash() {
+            let shards = self.client.list_shards().into_iter();
+            requests.extend(shards.map(|shard| self.create_covering_search(&self.find_key(shard))));
+        }
+        let check = |request| self.check_shard_list(member, request, lost_shards, outage, has_metadata_majority);
+        join_all(requests.into_iter().map(check)).await;
+    }
+
+    async fn check_shard_list(
+        &self,
+        member: &SimulatedNode,
+        request: SearchRequest,
+        lost_shards: &[ShardId],
+        outage: Outage,
+        has_metadata_majority: bool,
+    ) {
+        let request = SearchRequest { consistency: Consistency::Linearizable, tokens: Vec::new(), ..request };
         let span = {
             let history = self.client.history.borrow();
             history
@@ -153,7 +180,8 @@ impl Workload<'_> {
         }
         let named_shards =
             result.as_ref().map_or_else(|error| &error.unreachable_shards, |page| &page.unreachable_shards);
-        if named_shards != lost_shards {
+        let must_succeed = lost_shards.is_empty() && has_metadata_majority;
+        if named_shards != lost_shards || (must_succeed && result.is_err()) {
             let (node, error) = (member.id, result.as_ref().err());
             let message =
                 format!("after {outage:?}, node {node} named {named_shards:?}, expected {lost_shards:?}: {error:?}");
@@ -258,9 +286,19 @@ mod tests {
             cluster.isolate_member(&member);
             // The leader has not noticed its isolation yet.
             workload.check_refusal(&member, 0, Outage::Isolation).await;
-            workload.check_shard_list(&member, &[0, 1, 2], Outage::Isolation).await;
+            workload.check_shard_lists(&member, &[0, 1, 2], Outage::Isolation, false).await;
         });
         assert_eq!(checks, ["refusal", "shard list"]);
+    }
+
+    #[test]
+    fn a_failed_search_without_a_lost_shard_is_a_violation() {
+        let checks = list_failed_checks(async |workload, cluster| {
+            // The invalid request fails without naming a shard.
+            let request = SearchRequest { limit: usize::MAX / 2, ..workload.create_search() };
+            workload.check_shard_list(&cluster.get_member(1), request, &[], Outage::Kill, true).await;
+        });
+        assert_eq!(checks, ["shard list"]);
     }
 
     #[test]

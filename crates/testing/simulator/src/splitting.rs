@@ -24,10 +24,40 @@ impl Client<'_> {
         self.list_shards()[0]
     }
 
+    /// Returns the parent and the children of a requested split that the history has not learned of yet.
+    fn find_pending_split(&self) -> Option<(ShardId, [ShardId; 2])> {
+        let first_child = self.list_shards().last().map_or(0, |last| last + 1);
+        self.splitting_shard.get().map(|parent| (parent, [first_child, first_child + 1]))
+    }
+
+    /// Returns whether any generation may have had `shard`.
+    pub(crate) fn may_have_shard(&self, shard: ShardId) -> bool {
+        let history = self.history.borrow();
+        (0..=history.reindexes.len()).any(|generation| shard < history.count_shard_ids(generation))
+            || self.find_pending_split().is_some_and(|(_, children)| children.contains(&shard))
+    }
+
+    /// Returns whether a generation from `first_generation` on has split `shard` into `children`, or without those lacks it.
+    pub(crate) fn may_lack_shard(
+        &self,
+        shard: ShardId,
+        children: Option<[ShardId; 2]>,
+        first_generation: usize,
+    ) -> bool {
+        let history = self.history.borrow();
+        let mut generations = first_generation..=history.reindexes.len();
+        let Some(children) = children else {
+            return generations.any(|generation| shard >= history.count_shard_ids(generation));
+        };
+        let find_children = |generation| Some(history.find_children(generation, shard)?.map(|(child, _)| child));
+        generations.any(|generation| find_children(generation) == Some(children))
+            || self.find_pending_split() == Some((shard, children))
+    }
+
     /// Returns whether `key` may belong to `shard`, which may be a child that the history has not learned of yet.
     pub(crate) fn may_own_key(&self, shard: ShardId, key: &DocumentKey) -> bool {
-        let first_child = self.list_shards().last().map_or(0, |last| last + 1);
-        let parent = self.splitting_shard.get().filter(|_| (first_child..first_child + 2).contains(&shard));
+        let parent =
+            self.find_pending_split().filter(|(_, children)| children.contains(&shard)).map(|(parent, _)| parent);
         [shard].into_iter().chain(parent).any(|shard| self.history.borrow().is_key_in_shard(key, shard))
     }
 

@@ -74,6 +74,10 @@ impl Node {
         }
         RequestProgress::update_current(|progress| RequestProgress { may_have_effect: true, ..progress });
         let export = |entry: Arc<CollectionEntry>| async move {
+            // Only the metadata group knows whether a split has created the shard.
+            if shard as usize >= entry.routes.shard_map.get_id_limit() {
+                context.confirm_shard_map(&entry.routes).await?;
+            }
             let (state, name) = (member.catalog.get_state(), &entry.routes.name);
             let initial_version = state.find_live_collection(name).map(|found| state.get_initial_version(found));
             let is_never_restored = initial_version >= Some(FormatVersion::V3) && !state.restores.contains_key(name);

@@ -231,15 +231,23 @@ impl<'a> Context<'a> {
             }
             is_waiting = true;
         }
-        if matches!(self.access, Access::Write)
-            && member.runtime.now() >= deadline
-            && is_switching(&member.catalog.get_state())
-        {
-            let cause = format!("collection \"{name}\" has not finished the switch of its reindex by the deadline");
-            return Err(create_unavailable_error(self.access, &cause));
-        }
         if !self.try_sync_catalog().await {
-            return Err(self.create_metadata_error());
+            let state = member.catalog.get_state();
+            // A call that the request's deadline has ended shows nothing about the metadata group.
+            let is_late = member.runtime.now() >= deadline;
+            let cause = match state.iter_splits(fenced_id).find(|split| !split.is_routed) {
+                Some(split) if is_late => {
+                    format!(
+                        "shard {} of collection \"{name}\" has not finished its split by the deadline",
+                        split.parent
+                    )
+                }
+                _ if is_late && is_switching(&state) => {
+                    format!("collection \"{name}\" has not finished the switch of its reindex by the deadline")
+                }
+                _ => NO_METADATA_CAUSE.to_owned(),
+            };
+            return Err(create_unavailable_error(self.access, &cause));
         }
         let entry = member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
         if entry.routes.id == fenced_id && !is_waiting {

@@ -123,13 +123,6 @@ impl Context<'_> {
             let (split, now) =
                 (snapshot.state.iter_splits(fenced_routes.id).find(|it| !it.is_routed), member.runtime.now());
             match split {
-                Some(split) if now >= deadline && matches!(self.access, Access::Write) => {
-                    let cause = format!(
-                        "shard {} of collection \"{name}\" has not finished its split by the deadline",
-                        split.parent
-                    );
-                    return Err(create_unavailable_error(self.access, &cause));
-                }
                 Some(_) if now < retry_time => member.wait_for_metadata_change(snapshot.state.index, retry_time).await,
                 _ => return Ok(None),
             }

@@ -5,6 +5,7 @@ use raftsearch_model::{Error, ErrorCode, ShardId};
 
 /// The messages of a node that does not know which shards a collection has.
 const NO_METADATA_CAUSES: [&str; 2] = ["majority of the metadata group", "has not joined its cluster"];
+const UNFINISHED_SWITCH_CAUSE: &str = "has not finished the switch of its reindex";
 
 /// Returns whether `error` names at least one shard, each once, and only shards that satisfy `needs_shard`.
 pub(super) fn has_shard_list(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> bool {
@@ -17,9 +18,19 @@ pub fn is_read_outage(error: &Error, needs_shard: impl Fn(ShardId) -> bool) -> b
     match error.code {
         ErrorCode::Overloaded => true,
         ErrorCode::ShardsUnreachable => has_shard_list(error, needs_shard),
-        ErrorCode::NoQuorum => lacks_metadata(error),
+        ErrorCode::NoQuorum => {
+            lacks_metadata(error)
+                || error.message.contains(UNFINISHED_SWITCH_CAUSE)
+                || parse_splitting_shard(error).is_some_and(needs_shard)
+        }
         _ => false,
     }
+}
+
+/// Returns the shard whose unfinished split `error` names as its cause.
+fn parse_splitting_shard(error: &Error) -> Option<ShardId> {
+    let (shard, cause) = error.message.strip_prefix("shard ")?.split_once(' ')?;
+    shard.parse().ok().filter(|_| cause.contains("has not finished its split"))
 }
 
 fn lacks_metadata(error: &Error) -> bool {

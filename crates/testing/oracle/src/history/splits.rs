@@ -24,12 +24,18 @@ impl History {
     /// Returns the shards of the last generation that have not been split, in ascending order.
     pub fn list_live_shards(&self) -> Vec<ShardId> {
         let generation = self.reindexes.len();
-        let split_count = self.splits.get(&generation).map_or(0, |splits| splits.len() as ShardId);
-        let shards = 0..self.get_settings(u64::MAX).shards + 2 * split_count;
+        let shards = 0..self.count_shard_ids(generation);
         shards.filter(|&shard| self.find_children(generation, shard).is_none()).collect()
     }
 
-    pub(super) fn find_children(&self, generation: usize, shard: ShardId) -> Option<&Children> {
+    /// Counts the shards that `generation` has had, including those that have been split.
+    pub fn count_shard_ids(&self, generation: usize) -> ShardId {
+        let split_count = self.splits.get(&generation).map_or(0, |splits| splits.len() as ShardId);
+        self.iterate_settings().nth(generation).map_or(0, |settings| settings.shards + 2 * split_count)
+    }
+
+    /// Returns the children of `shard` of `generation`, if it has been split.
+    pub fn find_children(&self, generation: usize, shard: ShardId) -> Option<&Children> {
         self.splits.get(&generation)?.get(&shard)
     }
 

@@ -37,6 +37,7 @@ mod shared_tenant;
 mod single_replica_moves;
 mod split_recovery;
 mod split_support;
+mod splits;
 mod stalls;
 mod text_settings;
 mod time_slots;
