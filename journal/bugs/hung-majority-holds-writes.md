@@ -21,8 +21,9 @@ A stall alone no longer names a missing majority if something else explains it. 
 | A flag for a hung log in every frame | The header has no free bit, and the flag of a slow disk is set after 1 s already |
 
 **Tests.** `leader_whose_followers_hang_holds_no_write`, `election_that_hung_logs_prevent_holds_no_write`, `backlog_behind_hung_logs_is_no_overload` and `write_behind_a_slow_transfer_is_not_refused_for_a_missing_majority`.
-The simulator's `refusal` check now also limits the latency.
+The simulator's `refusal` check now also limits the latency. That showed one more fault: a node that shares no group with a paused one notices it up to 1.25 s late, and
+counted the silence from then, so it held writes for 3 s. It now counts from the last frame (`node_without_a_replica_holds_no_write_two_seconds_after_a_pause`).
 
-**Cost.** While the syncs of a majority take over 1.75 s, new writes fail instead of waiting for them.
+**Cost.** While the syncs of a majority take over 1.75 s, new writes fail instead of waiting for them. A node that shares no group with a paused one may wait only 0.5 s for it.
 
 **Limits.** The new refusal needs cluster version 5, so until then a leader's refusals are still repeated. So are those of a leader whose only majority is behind a link that loses large packets, since no node reports that fault.

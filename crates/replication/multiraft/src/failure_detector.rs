@@ -46,6 +46,8 @@ pub(crate) struct FailureDetector {
     timeouts: Timeouts,
     /// The tick by which the peer's next frame is due.
     due_tick: u64,
+    /// The tick of the peer's last frame.
+    pub frame_tick: u64,
     /// The tick of the last probe.
     pub probe_tick: u64,
     /// The ticks by which the peer's other traffic has postponed `due_tick` since its last frame.
@@ -67,6 +69,7 @@ impl FailureDetector {
         Self {
             timeouts,
             due_tick: tick,
+            frame_tick: tick,
             probe_tick: 0,
             postponed_ticks: 0,
             traffic_count: None,
@@ -81,7 +84,7 @@ impl FailureDetector {
     /// partition is replaced as quickly as a paused one.
     pub fn record_frame(&mut self, tick: u64, is_idle: bool, is_unheard: bool) {
         let delay = tick.saturating_sub(self.due_tick) + std::mem::take(&mut self.postponed_ticks);
-        self.traffic_count = None;
+        (self.traffic_count, self.frame_tick) = (None, tick);
         if delay >= MIN_NETWORK_DELAY_TICKS {
             self.late_frame_expiry_tick = tick + CONGESTION_MEMORY_QUORUM_TIMEOUTS * self.timeouts.quorum_ticks;
         }

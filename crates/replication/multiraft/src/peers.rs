@@ -180,6 +180,12 @@ impl Peers {
         self.has_liveness_changed |= self.peers.remove(&node).is_some();
     }
 
+    /// Returns for how many ticks `node` may have been silent when it times out. An idle peer is noticed late.
+    pub fn count_silent_ticks(&self, node: NodeId) -> u64 {
+        let frame_age = self.peers.get(&node).map_or(0, |peer| self.tick - peer.detector.frame_tick);
+        frame_age.max(self.get_timeout_ticks(node))
+    }
+
     /// Returns the ticks of silence after which `node` times out.
     pub fn get_timeout_ticks(&self, node: NodeId) -> u64 {
         self.peers

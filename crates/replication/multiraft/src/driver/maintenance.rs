@@ -124,7 +124,7 @@ impl Driver {
             tracing::info!(node, "a peer has timed out");
             self.maintenance.peer_timeouts.increment(1);
             let silence =
-                self.context.shared.tuning.heartbeat_interval * self.context.peers.get_timeout_ticks(node) as u32;
+                self.context.shared.tuning.heartbeat_interval * self.context.peers.count_silent_ticks(node) as u32;
             self.registry.silences.lock().insert(node, (self.context.now, silence));
             self.update_all_groups(|group, _| group.handle_node_timeout(node));
         }

@@ -205,6 +205,28 @@ fn write_waits_less_than_two_seconds_for_a_paused_only_replica() {
     });
 }
 
+#[test]
+fn node_without_a_replica_holds_no_write_two_seconds_after_a_pause() {
+    let create_cluster = |simulation| Cluster::new(simulation, 7, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..4, create_cluster, (1, 1), async |harness| {
+        let cluster = harness.cluster;
+        let paused = cluster.get_member(harness.get_shards(&cluster.get_member(1)).await.unwrap()[0].leader.unwrap());
+        // Nodes that share no group exchange few frames by then.
+        harness.sleep_millis(10_000).await;
+        paused.host.pause();
+        harness.sleep_millis(2000).await;
+        let (start, members) = (cluster.simulation.get_elapsed(), cluster.list_members());
+        let others = members.iter().filter(|member| member.id != paused.id);
+        let writes = others.map(|member| harness.write(member, create_put(0, "open"), WriteOptions::default()));
+        for result in join_all(writes).await {
+            assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+        }
+        let latency = cluster.simulation.get_elapsed() - start;
+        assert!(latency < Duration::from_millis(100), "{latency:?}");
+        paused.host.resume();
+    });
+}
+
 fn create_synonyms(term: &str) -> SynonymSet {
     serde_json::from_value(json!({"rules": [{"terms": ["refund", term]}]})).unwrap()
 }
