@@ -89,6 +89,7 @@ impl Driver {
             space: shared.disk_budget.get_status(),
             write_allowance_bytes: None,
             oversized_append: None,
+            space_probe_tick: 0,
             throttled_write_time: Instant::default(),
             now,
             tick: 0,

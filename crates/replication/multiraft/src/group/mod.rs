@@ -75,6 +75,8 @@ pub(crate) struct Context {
     pub write_allowance_bytes: Option<u64>,
     /// The bytes of the last append that exceeded the free space, and its tick.
     pub oversized_append: Option<(u64, u64)>,
+    /// The last tick at which entries that wait for the reserve file have caused a probe of the log.
+    pub space_probe_tick: u64,
     /// The time until which the accepted single writes have used up their rate limit on disks without headroom.
     pub throttled_write_time: Instant,
     pub now: Instant,

@@ -182,14 +182,18 @@ impl Group {
     }
 
     /// Returns whether the queued proposals wait for the reserve file to grow.
-    pub(super) fn awaits_log_space(&mut self, context: &Context) -> bool {
+    pub(super) fn awaits_log_space(&mut self, context: &mut Context) -> bool {
         let entry_bytes = self.proposals.iter().map(|proposal| proposal.data.len() as u64).sum();
         let adds_data =
             |proposal: &Proposal| context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance;
         let log_space = context
             .request_log_space(entry_bytes, || self.id != GroupId::METADATA && self.proposals.iter().any(adds_data));
-        if log_space != LogSpace::Unavailable {
-            return log_space == LogSpace::Requested;
+        if log_space == LogSpace::Requested {
+            self.probe_idle_log(context);
+            return true;
+        }
+        if log_space == LogSpace::Reserved {
+            return false;
         }
         let error =
             if context.peers.own_health.is_disk_full { ProposeError::DiskFull } else { ProposeError::Overloaded };
@@ -197,8 +201,16 @@ impl Group {
         false
     }
 
+    /// Only an append shows that a disk hangs, and none is in flight while entries wait for the reserve file.
+    fn probe_idle_log(&mut self, context: &mut Context) {
+        if context.writer.get_pending_bytes() == 0 && context.space_probe_tick < context.tick {
+            context.space_probe_tick = context.tick;
+            self.write_probe_record(context);
+        }
+    }
+
     /// Returns whether the reserve file does not cover the writes in `envelope` yet. The leader then sends them again.
-    pub(super) fn lacks_log_space(&self, context: &mut Context, envelope: &Envelope) -> bool {
+    pub(super) fn lacks_log_space(&mut self, context: &mut Context, envelope: &Envelope) -> bool {
         let Body::Append { entries, .. } = &envelope.body else { return false };
         let has_writes = || self.id != GroupId::METADATA && entries.iter().any(|entry| context.is_write(entry));
         let entry_bytes: u64 = entries.iter().map(LogEntry::get_size).sum();
@@ -206,6 +218,7 @@ impl Group {
         if log_space == LogSpace::Requested {
             context
                 .request_log_space(RESERVE_GROWTH_FACTOR * (entry_bytes + context.writer.get_pending_bytes()), || true);
+            self.probe_idle_log(context);
         } else if log_space == LogSpace::Unavailable {
             context.oversized_append = Some((entry_bytes, context.tick));
         }

@@ -33,6 +33,7 @@ mod reindex;
 mod reindex_faults;
 mod restore;
 mod restore_end;
+mod rollback;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;

@@ -89,14 +89,17 @@ fn write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown() {
 fn check_refusals_with_hung_logs(includes_leader: bool, pending_bytes: usize) {
     let create_cluster = |simulation| {
         let mut tuning = Tuning::create_for_simulation();
-        tuning.raft.max_group_unapplied_bytes = 2 << 10;
+        (tuning.raft.max_group_unapplied_bytes, tuning.raft.max_reserve_file_bytes) = (2 << 10, 4 << 20);
         Cluster::new(simulation, 3, 0, tuning)
     };
     run_scenario_on(0..3, create_cluster, (1, 3), async |harness| {
         let members = harness.list_roles().await;
         let hung_members = if includes_leader { &members[..2] } else { &members[1..] };
-        let set_log_latency =
-            |latency| hung_members.iter().for_each(|member| member.host.set_pool_latency(Pool::Log, latency..=latency));
+        let set_log_latency = |latency| {
+            for (member, pool) in hung_members.iter().flat_map(|it| [(it, Pool::Log), (it, Pool::Disk)]) {
+                member.host.set_pool_latency(pool, latency..=latency);
+            }
+        };
         set_log_latency(Duration::from_secs(10));
         let content = Content { text: Some(Text::Plain("x ".repeat(pending_bytes / 2))), ..Content::default() };
         let pending_write = Operation { change: Change::Put(content), ..create_delete(0) };
@@ -130,6 +133,11 @@ fn election_that_hung_logs_prevent_holds_no_write() {
 #[test]
 fn backlog_behind_hung_logs_is_no_overload() {
     check_refusals_with_hung_logs(false, 8 << 10);
+}
+
+#[test]
+fn followers_that_hang_before_a_large_append_hold_no_write() {
+    check_refusals_with_hung_logs(false, 900 << 10);
 }
 
 #[test]
