@@ -56,4 +56,9 @@ the collection existed. In four, all 20 acknowledged documents were lost, althou
 A block-level clone with the settings of a stopped node looks like the second case, so such an election now waits until the clone is stopped.
 
 From reading, and not reproduced: a replica at term 0 waits for nobody. That could matter if a disk returns to a state from before its shard was created. In all three
-attempts, a watermark exposed the rollback first.
+attempts, a watermark exposed the rollback first, and so it did in the eight runs of a fourth, which is now `replicas_that_are_created_again_do_not_outvote_a_running_voter`.
+That is no chance. A majority at term 0 includes a rolled-back voter of the first election. The node that kept the write has stored that voter's later watermark in the batch with
+its first entry, if either of the two led.
+
+Still only from reading: a replica that is created again counts as complete, also at later terms. That could matter if its only lost state is the acknowledgement of a group's first
+writes, and another voter of the first election has stored no entry.

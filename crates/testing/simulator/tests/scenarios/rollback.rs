@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::CollectionRequest;
+use raftsearch_model::{CollectionRequest, ErrorCode};
 use raftsearch_node::Node;
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::SimulatedNode;
@@ -17,7 +17,7 @@ fn count_groups(member: &SimulatedNode) -> usize {
 
 #[test]
 fn replicas_that_are_created_again_do_not_outvote_a_running_voter() {
-    run_scenario(0..8, (1, 3), async |harness| {
+    run_scenario(0..3, (1, 3), async |harness| {
         let (cluster, network) = (harness.cluster, harness.cluster.simulation.get_network());
         let [intact, rolled_back, absent] = harness.list_metadata_roles();
         let group_count = count_groups(&intact);
@@ -31,7 +31,7 @@ fn replicas_that_are_created_again_do_not_outvote_a_running_voter() {
                 node.write("other", create_put(0, "open"), Default::default()).await
             };
             intact.call(TIMEOUT, write).await.unwrap().unwrap();
-            // The crash makes the intact node forget the watermark that would expose the rollback.
+            // The crash loses the last watermark, but the batch with the write has one from after the first election.
             intact.host.kill();
             rolled_back.host.kill();
             rolled_back.host.get_disk().restore_image(&image);
@@ -50,7 +50,7 @@ fn replicas_that_are_created_again_do_not_outvote_a_running_voter() {
         harness.sleep_millis(10_000).await;
         let read = async |node: Node| node.get_document("other", create_key(0), TIMEOUT).await;
         let result = absent.call(2 * TIMEOUT, read).await.unwrap();
-        assert!(!result.as_ref().is_err_and(|error| error.code == raftsearch_model::ErrorCode::NotFound), "{result:?}");
+        assert!(!result.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound), "{result:?}");
         network.heal();
         harness.converge().await;
         absent.call(TIMEOUT, read).await.unwrap().unwrap();
