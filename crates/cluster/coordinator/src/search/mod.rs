@@ -173,7 +173,7 @@ impl Coordinator {
         known_version: &mut FormatVersion,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        let request = &*routes.translate_search(request)?;
+        let request = &*self.translate_search(routes, request, deadline).await?;
         let request = &*remove_sort_tag(request);
         let vector = match &request.similar_to {
             Some(id) => Some(Box::pin(self.read_similar_vector(routes, request, id, deadline)).await?),
@@ -216,7 +216,7 @@ impl Coordinator {
         request: &SearchRequest,
         deadline: Instant,
     ) -> Result<SearchResponse> {
-        let request = &*routes.translate_search(request)?;
+        let request = &*self.translate_search(routes, request, deadline).await?;
         let mut version = self.get_cluster_version();
         loop {
             let (analyzer, weights) = (routes.analyzer, routes.settings.field_weights.clone());
