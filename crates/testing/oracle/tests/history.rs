@@ -6,8 +6,8 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_model::WriteEffect::{Created, Deleted, Updated};
 use raftsearch_model::{
     Change, ChangesPage, CollectionSettings, Consistency, Content, Cursor, Document, DocumentChange, DocumentKey,
-    Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric, Operation, Result, SearchRequest,
-    SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
+    EPOCH_SHIFT, Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric, Operation, Result,
+    SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
 };
 use raftsearch_oracle::{Call, Event, FeedReader, History, Oracle, ViolationKind, check_history};
 use raftsearch_routing::ShardMap;
@@ -350,6 +350,17 @@ fn a_failed_search_names_its_shards_unless_the_node_does_not_know_the_collection
 }
 
 #[test]
+fn a_failed_search_names_only_the_split_of_a_shard_that_it_needs() {
+    let add_failure = |shard| {
+        let message = format!("shard {shard} of collection \"main\" has not finished its split by the deadline");
+        let result = Some(Err(Error::new(ErrorCode::NoQuorum, message)));
+        create_split_history().0.push(Call::Search { request: SearchRequest::default(), result })
+    };
+    add_failure(0).assert_accepted();
+    add_failure(3).assert_rejected(ViolationKind::UnexpectedResponse);
+}
+
+#[test]
 fn a_search_never_sees_another_tenant() {
     let history = Builder::new().search(Consistency::Validated, 1, &[create_document("a", 1, 1)]);
     let history = history.edit_search(|request, _| request.tenant = "globex".to_owned());
@@ -553,6 +564,29 @@ fn lines_of_one_request_take_effect_together_in_a_parent() {
     let unknown = unknown.write(create_put("a", 4), succeed(3, Updated));
     unknown.clone().get(create_document(upper, 3, 2)).assert_accepted();
     unknown.get_absent(upper).assert_rejected(ViolationKind::StaleRead);
+}
+
+#[test]
+fn only_lines_of_the_same_request_share_a_revealed_index_after_a_reindex() {
+    let (mut history, [lower, upper]) = create_split_history();
+    history.0.reindexes.push(history.0.settings.clone());
+    let first_index = (1 << EPOCH_SHIFT) + 1;
+    let history = history.write(create_put("a", 2), succeed(first_index, Updated));
+    let lines = [create_put(lower, 3), create_put(upper, 4)].map(|line| (line, fail(ErrorCode::OutcomeUnknown)));
+    // The index of the first line is the only one at which the second can have created its document.
+    let update_upper = |history: Builder| {
+        history
+            .get(create_document(lower, 3, first_index + 1))
+            .write(create_put(upper, 5), succeed(first_index + 2, Updated))
+    };
+    update_upper(history.clone().send(None, lines.to_vec())).assert_accepted();
+    let [first_line, second_line] = lines;
+    let separate_requests = history.clone().send(None, vec![first_line.clone()]).send(None, vec![second_line.clone()]);
+    update_upper(separate_requests).assert_rejected(ViolationKind::WriteResult);
+    // A write that precedes that index cannot have seen the line.
+    let earlier_update = history.send(None, vec![first_line, second_line]);
+    let earlier_update = earlier_update.write(create_put(upper, 5), succeed(first_index + 1, Updated));
+    earlier_update.get(create_document(lower, 3, first_index + 2)).assert_rejected(ViolationKind::WriteResult);
 }
 
 #[test]
