@@ -23,7 +23,7 @@ began its epoch and whose others then restarted, the next recovery reused the ep
 
 **Cost.** A recovery takes up to one report interval longer, 0.1 s, and each of its steps one call and two syncs per node.
 
-**Limits.** A node whose disk fails the write, or takes over 1 s, answers with the record in its memory, so that one disk cannot prevent a recovery. Below cluster
+**Limits.** A node whose disk failed the write, or took over 1 s, answered with the record in its memory, [which reused an epoch too](recovery-continues-without-stored-record.md). Below cluster
 version 3 no node writes the file. A record is gone once every node has lost both forms.
 
 **Independent test of the second fix.** A model that wrote none of the fix killed another node during or right after each of 148 recoveries under writes, and recovered again, also

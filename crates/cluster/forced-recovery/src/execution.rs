@@ -90,15 +90,23 @@ async fn execute_plan(
     Ok(plan.report)
 }
 
-/// Fails unless all running nodes have received the record and the stored form of `plan`.
+/// Fails unless all running nodes have the record and the stored form of `plan` on their disks. Any of them may be the
+/// only survivor of the next recovery.
 async fn store_plan(service: &RecoveryService, plan: &Plan, deadline: Instant) -> Result<()> {
     let call = &match plan.stored_plan.clone() {
         Some(stored_plan) => Call::StorePlan(plan.record.clone(), stored_plan),
         None => Call::ExtendRecord(plan.record.clone()),
     };
     let calls = plan.recording_nodes.iter().map(|&node| async move {
-        let reply = call_node(service, node, call.clone(), deadline).await;
-        reply.map(drop).ok_or_else(|| Error::new(ErrorCode::NoQuorum, format!("node {node} did not answer")))
+        let message = match call_node(service, node, call.clone(), deadline).await {
+            Some(Reply::Recovered(Err(cause))) => {
+                format!("node {node} cannot store the plan: {cause}; free space on its disk or repair it, or if the disk is lost, \
+                 stop the node and list it in `lost_nodes`")
+            }
+            Some(_) => return Ok(()),
+            None => format!("node {node} did not confirm that it has stored the plan"),
+        };
+        Err(Error::new(ErrorCode::NoQuorum, message))
     });
     join_all(calls).await.into_iter().collect()
 }
@@ -149,6 +157,9 @@ async fn execute_step(
         Some(Reply::Recovered(Ok(_))) => return Ok(Some(group)),
         Some(Reply::Recovered(Err(cause))) if replanning_causes.contains(&cause) => return Ok(None),
         Some(Reply::Recovered(Err(cause))) => cause,
+        _ if group.node == service.member.config.id || service.member.multiraft.is_node_alive(group.node) => {
+            "the node runs, but has not finished before the timeout; its disk may be slow or full".to_owned()
+        }
         _ => "the node did not answer".to_owned(),
     };
     let message = format!("{} was not recovered on node {}: {cause}", format_group(&group), group.node);

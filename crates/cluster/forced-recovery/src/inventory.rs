@@ -105,6 +105,7 @@ pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
         lineages,
         destroyed_groups: service.member.multiraft.list_destroyed_groups().await.into_iter().collect(),
         record: service.record_store.get_record(),
+        is_disk_full: service.member.multiraft.get_identity().get_log().is_disk_full(),
         removed_groups: Some(service.member.multiraft.list_tombstones().await.into_keys().collect()),
     }
 }

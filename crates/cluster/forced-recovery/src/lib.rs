@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::compute_index_offset;
 use raftsearch_model::{FormatVersion, NodeId};
@@ -29,7 +29,7 @@ use raftsearch_protocol::recovery::{
 };
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_protocol::{decode_control, encode_control};
-use raftsearch_runtime::Instant;
+use raftsearch_runtime::{Instant, SpaceLevel};
 use raftsearch_shard::{inherit_checkpoint, reactivate_checkpoint, retire_checkpoint};
 use raftsearch_transport::Lane;
 
@@ -41,6 +41,10 @@ use self::record::RecordStore;
 pub use self::superseded::{check_epochs_at_start, follow_epochs};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A step gives up once no checkpoint has begun or ceased to fail on a full disk for this long.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(4);
+/// With less free space than the disk's margin divided by this, the log may not fit either.
+const LOG_MARGIN_DIVISOR: u64 = 4;
 
 /// One node's part in forced recoveries.
 pub struct RecoveryService {
@@ -52,7 +56,8 @@ pub struct RecoveryService {
 impl RecoveryService {
     /// Loads the record of earlier recoveries, and starts answering peers.
     pub fn start(member: Arc<MemberContext>, replicas: Arc<raftsearch_replica::Service>) -> Arc<Self> {
-        let record_store = RecordStore::open(member.runtime.clone(), member.config.data_directory.clone());
+        let disk_budget = member.config.tuning.index.disk_budget.clone();
+        let record_store = RecordStore::open(member.runtime.clone(), member.config.data_directory.clone(), disk_budget);
         let service = Arc::new(Self { member, replicas, record_store });
         register_service(&service);
         service
@@ -91,18 +96,13 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
                 (multiraft.get_identity().get_advertise_address().to_owned(), service.member.config.zone.clone());
             return Reply::Participant(Participant { address, zone, plan: service.record_store.get_plan() });
         }
-        Call::ExtendRecord(record) => {
-            service.record_store.extend_content(&record, &StoredPlan::default()).await;
-            Ok(0)
-        }
-        Call::StorePlan(record, plan) => {
-            service.record_store.extend_content(&record, &plan).await;
-            Ok(0)
-        }
+        Call::ExtendRecord(record) => return store_record(service, &record, &StoredPlan::default()).await,
+        Call::StorePlan(record, plan) => return store_record(service, &record, &plan).await,
         Call::IfUnchanged { group, replica, call } => {
             let current = multiraft.get_replica(group).map(|it| (it.get_replica_id(), it.get_configuration().index));
             if current == replica {
-                return Box::pin(handle_call(service, *call)).await;
+                let step = Box::pin(handle_call(service, *call));
+                return select(step, Box::pin(detect_full_disk(service, group))).await.factor_first().0;
             }
             Err(ForcedRecoveryError::ReplicaChanged)
         }
@@ -135,6 +135,27 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
     Reply::Recovered(result.map_err(|error| error.to_string()))
 }
 
+async fn store_record(service: &RecoveryService, record: &RecoveryRecord, plan: &StoredPlan) -> Reply {
+    let result = service.record_store.extend_content(record, plan).await;
+    Reply::Recovered(result.map(|()| 0).map_err(|error| error.to_string()))
+}
+
+/// Returns an error once the checkpoint of `group`, or the log, has found no space for [`FULL_DISK_TIMEOUT`].
+async fn detect_full_disk(service: &RecoveryService, group: GroupId) -> Reply {
+    let MemberContext { multiraft, runtime, config, .. } = &*service.member;
+    let (mut previous_groups, mut change_time) = (Vec::new(), runtime.now());
+    while runtime.now() < change_time + FULL_DISK_TIMEOUT {
+        runtime.sleep(RETRY_INTERVAL).await;
+        let groups = multiraft.get_problems().failing_checkpoint_groups;
+        let space = config.tuning.index.disk_budget.get_status();
+        let is_blocked = groups.contains(&group) || space.free_bytes < space.margin_bytes / LOG_MARGIN_DIVISOR;
+        if groups != previous_groups || !is_blocked || space.level < SpaceLevel::Full {
+            (previous_groups, change_time) = (groups, runtime.now());
+        }
+    }
+    Reply::Recovered(Err("its disk is too full; free space on it".to_owned()))
+}
+
 /// Every epoch of a restored or reindexed shard begins at the same offset, so that two restores of one backup share no version.
 fn create_epoch_start(epoch: u64, descriptor: Option<&Bytes>) -> EpochStart {
     let decoded = descriptor.and_then(|bytes| decode_descriptor(bytes));
@@ -158,11 +179,15 @@ async fn call_node(service: &RecoveryService, node: NodeId, call: Call, deadline
     Some(decode_control(&reply.ok()?)?.1)
 }
 
+/// Returns this node and its connected peers.
+fn list_connected_nodes(service: &RecoveryService) -> BTreeSet<NodeId> {
+    let peers = service.member.multiraft.get_transport().list_connected_peers();
+    peers.into_iter().chain([service.member.config.id]).collect()
+}
+
 async fn call_all_nodes(service: &RecoveryService, call: Call, deadline: Instant) -> Vec<(NodeId, Reply)> {
-    let mut nodes = BTreeSet::from_iter(service.member.multiraft.get_transport().list_connected_peers());
-    nodes.insert(service.member.config.id);
     let call = &call;
-    let calls = nodes
+    let calls = list_connected_nodes(service)
         .into_iter()
         .map(|node| async move { Some((node, call_node(service, node, call.clone(), deadline).await?)) });
     join_all(calls).await.into_iter().flatten().collect()

@@ -263,6 +263,18 @@ impl Planner<'_> {
         self.inventories.get(&node).is_some_and(|inventory| inventory.disk == disk)
     }
 
+    fn is_disk_full(&self, node: NodeId) -> bool {
+        self.progresses.get(&node).is_some_and(|progress| progress.is_disk_full)
+    }
+
+    /// Returns whether an earlier attempt has reserved an epoch of `group` that `node` has yet to begin.
+    fn has_reserved_epoch(&self, group: GroupId, node: NodeId) -> bool {
+        let epochs = self.progresses[&node].record.reserved_epochs.get(&(node, self.inventories[&node].disk));
+        epochs
+            .and_then(|it| it.get(&group))
+            .is_some_and(|&it| it > find_current_epoch(group, self.state, self.inventories))
+    }
+
     /// Returns whether `node` runs, and has not destroyed `group` in a drop that the kept metadata has missed.
     fn can_create_replica(&self, node: NodeId, group: GroupId) -> bool {
         self.inventories.contains_key(&node)
@@ -410,7 +422,9 @@ impl Planner<'_> {
                 });
             let nodes = placement.target.voters.iter().chain(self.inventories.keys());
             let nodes = nodes.filter(|&&node| self.can_create_replica(node, group));
-            let node = nodes.min_by_key(|&&node| is_leaving(self.state, node)).filter(|_| !is_being_created);
+            let node = nodes
+                .min_by_key(|&&node| (self.is_disk_full(node), is_leaving(self.state, node)))
+                .filter(|_| !is_being_created);
             let descriptor = create_descriptor(self.state, collection, shard);
             return Ok(node.map(|&node| {
                 let description = describe(RecoveryCause::AllReplicasLost, node, 0);
@@ -458,6 +472,9 @@ impl Planner<'_> {
                 get_epoch(replica.last_index),
                 replica.last_term,
                 replica.last_index,
+                // An earlier attempt has halted it, and still begins its epoch once the disk permits.
+                replica.is_halted && self.has_reserved_epoch(group, *node),
+                !self.is_disk_full(*node),
                 !is_leaving(self.state, *node),
             )
         });

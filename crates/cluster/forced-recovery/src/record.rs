@@ -11,14 +11,18 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::{BlockFileWriter, BlockReader};
 use raftsearch_model::{FormatVersion, decode_versioned, encode_versioned};
 use raftsearch_protocol::recovery::{RecoveryRecord, StoredPlan};
-use raftsearch_runtime::{Pool, Runtime};
+use raftsearch_runtime::{DiskBudget, Pool, Runtime};
 
 const FILE_NAME: &str = "recovery-record";
 const TEMPORARY_FILE_NAME: &str = "recovery-record.tmp";
 const RECORD_SECTION: &str = "record";
 const PLAN_SECTION: &str = "plan";
-/// One node's hung or full disk must not prevent a recovery.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A disk that takes longer is reported as hung, well before the request's timeout.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// On a full disk, each further attempt first takes this many times the file's content from the reserve file.
+const RESERVE_FACTORS: [u64; 3] = [1, 2, 4];
+/// Covers the file's block headers and its directory entry.
+const FILE_OVERHEAD_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Default)]
 struct Content {
@@ -29,6 +33,7 @@ struct Content {
 pub(crate) struct RecordStore {
     runtime: Runtime,
     directory: PathBuf,
+    disk_budget: DiskBudget,
     content: Mutex<Content>,
     /// Held during a write, which continues after its timeout.
     write_lock: Arc<tokio::sync::Mutex<()>>,
@@ -36,8 +41,8 @@ pub(crate) struct RecordStore {
 
 impl RecordStore {
     /// Loads the file in `directory`. An unreadable one counts as empty, since every other node has a copy.
-    pub fn open(runtime: Runtime, directory: PathBuf) -> Arc<Self> {
-        let store = Self { runtime, directory, content: Mutex::default(), write_lock: Arc::default() };
+    pub fn open(runtime: Runtime, directory: PathBuf, disk_budget: DiskBudget) -> Arc<Self> {
+        let store = Self { runtime, directory, disk_budget, content: Mutex::default(), write_lock: Arc::default() };
         match store.read_file() {
             Ok(content) => *store.content.lock() = content,
             Err(error) => tracing::warn!("cannot read the file {FILE_NAME}: {error:#}"),
@@ -53,22 +58,21 @@ impl RecordStore {
         self.content.lock().plan.clone()
     }
 
-    /// Adds `record` and `plan` to the content, and waits up to [`WRITE_TIMEOUT`] until it is durable.
-    pub async fn extend_content(self: &Arc<Self>, record: &RecoveryRecord, plan: &StoredPlan) {
+    /// Adds `record` and `plan` to the content, and fails unless it is durable within [`WRITE_TIMEOUT`].
+    pub async fn extend_content(self: &Arc<Self>, record: &RecoveryRecord, plan: &StoredPlan) -> io::Result<()> {
         self.content.lock().record.merge(record);
         self.content.lock().plan.merge(plan);
         let write = async {
             let (guard, store) = (self.write_lock.clone().lock_owned().await, self.clone());
             let job = move || {
                 let _guard = guard;
-                store.write_file()
+                store.store_content()
             };
             self.runtime.run_blocking(Pool::Disk, job).await
         };
         let result = self.runtime.timeout_at(self.runtime.now() + WRITE_TIMEOUT, write).await;
-        if let Err(error) = result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
-            tracing::warn!("cannot write the file {FILE_NAME}: {error}");
-        }
+        let result = result.unwrap_or_else(|_| Err(io::Error::other(format!("the write took over {WRITE_TIMEOUT:?}"))));
+        result.inspect_err(|error| tracing::warn!("cannot write the file {FILE_NAME}: {error}"))
     }
 
     fn read_file(&self) -> anyhow::Result<Content> {
@@ -85,14 +89,30 @@ impl RecordStore {
         Ok(content)
     }
 
-    fn write_file(&self) -> io::Result<()> {
+    fn store_content(&self) -> io::Result<()> {
         let Content { record, plan } = self.content.lock().clone();
+        let version = if plan == StoredPlan::default() { FormatVersion::V3 } else { FormatVersion::V4 };
+        let mut sections = vec![(RECORD_SECTION, encode_versioned(version, &record))];
+        if version >= FormatVersion::V4 {
+            sections.push((PLAN_SECTION, encode_versioned(version, &plan)));
+        }
+        let byte_count = FILE_OVERHEAD_BYTES + sections.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>();
+        for factor in RESERVE_FACTORS {
+            match self.write_file(&sections) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    self.disk_budget.release_reserve_file(factor * byte_count)
+                }
+                result => return result,
+            }
+        }
+        self.write_file(&sections)
+    }
+
+    fn write_file(&self, sections: &[(&str, Vec<u8>)]) -> io::Result<()> {
         let (disk, temporary_path) = (&self.runtime.disk, self.directory.join(TEMPORARY_FILE_NAME));
         let mut writer = BlockFileWriter::new(disk.create_file(&temporary_path)?);
-        let version = if plan == StoredPlan::default() { FormatVersion::V3 } else { FormatVersion::V4 };
-        writer.write_section(RECORD_SECTION, &encode_versioned(version, &record))?;
-        if version >= FormatVersion::V4 {
-            writer.write_section(PLAN_SECTION, &encode_versioned(version, &plan))?;
+        for (name, bytes) in sections {
+            writer.write_section(name, bytes)?;
         }
         writer.finish()?.0.sync()?;
         disk.rename(&temporary_path, &self.directory.join(FILE_NAME))?;

@@ -13,7 +13,7 @@ use raftsearch_runtime::Instant;
 
 use crate::inventory::complete_inventory;
 use crate::plan::{Plan, plan_recovery};
-use crate::{RETRY_INTERVAL, RecoveryService, call_all_nodes};
+use crate::{RETRY_INTERVAL, RecoveryService, call_all_nodes, list_connected_nodes};
 
 /// The replies of the running nodes.
 #[derive(Default)]
@@ -46,6 +46,21 @@ impl Membership {
 }
 
 impl Round {
+    /// Adds a reply of `node`, whose progress precedes its inventory, which precedes its participant.
+    fn add_reply(&mut self, node: NodeId, reply: Reply) {
+        match reply {
+            Reply::Progress(progress) => _ = self.progresses.insert(node, progress),
+            Reply::Inventory(mut inventory) => {
+                self.progresses.get(&node).inspect(|progress| complete_inventory(&mut inventory, progress));
+                self.inventories.insert(node, inventory);
+            }
+            Reply::Participant(participant) if self.inventories.contains_key(&node) => {
+                _ = self.participants.insert(node, participant)
+            }
+            _ => {}
+        }
+    }
+
     /// Returns whether the same nodes have replied in `other`, each with the same membership of `group`.
     pub fn has_same_membership(&self, other: &Self, group: GroupId) -> bool {
         let [own, other] =
@@ -83,46 +98,55 @@ impl<'a> Survey<'a> {
 
     async fn collect_round(&self) -> Result<Round> {
         let Self { service, request, deadline, .. } = *self;
+        let mut awaited_nodes = BTreeSet::new();
         while service.member.runtime.now() < deadline {
-            let Round { mut inventories, mut progresses, mut participants } = Round::default();
+            let (mut round, mut silent_nodes) = (Round::default(), BTreeSet::new());
             // The first call waits for the nodes' replays, so that the inventories are close in time.
-            for call in [Call::GetProgress, Call::GetInventory] {
-                for (node, reply) in call_all_nodes(service, call, deadline).await {
-                    match reply {
-                        Reply::Progress(progress) => _ = progresses.insert(node, progress),
-                        Reply::Inventory(inventory) => _ = inventories.insert(node, inventory),
-                        _ => {}
+            for call in [Call::GetProgress, Call::GetInventory, Call::GetParticipant] {
+                let is_skipped = matches!(call, Call::GetParticipant) && !self.has_stored_plans(&round);
+                if !is_skipped && service.member.runtime.now() < deadline {
+                    silent_nodes = list_connected_nodes(service);
+                    for (node, reply) in call_all_nodes(service, call, deadline).await {
+                        silent_nodes.remove(&node);
+                        round.add_reply(node, reply);
                     }
                 }
             }
-            for (node, inventory) in &mut inventories {
-                progresses.get(node).inspect(|progress| complete_inventory(inventory, progress));
-            }
-            // The recovered metadata may have missed the raise.
-            let has_stored_plans = service.record_store.get_plan() != StoredPlan::default()
-                || progresses.values().any(|progress| progress.version >= FormatVersion::V4);
-            if has_stored_plans {
-                for (node, reply) in call_all_nodes(service, Call::GetParticipant, deadline).await {
-                    if let (Reply::Participant(participant), true) = (reply, inventories.contains_key(&node)) {
-                        participants.insert(node, participant);
-                    }
-                }
+            if service.member.runtime.now() >= deadline {
+                // The deadline may also have cut a repetition short.
+                awaited_nodes = if awaited_nodes.is_empty() { silent_nodes } else { awaited_nodes };
+                break;
             }
             // A node that has only stalled, or is starting, may hold intact replicas or those of an earlier attempt.
-            let is_decided = |node: &NodeId| match inventories.contains_key(node) {
-                true => progresses.contains_key(node),
+            let has_stored_plans = self.has_stored_plans(&round);
+            let is_decided = |node: &NodeId| match round.inventories.contains_key(node) {
+                true => {
+                    round.progresses.contains_key(node) && (!has_stored_plans || round.participants.contains_key(node))
+                }
                 false => service.member.multiraft.get_identity().is_peer_unreachable(*node),
             };
-            if service.member.runtime.now() < deadline
-                && (!has_stored_plans || participants.len() == inventories.len())
-                && request.lost_nodes.iter().chain(inventories.keys()).all(is_decided)
-            {
-                return Ok(Round { inventories, progresses, participants });
+            let nodes = request.lost_nodes.iter().chain(round.inventories.keys()).copied();
+            awaited_nodes = nodes.filter(|node| !is_decided(node)).collect();
+            if awaited_nodes.is_empty() {
+                return Ok(round);
             }
             service.member.runtime.clock.sleep_until(deadline.min(service.member.runtime.now() + RETRY_INTERVAL)).await;
         }
-        let message = "a running node has not reported its replicas before the timeout; repeat the request, and stop the node \
-                       first if it is in `lost_nodes`";
+        let message = match Vec::from_iter(awaited_nodes) {
+            nodes if nodes.is_empty() => {
+                "the nodes were not asked for their replicas before the timeout; repeat the request".to_owned()
+            }
+            nodes => format!(
+                "the running nodes {nodes:?} have not reported their replicas before the timeout; repeat the request, and stop \
+                 a node first if it is in `lost_nodes`"
+            ),
+        };
         Err(Error::new(ErrorCode::NoQuorum, message))
+    }
+
+    /// Also considers the stored plan, because the recovered metadata may have missed the raise to version 4.
+    fn has_stored_plans(&self, round: &Round) -> bool {
+        self.service.record_store.get_plan() != StoredPlan::default()
+            || round.progresses.values().any(|progress| progress.version >= FormatVersion::V4)
     }
 }

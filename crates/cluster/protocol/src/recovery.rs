@@ -174,6 +174,9 @@ pub struct Progress {
     /// [`Call::IfUnchanged`]. Release 0.4.0 does neither.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
     pub removed_groups: Option<BTreeSet<GroupId>>,
+    /// Whether the node refuses writes for lack of space. Release 0.4.0 neither sends nor reads it.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_full: bool,
 }
 
 /// A request to one node.

@@ -77,6 +77,7 @@ fn recovery_messages_keep_their_bytes() {
         destroyed_groups: [GroupId(447)].into(),
         record: record.clone(),
         removed_groups: None,
+        is_disk_full: false,
     };
     let new_replica = Some((descriptor, create_target()));
     let mut fixtures = load_fixtures();

@@ -30,6 +30,7 @@ mod read_floods;
 mod readiness;
 mod rebalancing;
 mod recovery_during_moves;
+mod recovery_on_bad_disks;
 mod reindex;
 mod reindex_faults;
 mod restore;

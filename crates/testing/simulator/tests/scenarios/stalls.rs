@@ -144,7 +144,7 @@ fn create_synonyms(term: &str) -> SynonymSet {
 }
 
 /// Returns a node that has acknowledged synonyms after its last checkpoint of the metadata.
-async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<SimulatedNode> {
+pub async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<SimulatedNode> {
     let [leader, member, _] = harness.list_roles().await;
     harness.commit(&leader, [create_put(0, "open")]).await;
     // The purge writes a checkpoint of the metadata. The later entries are too large to be applied inline.
@@ -161,7 +161,7 @@ async fn set_synonyms_after_checkpoint(harness: &Harness<'_>) -> Rc<SimulatedNod
 }
 
 /// Restarts `member` so that its replay of the metadata takes at least `replay_duration`.
-async fn restart_with_slow_replay(harness: &Harness<'_>, member: &Rc<SimulatedNode>, replay_duration: Duration) {
+pub async fn restart_with_slow_replay(harness: &Harness<'_>, member: &Rc<SimulatedNode>, replay_duration: Duration) {
     let set_latency = |latency| member.host.set_pool_latency(Pool::Compute, latency..=latency);
     set_latency(replay_duration);
     member.start();
