@@ -7,6 +7,7 @@ import pytest
 
 from support.assertions import expect_error, expect_invalid, send_bulk
 from support.cluster import Cluster
+from support.system import get_release_binary
 
 COLLECTION = "/v1/collections/tickets"
 
@@ -117,3 +118,36 @@ def test_large_selection_stays_within_the_memory_limit():
         condition = {"$text": "refund", "n": {"$in": [0] * 190_000}}
         assert send_deletion(cluster, "a", filter=condition, dry_run=True).require_success()["matched"] == 200
         assert all(cluster.read_memory_mib(node, "VmHWM") - peak < 200 for node, peak in peaks.items())
+
+
+def test_long_metadata_list_stays_within_the_memory_limit():
+    with Cluster(1, arguments=("--cores", "2", "--memory-limit", "512MiB")) as cluster:
+        cluster.create_collection(multi_tenant=True)
+        log = {"text": "log", "metadata": {"samples": [0] * 500_000}}
+        write_documents(cluster, "a", {"log": log, "jo@example.com": {}, "target": {"text": "jo@example.com"}})
+        for text, expected_counts in [("jo@example.com", (1, 1)), ("0", (0, 1)), ("log -hold", (1, 0))]:
+            result = send_deletion(cluster, "a", text=text, syntax="simple").require_success()
+            assert (result["deleted"], result["undecided"]) == expected_counts
+
+
+def test_replica_of_the_previous_release_decides_no_deletion_and_no_presence():
+    cluster = Cluster(3)
+    cluster.binaries[3] = get_release_binary(4)
+    with cluster:
+        cluster.create_collection(shards=6, replicas=1, multi_tenant=True)
+        documents = {f"held{index}": {"text": "spam", "metadata": {"tags": ["hold"]}} for index in range(60)}
+        write_documents(cluster, "a", documents | {f"other{index}": {"text": "spam"} for index in range(60)})
+
+        def count_matches(text):
+            request = {"tenant": "a", "text": text, "syntax": "query", "consistency": "linearizable"}
+            return cluster.send_checked(1, "POST", f"{COLLECTION}/count", request)["count"]
+
+        def run_deletion(**options):
+            result = send_deletion(cluster, "a", text="spam -hold", syntax="simple", **options).require_success()
+            return result.get("matched", result.get("deleted")), result["undecided"]
+
+        assert (count_matches("tags:*"), count_matches("text:*")) == (60, 0)
+        assert run_deletion(dry_run=True) == run_deletion() == (60, 60)
+        cluster.replace_binary(3)
+        cluster.wait_until_upgraded()
+        assert (count_matches("text:*"), run_deletion()) == (60, (0, 60))

@@ -85,6 +85,9 @@ pub trait Cluster: Send + Sync {
     /// Returns a version that every member supports. It never falls.
     fn get_version(&self) -> FormatVersion;
 
+    /// Returns whether a member may run a release that lacks format version 5.
+    fn has_earlier_release(&self) -> bool;
+
     /// Returns the metadata index of the last change of synonyms that this node has applied.
     fn get_synonym_index(&self) -> LogIndex;
 

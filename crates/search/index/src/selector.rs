@@ -66,7 +66,7 @@ impl Selector {
 
     /// Returns the verdict on `document` in a collection with `analyzer`. A text needs all of it but its vectors.
     pub fn classify_document(&self, analyzer: Analyzer, document: &Document) -> Verdict {
-        self.classify_texts(analyzer, document, &StoredDocument::new(&document.content))
+        self.classify_texts(analyzer, document, &StoredDocument::new(&document.key.id, &document.content))
     }
 
     fn classify_texts(&self, analyzer: Analyzer, document: &Document, texts: &StoredDocument<'_>) -> Verdict {

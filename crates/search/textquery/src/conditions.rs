@@ -2,7 +2,9 @@
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::limits::{MAX_QUERY_TERMS, check_limit};
-use raftsearch_model::{FieldWeights, Filter, HiddenFields, Operator, Result, Syntax, TextCondition, TextOptions};
+use raftsearch_model::{
+    FieldWeights, Filter, FormatVersion, HiddenFields, Operator, Result, Syntax, TextCondition, TextOptions,
+};
 
 use crate::syntax::split_field_name;
 use crate::{Clause, Role, SynonymMap, TermPattern, TextQuery};
@@ -20,6 +22,9 @@ pub struct ConditionCompiler<'a> {
     pub hidden_fields: &'a HiddenFields,
     /// They apply to the scored conditions.
     pub synonyms: Option<&'a SynonymMap>,
+    /// The cluster version. A replica of version 4 does not know the presence of a text field, so below version 5
+    /// `name:*` tests only the metadata, on every replica.
+    pub version: FormatVersion,
     /// The terms of the conditions that were compiled so far.
     pub term_count: usize,
 }
@@ -63,6 +68,9 @@ impl ConditionCompiler<'_> {
             return TextQuery::parse(self.analyzer, text, options, self.field_weights);
         };
         let mut query = TextQuery { field_weights: self.field_weights.clone(), ..TextQuery::default() };
+        if self.version < FormatVersion::V5 {
+            return Ok(query);
+        }
         let pattern = TermPattern { term: String::new(), prefix: None, max_edits: 0, field: Some(name.into()) };
         let words = vec![(query.push_pattern(pattern, false), 0)];
         query.clauses.push(Clause { role: Role::Mandatory, words, alternatives: Vec::new() });

@@ -20,7 +20,7 @@ fn parse_selection(analyzer: Analyzer, text: &str, syntax: Syntax) -> Result<Tex
 
 fn classify_text(analyzer: Analyzer, selection: &TextSelection, text: &str) -> Verdict {
     let content = Content { text: Some(Text::Plain(text.into())), ..Content::default() };
-    selection.classify_document(analyzer, &StoredDocument::new(&content))
+    selection.classify_document(analyzer, &StoredDocument::new("", &content))
 }
 
 fn is_selected(analyzer: Analyzer, selection: &TextSelection, text: &str) -> bool {
@@ -205,7 +205,7 @@ fn a_hidden_field_changes_no_verdict() {
     {
         let selection =
             TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &hidden_fields, false).unwrap();
-        assert_eq!(selection.classify_document(analyzer, &StoredDocument::new(&content)), expected, "{text}");
+        assert_eq!(selection.classify_document(analyzer, &StoredDocument::new("", &content)), expected, "{text}");
     }
 }
 

@@ -128,7 +128,7 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
             assert_eq!(
                 verifier.classify_document(
                     analyzer,
-                    &StoredDocument::new(&Content { text: Some(Text::Plain(text.into())), ..Content::default() })
+                    &StoredDocument::new("", &Content { text: Some(Text::Plain(text.into())), ..Content::default() })
                 ) == Verdict::Selected,
                 expected,
                 "{query} in {text}"
@@ -181,7 +181,7 @@ fn a_whole_selection_needs_identifiers_as_written() {
                         .unwrap();
                 let is_match = verifier.classify_document(
                     analyzer,
-                    &StoredDocument::new(&Content { text: Some(Text::Plain(text.into())), ..Content::default() }),
+                    &StoredDocument::new("", &Content { text: Some(Text::Plain(text.into())), ..Content::default() }),
                 ) == Verdict::Selected;
                 assert_eq!(is_match, expected, "{query} in {text}: {analyzer:?}, {syntax:?}");
             }

@@ -1,7 +1,8 @@
 //! Reads the documents that a deletion selects, page by page.
 //!
 //! A filter alone is a search in order of id. A text needs the stored text of every document, which the shards' nodes
-//! scan. Cluster version 3 lacks that request, so there the search returns the texts, and this node compares them.
+//! scan. An earlier release judges by other rules, so while a member runs one, the search returns the texts, and this
+//! node compares them.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -126,7 +127,9 @@ impl<'a> Selection<'a> {
         let Self { routes, request, .. } = self;
         let mut scan = self.scan_filter(filter, Parts::Whole);
         let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector });
-        if self.coordinator.get_cluster_version() >= FormatVersion::V4 {
+        if self.coordinator.get_cluster_version() >= FormatVersion::V4
+            && !self.coordinator.cluster.has_earlier_release()
+        {
             scan.request.filter = Some(Filter::Or(Vec::new()));
             scan.text_query = Some(query.clone());
             let span = routes.find_search_span(&scan.request);
@@ -256,7 +259,12 @@ impl Scan<'_> {
                 let (collection, query, limit) = (routes.first_group, query.clone(), MAX_RESULT_WINDOW / call_count);
                 self.selection.scan_shard(TextScanCall { collection, shard, minimum_index, query, after, limit })
             });
-            for (shard, page) in shards.into_iter().zip(try_join_all(calls).await?) {
+            let pages = try_join_all(calls).await?;
+            if coordinator.cluster.has_earlier_release() {
+                let message = "a node has started an earlier release during the scan for `text`; repeat the request";
+                return Err(Error::new(ErrorCode::NoQuorum, message));
+            }
+            for (shard, page) in shards.into_iter().zip(pages) {
                 pending_shards.extend(page.next.map(|last_id| (shard, last_id)));
                 undecided.merge(page.undecided);
                 selected.extend(page.selected.into_iter().map(|(id, version)| Document {

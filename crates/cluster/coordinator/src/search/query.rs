@@ -67,7 +67,7 @@ pub(super) fn parse_text(
     if request.get_boolean_text().is_some() || request.has_text_filter() {
         let field_weights = request.text_options.field_weights.as_ref().unwrap_or(default_weights);
         let hidden_fields = &request.hidden_fields;
-        let compiler = ConditionCompiler { analyzer, field_weights, hidden_fields, synonyms, term_count: 0 };
+        let compiler = ConditionCompiler { analyzer, field_weights, hidden_fields, synonyms, version, term_count: 0 };
         filters = Some(Box::new(CompiledFilters::new(compiler, request)?));
     }
     let Some(text) = &request.text else { return Ok(ParsedText { filters, ..ParsedText::default() }) };

@@ -3,7 +3,7 @@
 //! A search that misreads an item returns other hits. A deletion would remove documents that the user meant to keep,
 //! so it accepts only the listed forms, as they are written. The inside of a quotation is never syntax.
 
-use raftsearch_analyzer::{CharacterClass, is_mark};
+use raftsearch_analyzer::{CharacterClass, Spelling, is_mark};
 use raftsearch_model::{Operator, Syntax, TextOptions};
 
 use super::literal::SENTENCE_PUNCTUATION;
@@ -68,7 +68,7 @@ fn find_problem(item: &Item<'_>, requires_all: bool, is_sparing: bool, is_alone:
         Some("a test for the presence of a field")
     } else if requires_all && is_alone {
         None
-    } else if !item.has_wildcard && OPERATORS.iter().any(|operator| word.eq_ignore_ascii_case(operator)) {
+    } else if !item.has_wildcard && is_operator(word) {
         Some("which may be an operator")
     } else if requires_all && starts_as_word && word.contains(is_word_character) {
         None
@@ -79,6 +79,11 @@ fn find_problem(item: &Item<'_>, requires_all: bool, is_sparing: bool, is_alone:
         let is_plain = name.is_none_or(is_plain_word) && value.split(' ').all(is_plain_group);
         (!is_plain).then_some("whose punctuation may be an operator, a pattern, a list or a comparison")
     }
+}
+
+/// Returns whether `word` is an operator once it is folded as a document's text is.
+fn is_operator(word: &str) -> bool {
+    OPERATORS.contains(&Spelling::with_markup(word).text.trim_end_matches(SENTENCE_PUNCTUATION))
 }
 
 /// Returns whether the first mark inside a quotation ends a word, as in `"vip” -“keep"`, unlike `"Bar “Luna” SL"`.

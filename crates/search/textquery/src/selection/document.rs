@@ -1,61 +1,74 @@
 //! A whole stored document, as the texts that a deletion compares.
 
 use std::cell::OnceCell;
+use std::collections::BTreeMap;
 
+use raftsearch_model::Content;
 use raftsearch_model::limits::MAX_FIELD_NAME_BYTES;
-use raftsearch_model::{Content, JsonTree, Scalar};
 use raftsearch_runtime::should_stop;
+use serde_json::value::RawValue;
 
-use super::literal::StoredField;
+use super::literal::{StoredField, append_alphanumerics};
 use crate::matcher::list_texts;
 
-/// The fields, the chunks and the metadata of one document. All texts of a deletion share their folded forms.
+/// The id, the fields, the chunks and the metadata of one document. All texts of a deletion share their folded forms.
 pub struct StoredDocument<'a> {
     pub(super) content: &'a Content,
+    pub(super) id: StoredField<'a>,
     /// The name and the text of each field and chunk.
     pub(super) fields: Vec<(&'a str, StoredField<'a>)>,
-    metadata_values: OnceCell<Vec<(String, StoredField<'a>)>>,
+    metadata_alphanumerics: OnceCell<String>,
 }
 
 impl<'a> StoredDocument<'a> {
     /// `content` may lack only its vectors. A part that it lacks can neither select nor spare the document.
-    pub fn new(content: &'a Content) -> Self {
+    pub fn new(id: &'a str, content: &'a Content) -> Self {
         let fields = list_texts(content).into_iter().map(|(name, text)| (name, StoredField::new(text))).collect();
-        Self { content, fields, metadata_values: OnceCell::new() }
+        Self { content, id: StoredField::new(id), fields, metadata_alphanumerics: OnceCell::new() }
     }
 
-    /// Returns the dotted path and the text of each metadata value. The text of an object or a Boolean is empty. A key
-    /// that may be an address or an id is a text of its object too.
-    pub(super) fn list_metadata_values(&self) -> &[(String, StoredField<'a>)] {
-        self.metadata_values.get_or_init(|| {
-            let (metadata, mut values) = (&self.content.metadata, Vec::new());
-            if !should_stop(metadata.as_json().len() * 20) {
-                collect_values("", JsonTree::Object(metadata.to_tree()), &mut values);
-            }
-            values
+    /// Returns the results of [`append_alphanumerics`] for all metadata values. Most lack a literal's, and are read once.
+    pub(super) fn get_metadata_alphanumerics(&self) -> &str {
+        self.metadata_alphanumerics.get_or_init(|| {
+            let mut alphanumerics = String::new();
+            self.has_metadata_value(&mut |_, text| {
+                append_alphanumerics(text, &mut alphanumerics);
+                false
+            });
+            alphanumerics
         })
+    }
+
+    /// Returns whether `is_match` holds for the dotted path and the text of a metadata value. The text of an object or a
+    /// Boolean is empty. A key that may be an address or an id is a text of its object too.
+    pub(super) fn has_metadata_value(&self, is_match: &mut dyn FnMut(&str, &str) -> bool) -> bool {
+        let json = self.content.metadata.as_json();
+        json != "{}" && has_value("", json, is_match)
     }
 }
 
-fn collect_values(path: &str, value: JsonTree, values: &mut Vec<(String, StoredField<'_>)>) {
-    let text = match value {
-        _ if should_stop(100) => return,
-        JsonTree::Array(elements) => return elements.into_iter().for_each(|it| collect_values(path, it, values)),
-        JsonTree::Object(entries) => {
-            for (key, value) in entries {
-                let mut inner_path = if path.is_empty() { key.clone() } else { format!("{path}.{key}") };
-                // No condition has a longer name, and each element of an array has a copy of the path.
-                inner_path.truncate(inner_path.ceil_char_boundary(inner_path.len().min(MAX_FIELD_NAME_BYTES + 1)));
-                collect_values(&inner_path, value, values);
-                if key.contains(|next: char| next == '@' || next.is_numeric()) {
-                    values.push((path.into(), StoredField::new(key)));
-                }
-            }
-            String::new()
+/// It keeps no value, because metadata may have hundreds of thousands.
+fn has_value(path: &str, json: &str, is_match: &mut dyn FnMut(&str, &str) -> bool) -> bool {
+    const INVARIANT: &str = "metadata holds valid JSON";
+    match json.as_bytes()[0] {
+        _ if should_stop(200 + json.len() * 5) => false,
+        b'[' => {
+            let elements: Vec<&RawValue> = serde_json::from_str(json).expect(INVARIANT);
+            elements.iter().any(|element| has_value(path, element.get(), is_match))
         }
-        JsonTree::Scalar(Scalar::String(text)) => text,
-        JsonTree::Scalar(Scalar::Integer(_) | Scalar::Float(_)) => value.to_string(),
-        JsonTree::Scalar(_) => String::new(),
-    };
-    values.push((path.into(), StoredField::new(text)));
+        b'{' => {
+            let entries: BTreeMap<String, &RawValue> = serde_json::from_str(json).expect(INVARIANT);
+            let has_match = entries.iter().any(|(key, value)| {
+                let mut inner_path = if path.is_empty() { key.clone() } else { [path, key].join(".") };
+                // No condition has a longer name.
+                inner_path.truncate(inner_path.ceil_char_boundary(inner_path.len().min(MAX_FIELD_NAME_BYTES + 1)));
+                has_value(&inner_path, value.get(), is_match)
+                    || key.contains(|next: char| next == '@' || next.is_numeric()) && is_match(path, key)
+            });
+            has_match || is_match(path, "")
+        }
+        b'"' => is_match(path, &serde_json::from_str::<String>(json).expect(INVARIANT)),
+        b't' | b'f' | b'n' => is_match(path, ""),
+        _ => is_match(path, json),
+    }
 }

@@ -17,9 +17,8 @@ pub(super) const SENTENCE_PUNCTUATION: [char; 5] = ['.', ',', ';', '?', '!'];
 /// One field of a document. Most fields lack a literal's letters and digits, and need no spelling.
 pub(super) struct StoredField<'a> {
     pub source: Cow<'a, str>,
-    /// The letters and digits of each of [`list_readings`] and [`list_decodings`], and of the text without the `(0)` of
-    /// `+49 (0)30`.
-    alphanumerics: OnceCell<Vec<String>>,
+    /// The result of [`append_alphanumerics`].
+    alphanumerics: OnceCell<String>,
     visible_text: OnceCell<FieldText>,
     text_with_markup: OnceCell<FieldText>,
 }
@@ -30,17 +29,28 @@ impl<'a> StoredField<'a> {
         Self { source: source.into(), alphanumerics: OnceCell::new(), visible_text, text_with_markup }
     }
 
-    fn has_alphanumerics(&self, sequence: &str) -> bool {
-        let alphanumerics = self.alphanumerics.get_or_init(|| {
-            let mut readings = list_readings(&self.source);
-            for trunk_prefix in ["(0)", "（0）"] {
-                let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
-                readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
-            }
-            readings.extend(list_decodings(&self.source).into_iter().map(Into::into));
-            readings.iter().map(|text| collect_alphanumerics(text)).collect()
-        });
-        alphanumerics.iter().any(|text| !should_stop(text.len()) && text.contains(sequence))
+    fn get_alphanumerics(&self) -> &str {
+        self.alphanumerics.get_or_init(|| {
+            let mut alphanumerics = String::new();
+            append_alphanumerics(&self.source, &mut alphanumerics);
+            alphanumerics
+        })
+    }
+}
+
+/// Appends the letters and digits of each of the [`list_readings`] of `source` and of its [`list_decodings`], also
+/// without the `(0)` of `+49 (0)30`. A space follows each.
+pub(super) fn append_alphanumerics(source: &str, output: &mut String) {
+    if source.is_empty() {
+        return;
+    }
+    for text in [Cow::Borrowed(source)].into_iter().chain(list_decodings(source).into_iter().map(Cow::Owned)) {
+        let mut readings = list_readings(&text);
+        for trunk_prefix in ["(0)", "（0）"] {
+            let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
+            readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
+        }
+        readings.iter().for_each(|reading| output.extend([&*collect_alphanumerics(reading), " "]));
     }
 }
 
@@ -74,8 +84,13 @@ impl Literal {
         self.has_long_number() || self.text.find('@').is_some_and(|offset| offset > 0)
     }
 
+    /// Returns whether `alphanumerics`, which [`append_alphanumerics`] has written, has the text's letters and digits.
+    pub fn is_in_alphanumerics(&self, alphanumerics: &str) -> bool {
+        self.alphanumerics.iter().any(|sequence| !should_stop(alphanumerics.len()) && alphanumerics.contains(sequence))
+    }
+
     pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
-        if self.text.is_empty() || !self.alphanumerics.iter().any(|sequence| field.has_alphanumerics(sequence)) {
+        if self.text.is_empty() || !self.is_in_alphanumerics(field.get_alphanumerics()) {
             return Verdict::Spared;
         }
         let occurs_in = |text: &OnceCell<FieldText>, spell: fn(&str) -> Spelling| {

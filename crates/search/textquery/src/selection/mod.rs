@@ -4,7 +4,8 @@
 //! text is one literal, or one for each word if the request asks for that.
 //!
 //! Invariant: a document that has the letters and digits of the literals in a text or in its metadata is selected or
-//! undecided, unless an exclusion applies to it.
+//! undecided, unless an exclusion applies to it. What would spare a document in a text makes it undecided in its metadata
+//! or in an encoding.
 
 mod ambiguity;
 mod boundaries;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use self::ambiguity::find_ambiguity;
 pub use self::document::StoredDocument;
+use self::encodings::list_decodings;
 pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
@@ -47,6 +49,11 @@ pub enum Verdict {
     /// It has the text.
     Selected,
 }
+
+/// The name and the text of each field and chunk that is not hidden.
+type Fields<'a> = [&'a (&'a str, StoredField<'a>)];
+/// Tests the path and the text of a metadata value.
+type TextPredicate<'a> = dyn FnMut(&str, &str) -> bool + 'a;
 
 /// Where a deletion has a text.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -208,12 +215,12 @@ impl TextSelection {
     /// Returns the verdict on `document` in a collection with `analyzer`. The hidden fields do not count, and if there
     /// are any, no metadata does.
     pub fn classify_document(&self, analyzer: Analyzer, document: &StoredDocument<'_>) -> Verdict {
-        let verdict = self.classify_texts(analyzer, document);
-        // `-status:open` may have been meant for the metadata.
-        let is_metadata_key =
-            |name: &String| self.list_metadata_values(document).iter().any(|(key, _)| is_same_field(name, key));
-        let mut names = self.iterate_sparing_conditions().filter_map(|condition| condition.field.as_ref());
-        if verdict == Verdict::Selected && names.any(is_metadata_key) { Verdict::Undecided } else { verdict }
+        let is_visible = |name: &str| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != name);
+        let fields = Vec::from_iter(document.fields.iter().filter(|(name, _)| is_visible(name)));
+        match self.classify_texts(analyzer, document, &fields) {
+            Verdict::Selected if self.may_be_spared(analyzer, document, &fields) => Verdict::Undecided,
+            verdict => verdict,
+        }
     }
 
     /// Returns the count of the literals, or that of the exclusions' terms if it is greater.
@@ -231,20 +238,47 @@ impl TextSelection {
         (condition.role == Role::Excluded) != self.is_negated
     }
 
-    fn list_metadata_values<'a, 'b>(&self, document: &'a StoredDocument<'b>) -> &'a [(String, StoredField<'b>)] {
-        if self.hidden_fields.is_empty() { document.list_metadata_values() } else { &[] }
+    fn has_metadata_value(&self, document: &StoredDocument<'_>, is_match: &mut TextPredicate<'_>) -> bool {
+        self.hidden_fields.is_empty() && document.has_metadata_value(is_match)
     }
 
-    fn classify_texts(&self, analyzer: Analyzer, document: &StoredDocument<'_>) -> Verdict {
-        let is_visible = |name: &str| self.hidden_fields.iterate_text_fields().all(|hidden| hidden != name);
-        let fields = Vec::from_iter(document.fields.iter().filter(|(name, _)| is_visible(name)));
-        let has_excluded_word = || self.has_excluded_word(analyzer, document.content, &fields);
-        let is_in_metadata = |condition: &Condition| {
-            // A part of a value, such as the `lose` of `closed`, keeps no document from deletion.
-            let is_whole_needed = self.is_sparing(condition) && !condition.literal.is_identifier();
-            let min_verdict = if is_whole_needed { Verdict::Selected } else { Verdict::Undecided };
-            let mut values = self.list_metadata_values(document).iter().take_while(|_| !should_stop(50));
-            values.any(|(key, text)| condition.classify_field(key, text) >= min_verdict)
+    /// Returns whether a metadata value or a decoded text of `document` would spare it as one of its `fields`.
+    fn may_be_spared(&self, analyzer: Analyzer, document: &StoredDocument<'_>, fields: &Fields<'_>) -> bool {
+        let conditions = Vec::from_iter(self.iterate_sparing_conditions());
+        if conditions.is_empty() {
+            return false;
+        }
+        let mut has_excluded_word = self.create_exclusion_matcher(analyzer, document.content);
+        let mut is_sparing = |name: &str, text: &str| {
+            let field = StoredField::new(text);
+            has_excluded_word(name, text)
+                || conditions.iter().any(|it| !should_stop(50) && it.classify_field(name, &field) == Verdict::Selected)
+        };
+        fields.iter().any(|(name, text)| list_decodings(&text.source).iter().any(|text| is_sparing(name, text)))
+            || self.has_metadata_value(document, &mut |key, text| {
+                // `-status:open` may have been meant for the metadata.
+                conditions.iter().any(|it| it.field.as_ref().is_some_and(|name| is_same_field(name, key)))
+                    || is_sparing(key, text)
+                    || list_decodings(text).iter().any(|text| is_sparing(key, text))
+            })
+    }
+
+    fn classify_texts(&self, analyzer: Analyzer, document: &StoredDocument<'_>, fields: &Fields<'_>) -> Verdict {
+        let has_excluded_word = || {
+            !self.exclusions.clauses.is_empty() && {
+                let mut is_match = self.create_exclusion_matcher(analyzer, document.content);
+                fields.iter().any(|(name, text)| is_match(name, &text.source))
+            }
+        };
+        let is_outside_texts = |condition: &Condition| {
+            let is_identifier = condition.literal.is_identifier();
+            let has_match = |name: &str, text: &StoredField<'_>| condition.classify_field(name, text) > Verdict::Spared;
+            // A part of a value, such as the `lose` of `closed`, keeps no document from deletion. The literal with its
+            // field has the letters and digits of the literal.
+            (is_identifier || !self.is_sparing(condition))
+                && (is_identifier && has_match("", &document.id)
+                    || condition.literal.is_in_alphanumerics(document.get_metadata_alphanumerics())
+                        && self.has_metadata_value(document, &mut |key, text| has_match(key, &StoredField::new(text))))
         };
         let classify_condition = |condition: &Condition| {
             let is_searched = |name| self.is_sparing(condition) || self.weights.get(name) != Some(&0.0);
@@ -252,7 +286,7 @@ impl TextSelection {
             let fields = fields.iter().take_while(|_| !should_stop(50));
             let verdicts = fields.map(|(name, text)| condition.classify_field(name, text).min(get_max_verdict(*name)));
             match verdicts.max().unwrap_or_default() {
-                Verdict::Spared if is_in_metadata(condition) => Verdict::Undecided,
+                Verdict::Spared if is_outside_texts(condition) => Verdict::Undecided,
                 verdict => verdict,
             }
         };
@@ -275,28 +309,26 @@ impl TextSelection {
         let negate_condition = |condition: &Condition| match classify_condition(condition) {
             Verdict::Selected => Verdict::Spared,
             // The letters of a word occur in many others, but those of an address or a phone number do not.
-            Verdict::Undecided if condition.literal.is_identifier() || is_in_metadata(condition) => Verdict::Undecided,
+            Verdict::Undecided if condition.literal.is_identifier() => Verdict::Undecided,
             _ => Verdict::Selected,
         };
         let pieces = self.pieces.iter().map(|piece| classify_condition(piece).max(Verdict::Undecided));
         select_role(Role::Excluded).map(negate_condition).chain(pieces).fold(verdict, Verdict::min)
     }
 
-    /// Returns whether a search finds one of `exclusions`, or in a negated text all of them.
-    fn has_excluded_word(&self, analyzer: Analyzer, content: &Content, fields: &[&(&str, StoredField<'_>)]) -> bool {
-        if self.exclusions.clauses.is_empty() {
-            return false;
-        }
+    /// Returns a function that takes the name and the text of one field after another. It returns whether a search finds
+    /// one of `exclusions` in those so far, or in a negated text all of them.
+    fn create_exclusion_matcher(&self, analyzer: Analyzer, content: &Content) -> impl FnMut(&str, &str) -> bool {
         let analyzer = analyzer.to_current_version();
         let language = analyzer.find_document_language(&content.metadata);
         let language = language.filter(|_| self.hidden_fields.check_multilingual_text().is_ok());
         let mut matcher = FieldMatcher::new(language.map_or(analyzer, |found| found.analyzer), &self.exclusions);
         let mut unmatched = Vec::from_iter(&self.exclusions.clauses);
-        fields.iter().any(|(name, text)| {
-            let matches = matcher.match_field(name, &text.source);
+        move |name, text| {
+            let matches = matcher.match_field(name, text);
             unmatched.retain(|clause| !matches.has_match(&self.exclusions, clause));
-            if self.is_negated { unmatched.is_empty() } else { unmatched.len() < self.exclusions.clauses.len() }
-        })
+            unmatched.len() < self.exclusions.clauses.len() && (!self.is_negated || unmatched.is_empty())
+        }
     }
 }
 

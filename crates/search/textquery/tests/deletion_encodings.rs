@@ -1,0 +1,124 @@
+//! What a deletion finds only in the metadata, in the id or in an encoding makes a document undecided.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use proptest::prelude::*;
+use raftsearch_analyzer::Analyzer;
+use raftsearch_model::{
+    Content, FieldWeights, HiddenFields, Metadata, Operator, Result, SearchRequest, Syntax, Text, TextCondition,
+    TextOptions,
+};
+use raftsearch_textquery::{StoredDocument, TextSelection, Verdict};
+use serde_json::{Value, json};
+
+const ADDRESS: &str = "jo.smith@example.com";
+
+fn create_analyzer() -> Analyzer {
+    Analyzer::new("standard", 4).unwrap()
+}
+
+fn create_options() -> TextOptions {
+    TextOptions { syntax: Syntax::Simple, operator: Operator::And, ..TextOptions::default() }
+}
+
+fn parse_selection(text: &str) -> Result<TextSelection> {
+    let (weights, hidden_fields) = (FieldWeights::new(), HiddenFields::default());
+    TextSelection::new(create_analyzer(), text, &create_options(), &weights, &hidden_fields, false)
+}
+
+fn parse_negation(text: &str) -> TextSelection {
+    let condition =
+        TextCondition { text: text.into(), options: create_options(), is_scored: false, encoded_query: Vec::new() };
+    let request = SearchRequest::default();
+    TextSelection::from_condition(create_analyzer(), &condition, true, &request, &FieldWeights::new()).unwrap()
+}
+
+fn classify_document(selection: &TextSelection, id: &str, text: &str, metadata: Value) -> Verdict {
+    let metadata = Metadata::from_object(metadata.as_object().unwrap());
+    let content = Content { text: Some(Text::Plain(text.into())), metadata, ..Content::default() };
+    selection.classify_document(create_analyzer(), &StoredDocument::new(id, &content))
+}
+
+#[test]
+fn an_excluded_word_in_a_tag_or_an_encoding_makes_a_document_undecided() {
+    let base64 = STANDARD.encode("a legal hold");
+    for (word, value, expected) in [
+        ("hold", "legal-hold", Verdict::Undecided),
+        ("\"legal hold\"", "legal_hold", Verdict::Undecided),
+        ("\"legal hold\"", "legal%20hold", Verdict::Undecided),
+        ("\"legal hold\"", "legal ho=\r\nld", Verdict::Undecided),
+        ("Müller", "M=C3=BCller", Verdict::Undecided),
+        ("Müller", "M=C3=BCller=\r\n and", Verdict::Undecided),
+        ("hold", &base64, Verdict::Undecided),
+        ("hold", "threshold", Verdict::Selected),
+    ] {
+        let exclusion = parse_selection(&format!("spam -{word}")).unwrap();
+        for selection in [&exclusion, &parse_negation(word)] {
+            let metadata = json!({"labels": [{"name": value}]});
+            assert_eq!(classify_document(selection, "1", "spam", metadata), expected, "{word} in {value}");
+        }
+        // In a text, a search finds the word in these values, which spares the document.
+        let expected = if value.contains(['-', '_', '%']) { Verdict::Spared } else { expected };
+        assert_eq!(classify_document(&exclusion, "1", &format!("spam {value}"), json!({})), expected, "{value}");
+    }
+}
+
+#[test]
+fn an_address_in_wrapped_or_nested_encodings_makes_a_document_undecided() {
+    let selection = parse_selection(ADDRESS).unwrap();
+    let body = STANDARD.encode(format!("Hello dear customer service team, please write to {ADDRESS} today"));
+    let wrap_lines = |separator| [&body[..76], &body[76..]].join(separator);
+    let (start, end) = ADDRESS.split_at(17);
+    for text in [
+        wrap_lines("\n> > "),
+        wrap_lines(" "),
+        wrap_lines("<br>"),
+        wrap_lines("<br>&gt; "),
+        wrap_lines("\\r\\n"),
+        wrap_lines("%0A"),
+        format!("To: =?utf-8?B?{}?=\r\n =?utf-8?b?{}?=", STANDARD.encode(start), STANDARD.encode(end)),
+        format!("To: =?utf-8?Q?{start}?=\r\n =?utf-8?Q?{end}?="),
+        STANDARD.encode("https://shop.example/u?email=jo.smith%40example.com"),
+        STANDARD.encode("<p>Write to jo.smith&#64;<b>example</b>.com</p>"),
+        STANDARD.encode(r#"{"sub": "jo.smith\u0040example.com"}"#),
+        "> /u?email=3Djo.smith%4=\n> 0example.com".into(),
+        r"jo.smith\\u0040example.com".into(),
+    ] {
+        assert_eq!(classify_document(&selection, "1", &text, json!({})), Verdict::Undecided, "{text}");
+        assert_eq!(classify_document(&selection, "1", "", json!({"raw": text})), Verdict::Undecided, "{text}");
+    }
+}
+
+#[test]
+fn an_id_counts_only_for_an_address_or_a_long_number() {
+    for (text, id, expected) in [(ADDRESS, ADDRESS, Verdict::Undecided), ("12", "12", Verdict::Spared)] {
+        assert_eq!(classify_document(&parse_selection(text).unwrap(), id, "refund", json!({})), expected);
+    }
+}
+
+#[test]
+fn the_values_of_a_list_are_separate_texts() {
+    let selection = parse_selection("1234").unwrap();
+    assert_eq!(classify_document(&selection, "", "", json!({"codes": [12, 34]})), Verdict::Spared);
+    assert_eq!(classify_document(&selection, "", "", json!({"codes": [12, [1234]]})), Verdict::Undecided);
+}
+
+#[test]
+fn an_operator_needs_quotes_in_every_form_that_folds_to_it() {
+    for word in ["ＮＯＴ", "ａｎｄ", "Ｏr", "N\u{ad}OT", "ＮＯＴ，"] {
+        assert!(parse_selection(&format!("spam {word} keep")).is_err(), "{word}");
+        assert!(parse_selection(&format!("spam \"{word}\" keep")).is_ok(), "{word}");
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(5000) })]
+
+    #[test]
+    fn no_fragment_of_an_escape_hides_an_encoded_address(
+        noise in r"(=\?|\?=|\?[BQ]\?|[=%\\é王\n u4dA]|\\ud83d|QUJDREVGR0hJSktM){0,12}",
+    ) {
+        let (selection, text) = (parse_selection(ADDRESS).unwrap(), format!("{noise} jo.smith%40example.com {noise}"));
+        prop_assert_eq!(classify_document(&selection, "", &text, json!({})), Verdict::Undecided);
+    }
+}
