@@ -99,7 +99,12 @@ def test_match_in_the_metadata_or_in_another_encoding_is_undecided(cluster):
         "written": {"text": "from jo@example.com", "metadata": {"from": "jo@example.com"}},
     }
     write_documents(cluster, "a", documents)
-    for text, expected_ids in [("hi -jo@example.com", ["value"]), ("hi -al", []), ("email -jo@example.com", ["link"])]:
+    for text, expected_ids in [
+        ("hi -jo@example.com", ["value"]),
+        ("hi -al", ["other"]),
+        ("hi -exam", []),
+        ("email -jo@example.com", ["link"]),
+    ]:
         result = send_deletion(cluster, "a", text=text, syntax="simple", dry_run=True).require_success()
         assert result["undecided_ids"] == expected_ids, text
     for text, expected in [("jo@example.com", (1, ["key", "link", "value"])), ("202-555-0143", (0, ["other"]))]:
@@ -148,6 +153,7 @@ def test_replica_of_the_previous_release_decides_no_deletion_and_no_presence():
 
         assert (count_matches("tags:*"), count_matches("text:*")) == (60, 0)
         assert run_deletion(dry_run=True) == run_deletion() == (60, 60)
-        cluster.replace_binary(3)
+        cluster.binaries[3] = cluster.binaries[1]
+        cluster.restart_node(3)
         cluster.wait_until_upgraded()
         assert (count_matches("text:*"), run_deletion()) == (60, (0, 60))

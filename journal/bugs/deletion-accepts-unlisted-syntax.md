@@ -14,3 +14,8 @@ must have each word with all of it, so a misread word selects no further documen
 **Tests.** `crates/search/textquery/tests/ambiguity.rs` and `test_exclusion_never_deletes_what_it_describes`. Older cases with a form that is now refused have quotes or expect the refusal.
 
 **Cost.** Texts such as `Invoice - March`, `rock and roll` and `-https://example.com` need quotes.
+
+## What its tester found
+
+A model that wrote none of the fix saw `spam ＮＯＴ keep` delete only the ticket to keep. The check compared the word before its width was folded. It now uses the function that folds
+a document's text. The test is `an_operator_needs_quotes_in_every_form_that_folds_to_it`.
