@@ -10,4 +10,4 @@ An empty prefix would have needed no new code in the replica, but reads every po
 **Test.** `test_forms_have_their_usual_meaning`, on fields and chunks.
 
 **Cost.** On 300,000 tickets in one shard of a development build, a count of `subject:*` took 164 to 174 ms. `NOT assignee:*` took 175 ms once, and then 4 to 5 ms.
-During an upgrade, a replica on 0.4.0 finds no document with the empty term, and so still tests only the key.
+Below cluster version 5, [every replica tests only the key](earlier-replica-judges-deletion.md).
