@@ -33,7 +33,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
 | `no_quorum` for a search that passes its deadline | Recorded histories under load | It showed in 4 of 68,000 searches, with a timeout of 20 ms |
-| The pause of a split | Wrote or tested the splits | None was written |
+| The pause of a split; writes that wait behind a link that loses large packets; the gaps below cluster version 5 | Wrote or tested the splits | None was written |
 | A purge that each split restarts; a slow search in one field | Tested daily use | They take about a million documents, or continuous splits |
 | The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
 | Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
