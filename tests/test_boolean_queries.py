@@ -10,6 +10,7 @@ from typing import Any
 import pytest
 from raftsearch import Client
 
+from support.assertions import expect_invalid
 from support.cluster import Cluster
 from support.system import get_release_binary
 
@@ -19,6 +20,8 @@ STATUSES = ["open", "closed", "on hold"]
 COMPARISONS = {">": "gt", ">=": "ge", "<": "lt", "<=": "le"}
 # How tightly the text of an expression binds.
 OR, AND, ATOM = range(3)
+# What a deletion decides. A conjunction is the minimum.
+SPARED, UNDECIDED, SELECTED = range(3)
 
 
 @dataclass
@@ -28,6 +31,7 @@ class Expression:
     text: str
     filter: dict
     matches: Any
+    classify: Any  # Returns a deletion's verdict on a document, given whether the condition is negated.
     precedence: int = ATOM
 
     def format_operand(self, precedence):
@@ -47,12 +51,30 @@ def generate_leaf(generator):
     sign, name = generator.choice(list(COMPARISONS.items()))
 
     def match_text(text, pattern, fields=FIELDS):
-        return Expression(
-            text, {"$text": text}, lambda it: any(re.search(pattern, it["text"].get(field, "")) for field in fields)
-        )
+        letters = re.sub("[^a-z]", "", text.split(":")[-1])
+
+        def matches(document):
+            return any(re.search(pattern, document["text"].get(field, "")) for field in fields)
+
+        def classify(document, is_negated):
+            if matches(document):
+                return SPARED if is_negated else SELECTED
+            is_near = any(letters in document["text"][field].replace(" ", "") for field in fields)
+            status = document["metadata"].get("status", "") if fields == FIELDS else ""
+            # Only a word of a metadata value keeps a document from deletion.
+            if is_near or (re.search(pattern, status) if is_negated else letters in status):
+                return UNDECIDED
+            return SELECTED if is_negated else SPARED
+
+        return Expression(text, {"$text": text}, matches, classify)
 
     def match_metadata(text, key, condition, test):
-        return Expression(text, {key: condition}, lambda it: key in it["metadata"] and test(it["metadata"][key]))
+        def matches(document):
+            return key in document["metadata"] and test(document["metadata"][key])
+
+        return Expression(
+            text, {key: condition}, matches, lambda it, is_negated: SELECTED if matches(it) != is_negated else SPARED
+        )
 
     bound = {"$" + name.replace("e", "te"): number}
     return generator.choice(
@@ -83,13 +105,21 @@ def generate_expression(generator, depth=3):
         operand = generate_expression(generator, depth - 1)
         text = operand.format_operand(ATOM)
         sign = "NOT " if text.startswith(("-", "NOT")) else generator.choice(["NOT ", "-"])
-        return Expression(sign + text, {"$not": operand.filter}, lambda it: not operand.matches(it))
+        return Expression(
+            sign + text,
+            {"$not": operand.filter},
+            lambda it: not operand.matches(it),
+            lambda it, is_negated: operand.classify(it, not is_negated),
+        )
     operands = [generate_expression(generator, depth - 1) for _ in range(generator.randint(2, 3))]
     precedence, combine, separators = (AND, all, [" ", " AND "]) if kind == "and" else (OR, any, [" OR "])
     return Expression(
         generator.choice(separators).join(operand.format_operand(precedence) for operand in operands),
         {f"${kind}": [operand.filter for operand in operands]},
         lambda it: combine(operand.matches(it) for operand in operands),
+        lambda it, is_negated: (max if (kind == "and") == is_negated else min)(
+            operand.classify(it, is_negated) for operand in operands
+        ),
         precedence,
     )
 
@@ -170,13 +200,12 @@ def test_deletions_agree_with_the_model(cluster, generator):
 
     accepted = []
     for expression in (generate_expression(generator, 2) for _ in range(80)):
-        expected = sorted(document["id"] for document in documents if expression.matches(document))
+        verdicts = sorted((document["id"], expression.classify(document, False)) for document in documents)
+        expected, undecided_ids = ([id for id, it in verdicts if it == verdict] for verdict in (SELECTED, UNDECIDED))
+        assert set(expected) <= {document["id"] for document in documents if expression.matches(document)}
         selection = {"filter": expression.filter}
         result = delete_documents(selection, dry_run=True).require_success()
-        # Only the word `open` and its prefix also occur in the metadata, where they are undecided.
-        has_open = re.search(r"'(open|ope\*)'", str(selection))
-        open_ids = {it["id"] for it in documents if has_open and it["metadata"].get("status") == "open"}
-        expected = sorted(set(expected) - open_ids.intersection(result.get("undecided_ids", ())))
+        assert result.get("undecided_ids", []) == undecided_ids, selection
         assert (result["matched"], result["sample_ids"]) == (len(expected), expected[:10]), selection
         accepted.append((selection, expected))
     remaining_ids = {document["id"] for document in documents}
@@ -265,9 +294,15 @@ def test_malformed_query_names_the_position(cluster, tickets):
 
 
 def test_long_query_without_spaces_is_parsed_within_its_timeout(cluster, tickets):
-    text = ("a:" + "(" * 31 + "b" + ")" * 31) * 1000 + "x" * 900_000
-    request = {"text": text, "syntax": "query", "timeout_ms": 20_000}
-    assert cluster.send_checked(1, "POST", f"{tickets}/count", request)["count"] == 0
+    def count_matches(clause):
+        request = {"text": (clause * 1000).ljust(1_000_000, "x"), "syntax": "query", "timeout_ms": 20_000}
+        return cluster.send(1, "POST", f"{tickets}/count", request)
+
+    for clause in ["a:" + "(" * 31 + "b" + ")" * 31, "(" * 31 + "a:b" + ")" * 31, "(" * 30 + "a:(b)" + ")" * 30]:
+        assert count_matches(clause).require_success()["count"] == 0
+    # A group of values has no names, and each other name is one of at most 1,024 clauses.
+    expect_invalid(count_matches("a:(" * 31 + "b" + ")" * 31), "position 4")
+    expect_invalid(count_matches("a:(b)" * 31), "the clause count exceeds")
 
 
 def test_deletion_follows_the_rule_of_its_text(cluster, tickets):

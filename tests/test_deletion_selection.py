@@ -125,6 +125,21 @@ def test_large_selection_stays_within_the_memory_limit():
         assert all(cluster.read_memory_mib(node, "VmHWM") - peak < 200 for node, peak in peaks.items())
 
 
+@pytest.mark.parametrize("weight", [None, 0, 2], ids=["list", "zero_weights", "other_weights"])
+def test_concurrent_large_selections_stay_within_the_memory_limit(weight):
+    selection = {"text": "x", "filter": {"n": {"$in": [index % 60 for index in range(190_000)]}}}
+    if weight is not None:
+        weights = {f"f{index}" + "x" * 200: weight for index in range(63)}
+        selection = {"field_weights": weights, "filter": {"$or": [{"$text": f"w{index}"} for index in range(600)]}}
+    with Cluster(1, arguments=("--cores", "2", "--memory-limit", "512MiB")) as cluster, ThreadPoolExecutor(64) as pool:
+        cluster.create_collection(shards=32, multi_tenant=True)
+        write_documents(cluster, "a", {str(index): {"text": "x y"} for index in range(200)})
+        responses = pool.map(lambda _: send_deletion(cluster, "a", dry_run=True, **selection), range(64))
+        assert {response.status for response in responses} <= {200, 429}
+        assert cluster.read_memory_mib(1, "VmHWM") < 512
+        assert send_deletion(cluster, "a", dry_run=True, **selection).require_success()["matched"] == 0
+
+
 def test_long_metadata_list_stays_within_the_memory_limit():
     with Cluster(1, arguments=("--cores", "2", "--memory-limit", "512MiB")) as cluster:
         cluster.create_collection(multi_tenant=True)

@@ -109,6 +109,7 @@ fn adjacent_markup_neither_continues_nor_supplies_a_sign() {
         ("{{name}}", "<subject>{{title}}{{name}}</subject>", "<subject>name</subject>"),
         ("★SPAM★", "<subject>★SPAM★</subject>", "★★SPAM★★"),
         ("{id=48213}", "{order={id=48213}}", "id=48213"),
+        ("{id=48213}", "{order={id=48213},n=1}", "id=48213"),
         ("{name}", "{name}", "{{name}}"),
         ("{{name}", "{{name}", "{{name}}"),
         (">90 days", "<td class='age'>&gt;90 days</td>", "<td class='age'>90 days</td>"),

@@ -114,8 +114,9 @@ fn a_whole_selection_needs_every_word_and_whole_identifiers() {
         ("ORD-12345 refund", "Refund of ord12345", false),
         ("A-1", "A-2 B-1", false),
         ("O'Brien", "Brien", false),
-        ("never received", "Parcel received", false),
-        ("never received", "received? Never", true),
+        // `no` is a stop word. `not` is one too, but needs quotes.
+        ("no refund", "Parcel refund", false),
+        ("no refund", "refund? No, not yet", true),
     ] {
         for syntax in [Syntax::Plain, Syntax::Simple] {
             let (analyzer, options) = (

@@ -4,6 +4,7 @@
 //! deduplication need no special case, and no entry makes a replica scan its documents.
 
 mod guards;
+mod memory;
 mod scan;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -77,6 +78,7 @@ impl Coordinator {
         }
         let resolver = TimeResolver::new(self);
         let selection = Selection { coordinator: self, routes, request, resolver, deadline };
+        let _reservation = selection.reserve_memory()?;
         let (mut scan, field_probes) = selection.scan_matches().await?;
         selection.check_year_bounds().await?;
         selection.check_wide_integers().await?;

@@ -108,7 +108,7 @@ pub struct TextSelection {
     exclusions: TextQuery,
     /// Whether the documents without the text are selected, so that its exclusions select, and its other words spare.
     is_negated: bool,
-    /// A field of weight 0 makes a document at most undecided, but an exclusion applies there.
+    /// The fields of weight 0. Such a field makes a document at most undecided, but an exclusion applies there.
     weights: FieldWeights,
     hidden_fields: HiddenFields,
 }
@@ -156,7 +156,8 @@ impl TextSelection {
         let name = if matches!(usage, Usage::Text { .. }) { "text" } else { "$text" };
         let refuse = |reason: &str| Err(Error::invalid_request(format!("`{name}` is \"{text:.64}\", which {reason}")));
         let (analyzer, no_weights) = (analyzer.to_current_version(), FieldWeights::new());
-        let weights = options.field_weights.as_ref().unwrap_or(default_weights).clone();
+        let weights = options.field_weights.as_ref().unwrap_or(default_weights).iter();
+        let weights = weights.filter(|(_, weight)| **weight == 0.0).map(|(name, _)| (name.clone(), 0.0)).collect();
         let options = &TextOptions { field_weights: None, ..options.clone() };
         let query = TextQuery::parse(analyzer, text, options, &no_weights)?;
         if query.clauses.is_empty() {
