@@ -36,3 +36,5 @@ These are the seconds of a dry run over 20,000 tickets on a busy machine, as the
 | English prose | 0.05–0.08 | 0.30–0.58 | 0.15–0.21 |
 
 The price of that is Base64 without any upper-case letter or digit after its first character, which is no longer decoded.
+
+The tester also found that `test_deletions_agree_with_the_model` took the undecided documents from the server's own response. Its model now predicts them.
