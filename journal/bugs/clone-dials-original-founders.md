@@ -28,8 +28,21 @@ The request to a departed first founder now has no recipient, until the answer s
 
 **Cost.** A handshake grows by the original addresses and by one id for each moved node. A directory from before a move can no longer join after it, and must be emptied.
 
-**What remains.** A clone that was made at version 4 has no incarnation, and relies on the first rule. While it is at that version and all of its founders have left, its new
-nodes still send that harmless request to the original's first founder. If the original's is empty just then, it can join the clone.
+**What remains.** A clone that was made at version 4 has no incarnation, and relies on the first rule, also after its upgrade. Deriving one at the upgrade was not
+tried: a member that lacks the original addresses would be refused by its own cluster. If release 0.4.0 made a clone and replaced all of its moved nodes, nothing records the move,
+and the clone still contacts the original's first founder.
 
 Founders that are all emptied, and that no other member reaches, still found a second cluster. Their directories, settings and messages equal those of a first start, so only a
 separate founding command could tell the two apart.
+
+## What its tester found
+
+A clone was made at version 4, and its founders were replaced. Its new nodes kept contacting the original's first founder, also at version 5. When that founder started on an empty
+disk before its peers, it joined the clone. They followed it, and the original lost 100 acknowledged documents.
+
+**Cause.** Version 4 sends the original addresses only as former ones, so a node that joined later could not tell that the cluster had moved.
+
+**Fix.** A cluster that has ever moved contacts no departed founder. The former addresses state the move with the entry `cluster-has-moved`, which release 0.4.0 stores and forwards
+like any other. A new field would have needed version 5.
+
+**Test.** `clone_without_founders_does_not_admit_the_emptied_founder_of_its_original`.

@@ -15,3 +15,21 @@ registered, so that this directory cannot displace a later one.
 and `earlier_directory_of_an_adopted_node_does_not_replace_it`.
 
 **Cost.** Reusing an id at another address takes one command. At version 4, whose handshake cannot state an adoption, it takes a new id, as the manual already said.
+
+## What its tester found
+
+The original of an adopted directory still displaced its stopped successor, through a peer that had been down during the adoption. That peer accepted the original. It then relayed
+its registration, or reported the successor's address as a former one, and either overruled the peers that knew better.
+
+**Cause.** Nothing ordered a node's addresses, so the last report won.
+
+**Fix.** From version 5 on, an adoption has a sequence, and each handshake has the newest adoption of every node (`adopted_addresses.rs`). It overrides the metadata and the former
+addresses. A peer that learns of it disconnects the process at the earlier address, and tells its other peers. A drain of the node or a move of the cluster ends it. A check in the
+metadata alone would have left the original connected to the peer that missed the adoption.
+
+**Tests.** `peer_that_missed_an_adoption_does_not_let_the_original_replace_its_successor`, and `adopted_node_changes_its_address_by_another_adoption_a_drain_or_a_move_of_the_cluster`.
+
+**Cost.** A handshake and the identity files grow by one entry for each adopted node. After an adoption, each pair of nodes repeats its handshake.
+
+**What remains.** An adoption below version 5 has no sequence. And if the original, on its old disk, meets only peers that have missed the adoption, they record its start. That later
+proves the successor outdated, which quarantines its data. The peers must keep that evidence, because the original may have acknowledged writes.

@@ -12,14 +12,25 @@ use crate::directory_state::DirectoryState;
 use crate::handshake_message::HandshakeMessage;
 use crate::state::State;
 
+/// Among the former addresses, it states that the whole cluster has moved. Version 4 has no field for that, but each of its
+/// releases stores and forwards all former addresses. It has no port, so it equals no node's address.
+const MOVE_MARKER: &str = "cluster-has-moved";
+
 impl State {
-    /// Returns the addresses that nodes have left, alone or in a move of the whole cluster.
+    /// Returns whether the whole cluster has ever moved, also if that was before this node joined it.
+    pub fn has_cluster_moved(&self) -> bool {
+        !self.list_original_addresses().is_empty()
+            || self.identity.address_history.former_addresses.contains(MOVE_MARKER)
+    }
+
+    /// Returns the addresses that nodes have left, alone or in a move of the whole cluster, and any [`MOVE_MARKER`].
     pub fn list_former_addresses(&self) -> BTreeSet<String> {
         if self.identity.cluster_version < FormatVersion::V4 {
             return BTreeSet::new();
         }
         let mut addresses = self.list_original_addresses();
         addresses.extend(self.identity.address_history.former_addresses.iter().cloned());
+        addresses.extend(self.has_cluster_moved().then(|| MOVE_MARKER.to_owned()));
         addresses
     }
 

@@ -108,11 +108,15 @@ impl State {
             || (message.former_addresses.contains(recorded)
                 && !identity.address_history.former_addresses.contains(recorded));
         let is_registered = self.are_members_complete && self.members.get(&node) == Some(&message.address);
+        let has_moved = match self.get_sender_adopted_address(message) {
+            Some(address) => address == message.address,
+            None => has_left_address || is_registered,
+        };
         let is_member = identity.is_confirmed && self.get_cluster_status() == message.status;
         is_member
             && has_other_address
             && has_other_disk
             && self.directory_state != DirectoryState::Moved
-            && !(message.is_from_waiting_copy() || message.extension.is_adopted || has_left_address || is_registered)
+            && !(message.is_from_waiting_copy() || message.extension.is_adopted || has_moved)
     }
 }

@@ -46,14 +46,19 @@ impl Boot {
         directory: OpenDirectory,
     ) -> Arc<Self> {
         let OpenDirectory { files, identity, data_path, wal, is_adopted } = directory;
+        let watermark = identity.history.current;
+        let mut state = State { is_adopted, ..State::new(Arc::clone(&config), identity, files.file_identity) };
+        if is_adopted {
+            state.record_own_adoption(runtime.clock.get_unix_time_ms());
+        }
         let boot = Self {
             runtime,
             transport,
             wal,
             data_path,
-            watermark: identity.history.current,
+            watermark,
             file_identity: files.file_identity,
-            state: Mutex::new(State { is_adopted, ..State::new(Arc::clone(&config), identity, files.file_identity) }),
+            state: Mutex::new(state),
             config,
             changed: Event::new(),
             listeners: Mutex::default(),

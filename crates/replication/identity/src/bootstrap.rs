@@ -125,12 +125,12 @@ impl State {
     }
 
     /// Returns the proposer of the bootstrap record with its address, if every founder has left the cluster and stopped.
+    /// A cluster that has moved has none, because that address may be the original's.
     pub fn find_departed_proposer(&self) -> Option<(NodeId, String)> {
         let initial_members = &self.identity.get_confirmed_bootstrap_record()?.initial_members;
         let (&node, InitialMember { address, .. }) = initial_members.first_key_value()?;
         let has_left = |node| self.departed_peers.contains(node) && !self.peers.contains_key(node);
-        (initial_members.keys().all(has_left) && !self.identity.address_history.original_addresses.contains(address))
-            .then(|| (node, address.clone()))
+        (initial_members.keys().all(has_left) && !self.has_cluster_moved()).then(|| (node, address.clone()))
     }
 
     fn list_initial_members(&self) -> Vec<NodeId> {

@@ -184,7 +184,7 @@ impl Boot {
     }
 
     /// Starts a handshake with `node` at `address` if it has no cluster. A member there may be the original of a clone that
-    /// was made below version 5, so the first request has no recipient, and changes nothing.
+    /// was made by release 0.4.0 or earlier, so the first request has no recipient, and changes nothing.
     async fn introduce_cluster(self: &Arc<Self>, address: &str, node: NodeId, timeout: Duration) -> io::Result<()> {
         let request = self.create_message(None, false).await.ok_or(io::ErrorKind::Interrupted)?;
         let response = self.transport.call_address(address, request, self.runtime.now() + timeout).await?;
@@ -262,7 +262,14 @@ impl Boot {
         message: &HandshakeMessage,
         dialed_address: Option<&str>,
     ) -> Result<(), String> {
-        let result = self.state.lock().receive_message(message, dialed_address);
+        let result = {
+            let mut state = self.state.lock();
+            let result = state.receive_message(message, dialed_address);
+            for node in state.merge_adoptions(message, matches!(result, Ok(NextStep::Verify(_)))) {
+                self.transport.remove_peer(node);
+            }
+            result
+        };
         self.publish_changes();
         match result? {
             NextStep::CallBack(address) => {

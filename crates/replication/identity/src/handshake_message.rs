@@ -6,6 +6,7 @@ use bytes::Bytes;
 use raftsearch_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::adopted_addresses::Adoptions;
 use crate::history::{BootId, History, Watermark};
 use crate::identity::take_optional;
 use crate::incarnation::Incarnation;
@@ -39,6 +40,7 @@ pub(crate) struct HandshakeExtension {
     pub original_addresses: BTreeSet<String>,
     /// The operator has adopted the sender's directory at its address.
     pub is_adopted: bool,
+    pub adoptions: Adoptions,
 }
 
 /// What a node says about itself and about the recipient. Everything in it is durable when it is sent.

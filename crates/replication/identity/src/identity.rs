@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::BootstrapRecord;
+use crate::adopted_addresses::Adoptions;
 use crate::directory_state::AddressHistory;
 use crate::history::{BootId, History, Watermark};
 use crate::incarnation::Incarnation;
@@ -47,6 +48,8 @@ pub(crate) struct Identity {
     pub address_history: AddressHistory,
     #[serde(skip)]
     pub incarnation: Incarnation,
+    #[serde(skip)]
+    pub adoptions: Adoptions,
 }
 
 impl Identity {
@@ -66,6 +69,7 @@ impl Identity {
             cluster_version: FormatVersion::V1,
             address_history: AddressHistory::default(),
             incarnation: Incarnation::default(),
+            adoptions: Adoptions::new(),
         }
     }
 
@@ -87,6 +91,7 @@ impl Identity {
                 bootstrap_record_version,
                 &self.address_history,
                 &self.incarnation,
+                &self.adoptions,
             )),
         }
     }
@@ -97,10 +102,19 @@ impl Identity {
         }
         let ((identity, cluster_version, format_version), rest) = postcard::take_from_bytes::<(Self, _, _)>(value)?;
         let (address_history, rest) = take_optional(rest)?;
-        let (incarnation, _) = take_optional(rest)?;
+        let (incarnation, rest) = take_optional(rest)?;
+        let (adoptions, _) = take_optional(rest)?;
         let bootstrap_record =
             identity.bootstrap_record.map(|bootstrap_record| BootstrapRecord { format_version, ..bootstrap_record });
-        Ok(Self { bootstrap_record, disk_version, cluster_version, address_history, incarnation, ..identity })
+        Ok(Self {
+            bootstrap_record,
+            disk_version,
+            cluster_version,
+            address_history,
+            incarnation,
+            adoptions,
+            ..identity
+        })
     }
 
     /// Takes a new disk id with an empty log, and keeps what is known about the cluster.

@@ -52,6 +52,10 @@ impl State {
         let has_moved =
             self.directory_state == DirectoryState::Moved && self.identity.cluster_version >= FormatVersion::V5;
         let address = has_moved.then(|| self.config.get_advertise_address().to_owned());
+        if has_moved {
+            // They name addresses from before the move. If that is abandoned, the peers report them again.
+            self.identity.adoptions.clear();
+        }
         let incarnation = &mut self.identity.incarnation;
         if incarnation.pending_address != address {
             // The boot id is random.

@@ -201,11 +201,12 @@ impl State {
         peer
     }
 
-    /// Makes `node` a peer of this boot and of later ones.
+    /// Makes `node` a peer of this boot and of later ones, at `address` unless it has been adopted at another one.
     pub fn set_peer_address(&mut self, node: NodeId, address: &str) {
         if node == self.config.node_id {
             return;
         }
+        let address = &self.get_adopted_address(node).unwrap_or(address).to_owned();
         self.track_peer(node, address);
         let has_left = self.departed_peers.contains(&node);
         if !has_left && self.identity.addresses.get(&node).is_none_or(|stored| stored != address) {
@@ -221,6 +222,7 @@ impl State {
     pub fn mark_departed(&mut self, node: NodeId) {
         self.departed_peers.insert(node);
         self.members.remove(&node);
+        self.end_adoption(node);
         if let Some(address) = self.identity.addresses.remove(&node) {
             self.identity.address_history.former_addresses.insert(address);
             self.revision += 1;
@@ -276,6 +278,7 @@ impl State {
                     incarnation: self.identity.incarnation.clone(),
                     original_addresses: self.list_original_addresses(),
                     is_adopted: self.is_adopted,
+                    adoptions: self.identity.adoptions.clone(),
                 }
             } else {
                 HandshakeExtension::default()
@@ -325,6 +328,10 @@ impl State {
         if self.identity.get_watermarks(sender).iter().any(|stored| message.history.is_contradicted_by(stored)) {
             // The watermark stays, and the sender finds it in this node's handshake message.
             return Err("its disk has lost state that this node has seen".to_owned());
+        }
+        // This follows the comparison of the histories, so that the original of an adopted directory learns that it is outdated.
+        if let Some(address) = self.get_sender_adopted_address(message).filter(|&address| address != message.address) {
+            return Err(format!("another data directory has been adopted with its id, at {address}"));
         }
         self.merge_former_addresses(message);
         if !self.is_sender_at_its_address(message, dialed_address) {

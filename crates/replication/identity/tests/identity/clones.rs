@@ -68,6 +68,28 @@ fn node_that_joins_a_clone_ignores_the_addresses_of_old_metadata() {
 }
 
 #[test]
+fn clone_without_founders_does_not_admit_the_emptied_founder_of_its_original() {
+    for (version, later_version) in [(4, 4), (4, 5), (5, 5)] {
+        let cluster = create_cluster(1, version.try_into().unwrap());
+        cluster.simulation.block_on(async {
+            start_original(&cluster).await;
+            start_clones(&cluster).await;
+            cluster.start_with_config(SPARE_HOST, create_spare_config(&cluster, 6, CLONE_OFFSET));
+            wait_until_heard(&cluster, &[SPARE_HOST], 3).await;
+            cluster.hosts[..SPARE_HOST].iter().for_each(|host| host.kill());
+            let joined_node = cluster.get_identity(SPARE_HOST);
+            (0..3).for_each(|id| joined_node.remove_peer(id));
+            assert!(joined_node.raise_cluster_version(later_version.try_into().unwrap()).await);
+            cluster.hosts[0].get_disk().wipe();
+            cluster.start_node(0);
+            cluster.assert_start_waits(0).await;
+            (1..3).for_each(|id| cluster.start_node(id));
+            assert_original_is_intact(&cluster).await;
+        });
+    }
+}
+
+#[test]
 fn original_refuses_a_node_of_its_clone() {
     let cluster = create_cluster(1, FormatVersion::V5);
     cluster.simulation.block_on(async {
@@ -191,6 +213,80 @@ fn earlier_directory_of_an_adopted_node_does_not_replace_it() {
             assert!(cluster.get_node(2).is_none_or(|node| node.heard.lock().is_empty()));
             cluster.start_with_config(SPARE_HOST, config);
             wait_until_heard(&cluster, &[SPARE_HOST], 2).await;
+        });
+    }
+}
+
+/// Moves node 2 to the spare host while node 1 is down, and stops it there. Returns its settings.
+async fn adopt_while_peer_is_down(cluster: &Cluster) -> IdentityConfig {
+    start_original(cluster).await;
+    cluster.hosts[1..3].iter().for_each(|host| host.kill());
+    cluster.hosts[SPARE_HOST].get_disk().restore_files(&cluster.hosts[2].get_disk().create_image());
+    let config = create_spare_config(cluster, 2, 0);
+    cluster.adopt_and_start(SPARE_HOST, config.clone());
+    wait_until_heard(cluster, &[SPARE_HOST], 1).await;
+    cluster.get_identity(SPARE_HOST).finish_adoption().await;
+    cluster.hosts[SPARE_HOST].kill();
+    config
+}
+
+#[test]
+fn peer_that_missed_an_adoption_does_not_let_the_original_replace_its_successor() {
+    for start_order in [[1, 2, 0], [0, 1, 2], [0, 2, 1]] {
+        let cluster = create_cluster(1, FormatVersion::V5);
+        cluster.simulation.block_on(async {
+            let config = adopt_while_peer_is_down(&cluster).await;
+            cluster.hosts[0].kill();
+            if start_order[0] != 0 {
+                // On its old disk, the original would prove to node 1 that the successor is outdated.
+                cluster.hosts[2].get_disk().wipe();
+            }
+            for id in start_order {
+                let join_addresses = if id == 2 { vec!["host0:1".into(), "host1:1".into()] } else { Vec::new() };
+                cluster.start_with_config(id, IdentityConfig { join_addresses, ..cluster.create_config(id) });
+                cluster.simulation.sleep(5 * SECOND).await;
+            }
+            for id in 0..2 {
+                // The original's registration has reached the metadata.
+                cluster.get_identity(id).mark_members_complete();
+                cluster.get_identity(id).add_peer(2, "host2:1");
+            }
+            cluster.simulation.sleep(10 * SECOND).await;
+            assert!((0..2).all(|id| !cluster.get_identity(id).get_transport().is_connected(2)), "{start_order:?}");
+            cluster.start_with_config(SPARE_HOST, config);
+            wait_until_heard(&cluster, &[SPARE_HOST], 2).await;
+            assert!(cluster.find_files(SPARE_HOST, "quarantine").is_empty());
+        });
+    }
+}
+
+#[test]
+fn adopted_node_changes_its_address_by_another_adoption_a_drain_or_a_move_of_the_cluster() {
+    for change in ["adoption", "drain", "move"] {
+        let cluster = create_cluster(1, FormatVersion::V5);
+        cluster.simulation.block_on(async {
+            adopt_while_peer_is_down(&cluster).await;
+            cluster.start_node(1);
+            cluster.wait_until_linked(&[0, 1]).await;
+            cluster.hosts[1].kill();
+            cluster.hosts[2].get_disk().restore_files(&cluster.hosts[SPARE_HOST].get_disk().create_image());
+            match change {
+                "adoption" => cluster.adopt_and_start(2, cluster.create_config(2)),
+                "drain" => {
+                    cluster.get_identity(0).remove_peer(2);
+                    cluster.simulation.sleep(SECOND).await;
+                    cluster.hosts[2].get_disk().wipe();
+                    cluster.start_node(2);
+                }
+                _ => return drop(start_clones(&cluster).await),
+            }
+            cluster.wait_until_linked(&[0, 2]).await;
+            cluster.get_identity(2).finish_adoption().await;
+            cluster.start_node(1);
+            cluster.wait_until_linked(&[0, 1]).await;
+            cluster.get_identity(1).mark_members_complete();
+            cluster.get_identity(1).add_peer(2, "host2:1");
+            cluster.wait_until_linked(&[0, 1, 2]).await;
         });
     }
 }
