@@ -1,51 +1,14 @@
 """Requests that wait in the socket buffers of a node whose clocks stop during a suspension."""
 
-import contextlib
-import glob
-import http.client
-import signal
-import time
-
 import pytest
 
-from support.cluster import Cluster
-from support.system import wait_until
-
-FAKETIME_PATHS = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-# It exceeds four times `--client-timeout`, plus the 5 s by which two nodes may disagree on a silence.
-SUSPENSION_SECONDS = 12
+from support.suspension import assert_suspended_node_discards_request
 
 
-@pytest.mark.skipif(not FAKETIME_PATHS, reason="needs libfaketime")
 @pytest.mark.parametrize("restarted_peers", [[], [1, 2]])
 def test_request_from_before_a_suspension_that_stops_the_clocks_is_discarded(restarted_peers):
-    with Cluster(arguments=["--cores=2", "--client-timeout=1"]) as cluster:
-        offset_path = cluster.directory / "offset"
-        offset_path.write_text("-00\n")
-        cluster.environments[3] = {
-            "LD_PRELOAD": FAKETIME_PATHS[0],
-            "FAKETIME_TIMESTAMP_FILE": str(offset_path),
-            "FAKETIME_NO_CACHE": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "0",
-        }
-        cluster.restart_node(3)
-        collection = cluster.create_collection()
-        cluster.wait_until_green(3)
-        time.sleep(1)
-        connection = http.client.HTTPConnection("127.0.0.1", cluster.get_port(3), 60)
-        cluster.signal_node(3, signal.SIGSTOP)
-        start_time = time.monotonic()
-        time.sleep(SUSPENSION_SECONDS)
-        for node in restarted_peers:
-            cluster.stop_node(node)
-            cluster.start_node(node)
-        for node in restarted_peers:
-            wait_until(lambda node=node: cluster.send(node, "GET", f"{collection}/documents/stale").status == 404)
-        connection.request("PUT", f"{collection}/documents/stale?timeout_ms=30000", "{}", {"Idempotency-Key": "old"})
-        offset_path.write_text(f"-{int(time.monotonic() - start_time) - 1}\n")
-        cluster.signal_node(3, signal.SIGCONT)
-        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
-            connection.getresponse()
-        wait_until(lambda: cluster.send(3, "PUT", f"{collection}/documents/new", {}).status == 200)
-        assert cluster.send(1, "GET", f"{collection}/documents/stale").status == 404
-        assert ["was suspended" in cluster.read_log(node) for node in cluster.nodes] == [False, False, True]
+    assert_suspended_node_discards_request(restarted_peers)
+
+
+def test_node_whose_clock_is_ahead_detects_a_suspension_just_after_the_upgrade():
+    assert_suspended_node_discards_request([1, 2], founding_version=4, is_upgraded=True, skew=600)

@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use crate::channel::Channel;
 use crate::progress::start_measurement;
+use crate::suspension::request_missing_clock;
 use crate::transport::Shared;
 use crate::{Lane, NodeId, PeerEvent};
 
@@ -100,6 +101,7 @@ impl Peer {
 
     /// Sends pings on idle lanes, and closes all lanes if one has been silent for too long.
     pub fn advance_tick(self: &Arc<Self>, shared: &Arc<Shared>) {
+        request_missing_clock(shared, self.id);
         for channel in self.list_channels() {
             let (ping_ticks, timeout_ticks) = get_idle_ticks(channel.lane, self.id);
             let silent_ticks = channel.advance_tick(ping_ticks);

@@ -5,15 +5,22 @@
 //! longer report than this node's own measurement shows that its clocks have stopped.
 //!
 //! A peer that has restarted knows no silence beyond its uptime. So a report also has the sender's wall-clock time, and a
-//! new process's is compared with that of the peer's earlier process. Clocks need not be synchronized for that.
+//! new process's is compared with that of the peer's earlier process. Clocks need not be synchronized for that. A lane that
+//! was opened below cluster version 5 had no such time, so it is requested with a call.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_runtime::{HashMap, Instant, Runtime};
 
-use crate::NodeId;
+use crate::transport::Shared;
+use crate::{Lane, NodeId, Request, ServiceId};
 
+/// Answers with the node's wall-clock time. It needs cluster version 5.
+pub(crate) const CLOCK_SERVICE: ServiceId = ServiceId::MAX - 1;
+const CLOCK_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How much later one side may receive its last frame: the interval of pings, plus the timeout of a silent lane.
 const MAX_ASYMMETRY_MS: u64 = 5000;
 
@@ -111,13 +118,37 @@ impl PeerSilences {
             return 0;
         }
         let start_unix_time_ms = unix_time_ms.saturating_sub(self.measure_ms_since(self.start_time));
+        // The clock of an unknown peer may agree with any other one, and this node's own may be ahead.
+        let min_start_ms =
+            clocks.values().map(|clock| clock.start_unix_time_ms).fold(self.start_unix_time_ms, u64::min);
         let previous = clocks.insert(peer, PeerClock { process, start_unix_time_ms });
-        start_unix_time_ms.saturating_sub(previous.map_or(self.start_unix_time_ms, |clock| clock.start_unix_time_ms))
+        start_unix_time_ms.saturating_sub(previous.map_or(min_start_ms, |clock| clock.start_unix_time_ms))
     }
 
     fn measure_ms_since(&self, time: Instant) -> u64 {
         (self.runtime.now() - time).as_millis() as u64
     }
+}
+
+pub(crate) fn answer_clock_call(shared: &Arc<Shared>, request: Request) {
+    request.responder.respond(&shared.runtime.clock.get_unix_time_ms().to_le_bytes());
+}
+
+/// Requests the wall-clock time of the connected process of `peer` in the background, if no handshake has reported it.
+pub(crate) fn request_missing_clock(shared: &Arc<Shared>, peer: NodeId) {
+    let Ok(process) = shared.get_channel(peer, Lane::Control).map(|channel| channel.peer_process) else { return };
+    let is_known = shared.silences.peer_clocks.lock().get(&peer).is_some_and(|clock| clock.process == process);
+    if is_known || !shared.silences.sends_unix_time.load(Ordering::Relaxed) {
+        return;
+    }
+    let (response, task_shared) =
+        (shared.call_control(peer, CLOCK_SERVICE, &[], CLOCK_CALL_TIMEOUT), Arc::clone(shared));
+    shared.io_thread.spawn(async move {
+        if let Ok(Ok(bytes)) = response.await.map(|payload| payload[..].try_into()) {
+            // The process is connected, so a difference between the clocks shows no suspension.
+            task_shared.silences.compare_clock(peer, process, u64::from_le_bytes(bytes));
+        }
+    });
 }
 
 #[cfg(test)]
@@ -140,5 +171,7 @@ mod tests {
         assert_eq!(measure_missed_ms(2, -3_300_000), 0);
         assert_eq!(measure_missed_ms(3, -3_000_000), 600_000 - MAX_ASYMMETRY_MS);
         assert_eq!(measure_missed_ms(3, -3_000_000), 0);
+        // A new peer's clock is ahead of that peer's, although it is behind this node's.
+        assert_eq!(silences.compare_clock(3, 1, silences.start_unix_time_ms - 2_000_000), 1_000_000);
     }
 }

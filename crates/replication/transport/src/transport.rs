@@ -22,7 +22,7 @@ use crate::io_thread::IoThread;
 use crate::peer::{Peer, TICK_INTERVAL};
 use crate::{
     AT_ONCE, CallError, CallLease, Lane, NodeId, PeerEvent, PeerSilences, Request, SendError, ServiceId, acceptor,
-    progress, relay,
+    progress, relay, suspension,
 };
 
 type Handler = Box<dyn Fn(Request) + Send + Sync>;
@@ -184,9 +184,10 @@ impl Transport {
             disconnections: metrics::counter!("raftsearch_transport_disconnections_total"),
             runtime,
         });
-        let services: [(_, InternalHandler); 2] = [
+        let services: [(_, InternalHandler); 3] = [
             (progress::PROGRESS_SERVICE, progress::answer_progress_call),
             (relay::REACHABILITY_SERVICE, relay::answer_reachability_call),
+            (suspension::CLOCK_SERVICE, suspension::answer_clock_call),
         ];
         for (service, answer_call) in services {
             let handler_shared = Arc::clone(&shared);
