@@ -40,6 +40,10 @@ def assert_suspended_node_discards_request(restarted_peers, founding_version=Non
         connection = http.client.HTTPConnection("127.0.0.1", cluster.get_port(3), 60)
         cluster.signal_node(3, signal.SIGSTOP)
         start_time = time.monotonic()
+        if is_upgraded:
+            # Otherwise their attempts to reconnect would leave their clocks in the backlog of node 3.
+            for node in restarted_peers:
+                cluster.signal_node(node, signal.SIGSTOP)
         time.sleep(SUSPENSION_SECONDS)
         for node in restarted_peers:
             cluster.stop_node(node)
