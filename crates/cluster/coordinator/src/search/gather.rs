@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::Query;
-use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId, Token};
+use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -309,7 +309,7 @@ impl Gathering<'_, '_> {
                     if let Omission::OutsideHistory(leadership) = omission
                         && let Some(&index) = self.search.minimum_indexes.get(&(shard, leadership))
                     {
-                        let token = Token::new(self.search.routes.id, shard, Position { index, leadership });
+                        let token = self.search.routes.create_token(shard, Position { index, leadership });
                         return Err(token.create_loss_error());
                     }
                 }
