@@ -33,3 +33,12 @@ metadata alone would have left the original connected to the peer that missed th
 
 **What remains.** An adoption below version 5 has no sequence. And if the original, on its old disk, meets only peers that have missed the adoption, they record its start. That later
 proves the successor outdated, which quarantines its data. The peers must keep that evidence, because the original may have acknowledged writes.
+
+**A second find.** A refused process with a stopped member's id still took its place once a new node joined through it. The refused process had become a member and gave out
+the cluster's description. The new node knew no other address for that id, and relayed the registration, which overruled the other peers.
+
+- An empty directory now takes no description from a response that has its id at another address, unless it is adopted. So it admits nobody, also at version 4.
+- A peer that missed the member's join can still admit it. So from version 5 on, the metadata refuses a registration that changes both the address and the disk, unless the
+  node is adopted or the whole cluster has left the recorded address.
+
+The tests are `empty_directory_with_the_id_of_a_stopped_node_admits_no_new_node` and `unadopted_node_changes_both_its_address_and_its_disk_only_in_a_move_of_the_cluster`.

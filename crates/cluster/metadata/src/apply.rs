@@ -22,6 +22,17 @@ impl ClusterState {
             Command::RegisterNode { node, address, zone, disk } => {
                 return Ok(self.register_node(node, address, zone, disk));
             }
+            Command::RegisterUnadoptedNode { node, address, zone, disk, original_addresses } => {
+                let is_displacing = self.nodes.get(&node).is_some_and(|record| {
+                    let has_other_address = record.address != address && !original_addresses.contains(&record.address);
+                    record.is_registered && record.disk != disk && has_other_address
+                });
+                return Ok(if is_displacing {
+                    Outcome::Outdated
+                } else {
+                    self.register_node(node, address, zone, disk)
+                });
+            }
             Command::Request(request) => return self.apply_request(index, *request),
             Command::DrainNode(node) => self.drain_node(node)?,
             Command::ReadmitNode { node, address, zone, disk } => self.readmit_node(node, address, zone, disk),

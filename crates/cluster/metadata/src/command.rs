@@ -167,6 +167,19 @@ pub enum Command {
     },
     /// Begins or advances the split of a shard. It needs version 4.
     Split(SplitCommand),
+    /// Acts as [`Self::RegisterNode`], but is outdated if it would change both the address and the disk of a registered node.
+    RegisterUnadoptedNode {
+        /// The node.
+        node: NodeId,
+        /// The address that peers dial.
+        address: String,
+        /// The node's zone.
+        zone: Option<String>,
+        /// The node's disk.
+        disk: DiskId,
+        /// The addresses from before the moves of the whole cluster. A record with one of them may be replaced.
+        original_addresses: Vec<String>,
+    },
 }
 
 /// The output of a command that was not an error.
@@ -218,6 +231,7 @@ impl Command {
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
             Self::Restore(crate::RestoreCommand::FinishFence(_)) => FormatVersion::V5,
             Self::Restore(_) | Self::Split(_) => FormatVersion::V4,
+            Self::RegisterUnadoptedNode { .. } => FormatVersion::V5,
             Self::ConfirmKey(_) | Self::ReadmitNode { .. } => FormatVersion::V4,
             _ => FormatVersion::V1,
         }

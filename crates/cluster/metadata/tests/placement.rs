@@ -187,6 +187,23 @@ fn every_removed_disk_of_a_reused_id_is_refused() {
 }
 
 #[test]
+fn unadopted_node_changes_both_its_address_and_its_disk_only_in_a_move_of_the_cluster() {
+    let mut state = create_cluster(3, 0);
+    for (address, disk, original_address, expected) in [
+        ("a:1", 10, "", Outcome::Done),
+        ("b:1", 11, "c:1", Outcome::Outdated),
+        ("a:1", 11, "", Outcome::Done),
+        ("b:1", 11, "", Outcome::Done),
+        ("c:1", 12, "b:1", Outcome::Done),
+    ] {
+        let (address, original_addresses) = (address.to_owned(), vec![original_address.to_owned()]);
+        let command = Command::RegisterUnadoptedNode { node: 4, address, zone: None, disk, original_addresses };
+        assert_eq!(apply(&mut state, command), Ok(expected));
+        assert_eq!(state.nodes[&4].disk == disk, expected == Outcome::Done);
+    }
+}
+
+#[test]
 fn repeated_creation_needs_equal_settings() {
     let mut state = create_cluster(2, 0);
     create_collection(&mut state, None, None).unwrap();

@@ -1,11 +1,22 @@
 //! Decides which processes may join the cluster or act as one of its members.
 
 use raftsearch_model::FormatVersion;
+use raftsearch_transport::NodeId;
 
 use crate::IdentityError;
 use crate::directory_state::DirectoryState;
 use crate::handshake_message::{ClusterStatus, HandshakeMessage};
 use crate::state::State;
+
+/// Returns why a process at `address` may not act as `node`, whose address is `recorded`, and the remedy at `version`.
+fn format_displacement(node: NodeId, recorded: &str, address: &str, version: FormatVersion) -> String {
+    let remedy = if version >= FormatVersion::V5 {
+        format!("stop it and run `raftsearch adopt --data-dir DIR --address {address}`")
+    } else {
+        format!("start it on an empty directory with an unused id, and drain node {node}")
+    };
+    format!("node {node} has another data directory, at {recorded}; if this process replaces that node, {remedy}")
+}
 
 impl State {
     /// Fails if the cluster has other members although the settings name none. On an empty directory, or on one from
@@ -35,6 +46,19 @@ impl State {
         }
     }
 
+    /// Fails if the description in the response `message` has this node's id at another address, and this directory is not
+    /// adopted. As a member, it would admit new nodes. If that address is an alias, the sender's request arrives there.
+    pub fn check_own_address(&self, message: &HandshakeMessage) -> Result<(), String> {
+        let (node, address) = (self.config.node_id, self.config.get_advertise_address());
+        match message.description.as_ref().and_then(|description| description.addresses.get(&node)) {
+            Some(recorded) if !self.is_adopted && !["", address].contains(&recorded.as_str()) => {
+                let version = message.get_versions().oldest.try_into().unwrap_or_default();
+                Err(format_displacement(node, recorded, address, version))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails if only one of the two directories has left its recorded address without an adoption. Both sides check that,
     /// because a node on an empty directory has no recorded addresses.
     pub fn check_sender_address(&self, message: &HandshakeMessage, dialed_address: Option<&str>) -> Result<(), String> {
@@ -45,15 +69,7 @@ impl State {
                     && !self.identity.get_watermarks(message.sender).is_empty()
                     && !self.is_sender_at_its_address(message, dialed_address) =>
             {
-                let node = message.sender;
-                let remedy = if self.identity.cluster_version >= FormatVersion::V5 {
-                    format!("stop it and run `raftsearch adopt --data-dir DIR --address {}`", message.address)
-                } else {
-                    format!("start it on an empty directory with an unused id, and drain node {node}")
-                };
-                Err(format!(
-                    "node {node} has another data directory, at {recorded}; if this process replaces that node, {remedy}"
-                ))
+                Err(format_displacement(message.sender, recorded, &message.address, self.identity.cluster_version))
             }
             Some(recorded)
                 if !["", &message.address].contains(&recorded.as_str())

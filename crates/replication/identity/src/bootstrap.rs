@@ -78,9 +78,13 @@ impl State {
     }
 
     /// Takes in the cluster status of `greeting` on a node that has no confirmed bootstrap record.
-    pub fn advance_bootstrap(&mut self, message: &HandshakeMessage) -> Result<(), String> {
+    pub fn advance_bootstrap(&mut self, message: &HandshakeMessage, is_response: bool) -> Result<(), String> {
         match (&message.status, &message.description) {
             (ClusterStatus::Member(_), Some(ClusterDescription { bootstrap_record, addresses, .. })) => {
+                self.bootstrap.has_seen_member = true;
+                if is_response {
+                    self.check_own_address(message)?;
+                }
                 self.confirm_bootstrap_record(bootstrap_record.clone(), addresses.clone());
                 self.inherit_incarnation(message);
                 // Without its version, this node would not send the incarnation.

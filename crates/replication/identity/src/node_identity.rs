@@ -1,5 +1,6 @@
 //! What a running node sees of its disk and its peers.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -129,6 +130,16 @@ impl NodeIdentity {
     /// Returns the address that this node tells its peers.
     pub fn get_advertise_address(&self) -> &str {
         self.boot.config.get_advertise_address()
+    }
+
+    /// Returns whether the newest known adoption of this node is at its present address.
+    pub fn has_adopted_address(&self) -> bool {
+        self.boot.state.lock().get_adopted_address(self.boot.config.node_id) == Some(self.get_advertise_address())
+    }
+
+    /// Returns the addresses from before the moves of the whole cluster.
+    pub fn list_original_addresses(&self) -> BTreeSet<String> {
+        self.boot.state.lock().identity.address_history.original_addresses.clone()
     }
 
     /// Returns the existing directory that belongs to the disk id. All replicas' files belong under it.

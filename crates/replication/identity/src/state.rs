@@ -306,7 +306,7 @@ impl State {
             return self.receive_evidence(message, evidence).map(|()| NextStep::None);
         }
         if !self.identity.is_confirmed {
-            self.advance_bootstrap(message)?;
+            self.advance_bootstrap(message, dialed_address.is_some())?;
         }
         if let Some(peer) = self.peers.get_mut(&sender) {
             peer.needs_description = message.needs_description;

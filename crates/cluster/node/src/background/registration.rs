@@ -5,6 +5,7 @@ use std::time::Duration;
 use raftsearch_context::PROPOSAL_TIMEOUT;
 use raftsearch_forced_recovery::may_have_last_copy;
 use raftsearch_metadata::{ClusterState, Command, Outcome, decode_outcome};
+use raftsearch_model::FormatVersion;
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::LeaderAction;
 use raftsearch_protocol::services::REGISTRATION_SERVICE;
@@ -37,6 +38,11 @@ pub(super) async fn maintain_registration(member: &Member) {
                 }
                 Some(Outcome::NodeRemoved) if !was_needed && !is_needed_by_recovery(member) => break,
                 Some(Outcome::Done) => member.multiraft.get_identity().finish_adoption().await,
+                Some(Outcome::Outdated) if !std::mem::replace(&mut has_warned, true) => tracing::warn!(
+                    "the metadata has this id at another address; if this process replaces that node, stop it and run \
+                     `raftsearch adopt --data-dir DIR --address {}`",
+                    member.multiraft.get_identity().get_advertise_address()
+                ),
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
@@ -75,11 +81,14 @@ fn has_recovered_group(member: &Member) -> bool {
 /// Proposes the registration to the metadata leader or, if this node cannot reach that, through a random peer.
 async fn register_node(member: &Member) -> Option<Outcome> {
     let recovery = member.multiraft.get_identity();
-    let command = Command::RegisterNode {
-        node: member.config.id,
-        address: recovery.get_advertise_address().to_owned(),
-        zone: member.config.zone.clone(),
-        disk: recovery.get_disk_id(),
+    let (node, zone) = (member.config.id, member.config.zone.clone());
+    let (address, disk) = (recovery.get_advertise_address().to_owned(), recovery.get_disk_id());
+    // The peer that has admitted this process may not know the member with its id.
+    let command = if recovery.get_cluster_version() >= FormatVersion::V5 && !recovery.has_adopted_address() {
+        let original_addresses = Vec::from_iter(recovery.list_original_addresses());
+        Command::RegisterUnadoptedNode { node, address, zone, disk, original_addresses }
+    } else {
+        Command::RegisterNode { node, address, zone, disk }
     };
     let entry = command.encode();
     let get_deadline = || member.runtime.now() + PROPOSAL_TIMEOUT;

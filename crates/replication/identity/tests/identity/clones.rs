@@ -290,3 +290,19 @@ fn adopted_node_changes_its_address_by_another_adoption_a_drain_or_a_move_of_the
         });
     }
 }
+
+#[test]
+fn empty_directory_with_the_id_of_a_stopped_node_admits_no_new_node() {
+    for version in [FormatVersion::V4, FormatVersion::V5] {
+        let cluster = create_cluster(1, version);
+        cluster.simulation.block_on(async {
+            start_original(&cluster).await;
+            cluster.hosts[2].kill();
+            cluster.start_with_config(SPARE_HOST, create_spare_config(&cluster, 2, 0));
+            let join_addresses = vec![format!("host{SPARE_HOST}:1")];
+            cluster.start_with_config(3, IdentityConfig { join_addresses, ..cluster.create_config(3) });
+            cluster.assert_start_waits(SPARE_HOST).await;
+            assert!(cluster.get_node(3).is_none());
+        });
+    }
+}
