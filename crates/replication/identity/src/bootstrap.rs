@@ -78,9 +78,13 @@ impl State {
     }
 
     /// Takes in the cluster status of `greeting` on a node that has no confirmed bootstrap record.
-    pub fn advance_bootstrap(&mut self, message: &HandshakeMessage) -> Result<(), String> {
+    pub fn advance_bootstrap(&mut self, message: &HandshakeMessage, is_response: bool) -> Result<(), String> {
         match (&message.status, &message.description) {
             (ClusterStatus::Member(_), Some(ClusterDescription { bootstrap_record, addresses, .. })) => {
+                self.bootstrap.has_seen_member = true;
+                if is_response {
+                    self.check_own_address(message)?;
+                }
                 self.confirm_bootstrap_record(bootstrap_record.clone(), addresses.clone());
                 self.inherit_incarnation(message);
                 // Without its version, this node would not send the incarnation.
@@ -125,12 +129,12 @@ impl State {
     }
 
     /// Returns the proposer of the bootstrap record with its address, if every founder has left the cluster and stopped.
+    /// A cluster that has moved has none, because that address may be the original's.
     pub fn find_departed_proposer(&self) -> Option<(NodeId, String)> {
         let initial_members = &self.identity.get_confirmed_bootstrap_record()?.initial_members;
         let (&node, InitialMember { address, .. }) = initial_members.first_key_value()?;
         let has_left = |node| self.departed_peers.contains(node) && !self.peers.contains_key(node);
-        (initial_members.keys().all(has_left) && !self.identity.address_history.original_addresses.contains(address))
-            .then(|| (node, address.clone()))
+        (initial_members.keys().all(has_left) && !self.has_cluster_moved()).then(|| (node, address.clone()))
     }
 
     fn list_initial_members(&self) -> Vec<NodeId> {
