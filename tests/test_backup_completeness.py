@@ -132,3 +132,42 @@ def test_keep_deletes_unused_objects_before_it_stores_new_ones(cluster, tmp_path
     result = run_command("backup", tmp_path, "--url", cluster.get_url(), "--collection=absent", "--keep=1")
     assert result.returncode == 1 and set(tmp_path.glob("objects/*")) == objects
     run_checked_command("check-backup", tmp_path)
+
+
+def begin_job(cluster, names, **fields):
+    target = {"settings": {"dimensions": 2}, "source": 1, "content_hash": ""}
+    request = {"backup": "1", "selection": {}, "may_merge": True, "collections": dict.fromkeys(names, target), **fields}
+    cluster.send_checked(1, "PUT", "/v1/restores/job", request)
+
+
+def test_half_merged_backup_is_neither_restored_by_default_nor_counted(cluster, tmp_path):
+    create_tickets(cluster)
+    back_up(cluster, tmp_path)
+    begin_job(cluster, ["tickets"])
+    assert run_command("backup", tmp_path, "--url", cluster.get_url()).returncode == 1
+    cluster.send_checked(1, "POST", "/v1/restores/job/cancel")
+    assert "unfinished merge" in run_checked_command("check-backup", tmp_path).stdout
+    command = ("restore", tmp_path, "--url", cluster.get_url(), "--collection=tickets", "--as=copy")
+    assert "unfinished merge" in run_command(*command).stderr
+    run_checked_command(*command, "--backup=2")
+    first_id = list_backup_ids(tmp_path)[0]
+    back_up(cluster, tmp_path, "--collection=tickets", "--keep=2", "--grace-hours=0")
+    assert first_id in list_backup_ids(tmp_path)
+
+
+def test_limited_key_notices_the_jobs_that_also_have_other_names(tmp_path):
+    with Cluster(1, use_tls=True) as cluster:
+        create_tickets(cluster)
+        grant = {"actions": ["backup"], "collections": ["articles", "tickets"]}
+        environment = {"RAFTSEARCH_API_KEY": cluster.send_checked(1, "POST", "/v1/keys", grant)["secret"]}
+        environment["RAFTSEARCH_CA_FILE"] = str(cluster.credentials / "ca.pem")
+        command = ("backup", tmp_path, "--url", cluster.get_url(), *KEEP_ONLY_NEWEST)
+        run_checked_command(*command, environment=environment)
+        [first_id] = list_backup_ids(tmp_path)
+        begin_job(cluster, ["copy"], backup=first_id, selection={"collection": "tickets"})
+        run_checked_command(*command, environment=environment)
+        assert first_id in list_backup_ids(tmp_path)
+        cluster.send_checked(1, "POST", "/v1/restores/job/cancel")
+        begin_job(cluster, ["articles", "secret"])
+        error = run_command(*command, environment=environment).stderr
+        assert 'left out the collections ["articles"]' in error

@@ -65,6 +65,9 @@ def test_retry_is_recognized_with_and_without_a_version(cluster):
         key = {"Idempotency-Key": method}
         first = cluster.send_checked(1, method, collection + path, body, headers=key)
         assert cluster.send_checked(1, method, collection + path, body, headers=key | NO_VERSION) == first
+        key = {"Idempotency-Key": f"{method} without a version"}
+        first = cluster.send_checked(1, method, collection + path, body, headers=key | NO_VERSION)
+        assert cluster.send_checked(1, method, collection + path, body, headers=key) == first
 
 
 def test_only_a_page_with_chunks_needs_a_version(cluster):

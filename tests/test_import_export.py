@@ -11,7 +11,7 @@ import pytest
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse, RequestHandler
 from support.requests import encode_lines
-from support.system import run_checked_command, run_command
+from support.system import get_release_binary, run_checked_command, run_command
 
 
 @pytest.fixture
@@ -68,6 +68,12 @@ def test_checkpoint_of_another_import_is_refused(cluster, importer, change):
         importer.write_rows({"id": 1, "text": "new"}, {"id": 2, "text": "interrupt"})
     assert "delete it to start over" in importer.resume_import(tenant="other" if change == "tenant" else "acme").stderr
     assert "interrupt" not in importer.read_texts()
+
+
+def test_checkpoint_of_an_earlier_release_is_refused(importer):
+    importer.write_rows({"id": 1, "text": "first"}, {"id": 2, "text": "interrupt"})
+    assert "resumes it" in importer.resume_import(binary=get_release_binary(4)).stderr
+    assert "delete it to start over" in importer.resume_import().stderr
 
 
 def test_late_request_of_an_interrupted_import_changes_nothing(importer):

@@ -120,15 +120,16 @@ def test_collection_that_is_dropped_during_a_restore_stops_no_other(cluster, tmp
 
 
 @pytest.mark.parametrize("options", [(), ("--backup=1",)])
-def test_repetition_creates_no_collection_that_was_dropped_from_the_job(cluster, tmp_path, options):
+def test_only_another_backup_creates_a_collection_that_was_dropped_from_the_job(cluster, tmp_path, options):
     archive, _ = (create_tickets(cluster, name) for name in ("archive", "tickets"))
     back_up(cluster, tmp_path)
     back_up(cluster, tmp_path)
     drop_collections(cluster)
     run_refused_restore(cluster, tmp_path)
     cluster.send_checked(1, "DELETE", archive)
-    restore_backup(cluster, tmp_path, *options)
-    assert list_names(cluster) == ["tickets"]
+    output = run_command("restore", tmp_path, "--url", cluster.get_url(), *options).stdout
+    assert list_names(cluster) == (["archive", "tickets"] if options else ["tickets"])
+    assert ('Left out collection "archive"' in output) == (not options)
 
 
 @pytest.mark.parametrize("may_list_synonyms", [True, False])

@@ -116,7 +116,8 @@ def test_first_write_through_a_moved_alias_applies_although_the_old_collection_k
 
 
 def put_keyed_document(cluster, name):
-    return cluster.send_checked(1, "PUT", f"/v1/collections/{name}/documents/1", {}, headers=IDEMPOTENCY_HEADERS)
+    headers = {**IDEMPOTENCY_HEADERS, "Raftsearch-Client-Version": None}
+    return cluster.send_checked(1, "PUT", f"/v1/collections/{name}/documents/1", {}, headers=headers)
 
 
 @pytest.mark.parametrize("first_name", ["previous", "old"])

@@ -21,3 +21,5 @@ Three tests of `test_backup.py` expected the earlier behavior: status 0 during a
 **Cost.** Three more requests for each backup.
 
 **What remains.** A merge that begins and ends while one collection is being read is not noticed. Each shard is then still stored as it was at one instant.
+
+**What its tester found.** A model that wrote none of the fix found three variants. Later commands took a half-merged backup for a whole one, so its manifest now marks it (`test_half_merged_backup_is_neither_restored_by_default_nor_counted`). A limited key saw no job that also had another name, so the list of jobs now has its part of those (`test_limited_key_notices_the_jobs_that_also_have_other_names`). Such a key also lost an alias that left a dropped collection; the backup then stores every new name, which only the finder's script checks.

@@ -17,3 +17,5 @@ A read before each put would have worked at version 4, but would miss a chunk th
 **Tests.** `tests/test_earlier_clients.py`. The process tests' HTTP client now sends the header by default.
 
 **Cost.** `curl` needs the header to scroll documents with chunks, and the header or `"chunks": []` to replace one. A put without the header looks its document up once more; that was not timed.
+
+**What its tester found.** A model that wrote none of the fix showed that the shard's own fingerprint of a single put still included the guard, so some retries were conflicts. The default header of the tests had hidden that from `test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move`, which sends none again.

@@ -8,6 +8,8 @@
 | A repetition created a collection that had been dropped from the job | It wrote every collection that was not published | It leaves out those of the job's backup that the job lacks |
 | After the drop of one written collection, no other was published | Its confirmation, or the common publication, ended the command | The error is that collection's outcome |
 
-**Tests.** `test_damaged_collection_with_tenant_routing_stops_no_other`, `test_repetition_creates_no_collection_that_was_dropped_from_the_job` and `test_collection_that_is_dropped_during_a_restore_stops_no_other`.
+**Tests.** `test_damaged_collection_with_tenant_routing_stops_no_other`, `test_only_another_backup_creates_a_collection_that_was_dropped_from_the_job` and `test_collection_that_is_dropped_during_a_restore_stops_no_other`.
 
 **Cost.** If only the first of the two passes fails to read a file, the collection is restored with equal ranges.
+
+**What its tester found.** A model that wrote none of the fix found a regression: a restore from another backup silently left out a published collection that the operator had dropped for it. Only a repetition from the same backup leaves one out now, and names it.

@@ -11,3 +11,5 @@
 **Tests.** `test_resumed_batch_is_repeated_only_under_keys_that_cannot_have_expired`.
 
 **Cost.** With `--checkpoint`, one more write of the checkpoint for each batch.
+
+**What its tester found.** A model that wrote none of the fix showed that a checkpoint of release 0.4.0 was resumed with the new keys, which repeated its unfinished batches. The checkpoint's version has risen, so it is refused (`test_checkpoint_of_an_earlier_release_is_refused`).

@@ -170,6 +170,9 @@ impl RestoreJobStatus {
 pub struct RestoreJobList {
     /// The jobs.
     pub restores: Vec<RestoreJobStatus>,
+    /// The other jobs that read or write a collection of the API key, with only its collections and no selection. It is omitted if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub partial_restores: Vec<RestoreJobStatus>,
 }
 
 /// A request to publish collections of a restore job.

@@ -464,6 +464,9 @@ impl EncodedWrite<'_> {
             IdempotencyScope::FirstPart { fingerprint }
             | IdempotencyScope::Repetition { fingerprint: Some(fingerprint), .. }
             | IdempotencyScope::Lookup { fingerprint: Some(fingerprint), .. } => (idempotency, fingerprint),
+            _ if operations.iter().any(|it| matches!(it.change, Change::Guarded(_))) => {
+                (idempotency, compute_fingerprint(&operations))
+            }
             _ => (idempotency, xxh3_64(operation_bytes)),
         };
         Ok(DecodedWrite {

@@ -134,9 +134,12 @@ impl BackupRun<'_> {
     }
 
     async fn store_manifest(self) -> Result<BackupResult> {
-        let Self { repository, manifest, mut restores, .. } = self;
+        let Self { repository, mut manifest, mut restores, .. } = self;
         restores.omitted_collections.retain(|name| !manifest.collections.contains_key(name));
         restores.merging_collections.retain(|name| manifest.collections.contains_key(name));
+        for (name, backup) in &mut manifest.collections {
+            backup.is_half_merged = restores.merging_collections.contains(name);
+        }
         if manifest.collections.is_empty() && !restores.omitted_collections.is_empty() {
             return Ok(BackupResult { manifest: None, restores });
         }
@@ -320,6 +323,7 @@ async fn back_up_collection(
                 deleted_versions,
                 shards,
                 first_backup: None,
+                is_half_merged: false,
                 restored_from: info.restore.map(|restore| restore.source),
             }));
         }

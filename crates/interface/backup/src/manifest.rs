@@ -13,7 +13,7 @@ use crate::repository::compute_checksum;
 /// Version 3 has no base64 vectors, no documents with `chunks`, no tenant routing and no suffixes in the names of objects. It is written if it
 /// suffices, so that release 0.3.0 reads a backup of its cluster.
 /// Version 2 also has no versions of deleted documents, and version 1 also has no aliases and no synonyms.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 pub(crate) const SUFFIX_SEPARATOR: char = '-';
 
 /// A stored object. Its name is the SHA-256 of its content, on S3 with a suffix of the backup that stored it.
@@ -96,6 +96,9 @@ pub struct CollectionBackup {
     /// The id of the collection from whose backup this one was restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) restored_from: Option<CollectionId>,
+    /// Whether a restore was merging into the collection during the backup. It needs format version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_half_merged: bool,
 }
 
 impl CollectionBackup {
@@ -152,7 +155,11 @@ impl Manifest {
                 .collections
                 .values()
                 .any(|backup| !backup.settings.vector_type.is_f32() || !backup.settings.routing.is_hash());
-        let format_version = if needs_version_4 { 4 } else { 3 };
+        let format_version = match self.collections.values().any(|backup| backup.is_half_merged) {
+            true => 5,
+            false if needs_version_4 => 4,
+            false => 3,
+        };
         Ok(serde_json::to_vec(&ManifestFile { format_version, checksum, backup })?)
     }
 

@@ -75,7 +75,7 @@ impl Repository {
             let collection_count = manifest.collections.len();
             // A backup that has lost the lock deletes its unconfirmed manifest when it reconnects.
             let is_counted = !manifest.is_unconfirmed || id == newest.id;
-            manifest.collections.retain(|name, _| {
+            manifest.collections.retain(|name, backup| {
                 let earlier_time = earlier_times.get(&id).and_then(|times| times.get(name)).copied();
                 let mut record_time = |time| surplus_times.entry(id.clone()).or_default().insert(name.clone(), time);
                 let mut record_exemption = || exempt_backups.entry(name.clone()).or_default().push(id.clone());
@@ -88,7 +88,7 @@ impl Repository {
                     return true;
                 };
                 let newer_count = *count;
-                *count += usize::from(is_counted);
+                *count += usize::from(is_counted && !backup.is_half_merged);
                 let is_in_series = Some(&id) >= newest.collections[name].first_backup.as_ref();
                 if is_in_series && newer_count < kept_count {
                     return true;

@@ -6,8 +6,7 @@ use anyhow::{Result, ensure};
 use raftsearch_client::Client;
 use raftsearch_client::model::RestoreTargetState;
 
-use crate::restore::list_jobs;
-use crate::{CollectionBackup, list_aliases};
+use crate::{CollectionBackup, call_if_supported, list_aliases};
 
 /// The restores that were unfinished at some time during a backup.
 #[derive(Debug, Default)]
@@ -24,15 +23,17 @@ pub struct UnfinishedRestores {
 pub(crate) struct Listing {
     /// The selected names, without those of hidden collections.
     pub names: Vec<String>,
-    /// It is empty if the API key may not list aliases.
+    /// It is empty unless `may_list_aliases`.
     aliases: BTreeMap<String, String>,
+    may_list_aliases: bool,
 }
 
 impl Listing {
     /// Lists `selected_names`, or all names if that is empty, and adds the cluster's jobs to `restores`.
     pub async fn fetch(client: &Client, selected_names: &[String], restores: &mut UnfinishedRestores) -> Result<Self> {
         // The jobs are read first, so that a collection which is published meanwhile is in one of the two lists.
-        let jobs = list_jobs(client).await?.unwrap_or_default();
+        let jobs = call_if_supported(client, async |node| node.list_related_restores().await).await?;
+        let jobs = Vec::from_iter(jobs.into_iter().flatten().filter(|job| !job.is_ending));
         let is_all = selected_names.is_empty();
         let mut names = if is_all { client.list_reachable_names().await? } else { selected_names.to_vec() };
         let aliases = list_aliases(client).await?;
@@ -40,7 +41,7 @@ impl Listing {
             !names.is_empty() || !jobs.is_empty() || aliases.is_some(),
             "the API key allows no existing collection; name an alias with --collection"
         );
-        let aliases = aliases.unwrap_or_default();
+        let (may_list_aliases, aliases) = (aliases.is_some(), aliases.unwrap_or_default());
         let resolve_name = |name| aliases.get(name).unwrap_or(name);
         for (target, state) in jobs.iter().flat_map(|job| &job.collections) {
             match state {
@@ -57,7 +58,7 @@ impl Listing {
         }
         restores.backup_ids.extend(jobs.iter().map(|job| job.backup.clone()));
         names.retain(|name| !restores.omitted_collections.contains(name));
-        Ok(Self { names, aliases })
+        Ok(Self { names, aliases, may_list_aliases })
     }
 
     /// Returns the names that `collections` lacks, although this listing and `last` both have them, or both have an alias
@@ -66,7 +67,10 @@ impl Listing {
         let lost_aliases = self.aliases.iter().filter(|(_, target)| !collections.contains_key(*target));
         let new_targets = lost_aliases.filter_map(|(alias, _)| last.aliases.get(alias));
         let expected = BTreeSet::from_iter(self.names.iter().chain(new_targets));
-        let is_missing = |name: &&String| expected.contains(name) && !collections.contains_key(*name);
+        // Any new name may be an alias that has left a dropped collection.
+        let is_any_expected = !self.may_list_aliases && self.names.iter().any(|name| !collections.contains_key(name));
+        let is_missing =
+            |name: &&String| (is_any_expected || expected.contains(name)) && !collections.contains_key(*name);
         last.names.iter().filter(is_missing).cloned().collect()
     }
 

@@ -188,6 +188,9 @@ pub async fn run_check(arguments: CheckArguments) -> Result<()> {
         .await?;
     let document_count = progress_bar.position();
     drop(progress_bar);
+    for (name, _) in manifest.collections.iter().filter(|(_, backup)| backup.is_half_merged) {
+        print_line(format_args!("Collection \"{name}\" was stored during an unfinished merge."))?;
+    }
     Ok(print_line(format_args!("Backup {} is intact and holds {document_count} documents.", manifest.id))?)
 }
 
@@ -208,9 +211,12 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         concurrency: transfer.concurrency.get(),
     };
     let progress_bar = create_progress_bar()?;
-    let RestoreResult { backup_id, collections } =
+    let RestoreResult { backup_id, collections, dropped_names } =
         restore_backup(&client, &repository, &options, &|count| progress_bar.inc(count)).await?;
     drop(progress_bar);
+    for name in dropped_names {
+        print_line(format_args!("Left out collection \"{name}\", which was dropped during the restore."))?;
+    }
     let mut errors = Vec::new();
     for (name, result) in collections {
         match result {

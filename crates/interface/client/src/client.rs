@@ -134,6 +134,12 @@ impl Client {
         Ok(self.get::<RestoreJobList>("/v1/restores".to_owned()).await?.restores)
     }
 
+    /// Like [`Client::list_restores`], with the parts of other jobs that the API key may describe.
+    pub async fn list_related_restores(&self) -> Result<Vec<RestoreJobStatus>> {
+        let RestoreJobList { restores, partial_restores } = self.get("/v1/restores".to_owned()).await?;
+        Ok([restores, partial_restores].concat())
+    }
+
     /// Begins the restore job `id`, which writes to the names of [`raftsearch_model::format_write_name`].
     pub async fn begin_restore(&self, id: &str, request: &RestoreRequest) -> Result<()> {
         let target = format!("/v1/restores/{}", escape(id));

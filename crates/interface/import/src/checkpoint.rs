@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 /// It changes whenever the same command would form other requests.
-const CHECKPOINT_VERSION: u64 = 2;
+const CHECKPOINT_VERSION: u64 = 3;
 /// How long a cluster remembers an idempotency key at least.
 pub const KEY_RETENTION: Duration = Duration::from_secs(10 * 60);
 
@@ -112,7 +112,10 @@ impl Checkpoint {
             .context("it is damaged or of another release; delete it to start over")?;
         let has_progress = stored.get_row_count() > 0 || !stored.append_times.is_empty();
         if stored.input_hash != empty.input_hash {
-            ensure!(!has_progress, "it belongs to another collection, input file or options; delete it to start over");
+            ensure!(
+                !has_progress,
+                "it belongs to another collection, input file, options or release; delete it to start over"
+            );
             return Ok(empty);
         }
         let tokens = Vec::from_iter(stored.tokens.iter().chain(stored.initial_token));

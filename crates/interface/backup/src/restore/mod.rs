@@ -81,6 +81,8 @@ pub struct RestoreResult {
     pub backup_id: String,
     /// By its name in the cluster, each collection that was published, or the reason why its job is unfinished.
     pub collections: BTreeMap<String, Result<RestoredCollection>>,
+    /// The collections that were left out, because they had been dropped from the job.
+    pub dropped_names: Vec<String>,
 }
 
 /// Restores what `options` select, or continues the unfinished job that has this selection.
@@ -106,11 +108,11 @@ pub async fn restore_backup(
             *outcome = Err(error);
         }
     }
-    Ok(RestoreResult { backup_id: plan.backup_id.clone(), collections })
+    Ok(RestoreResult { backup_id: plan.backup_id.clone(), collections, dropped_names: plan.dropped_names.clone() })
 }
 
 /// Returns the restore jobs that are neither finished nor ending, or `None` below cluster version 4.
-pub(crate) async fn list_jobs(client: &Client) -> Result<Option<Vec<RestoreJobStatus>>> {
+async fn list_jobs(client: &Client) -> Result<Option<Vec<RestoreJobStatus>>> {
     let jobs = call_if_supported(client, async |node| node.list_restores().await).await?;
     Ok(jobs.map(|jobs| jobs.into_iter().filter(|job| !job.is_ending).collect()))
 }

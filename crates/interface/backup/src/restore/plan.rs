@@ -22,6 +22,8 @@ pub(super) struct Plan {
     pub backup_id: String,
     /// The collections by their names in the cluster, each with the aliases that it gets.
     pub collections: BTreeMap<String, CollectionBackup>,
+    /// The collections that have been dropped from the job that the command continues.
+    pub dropped_names: Vec<String>,
     pub filter: TenantFilter,
     /// The job that the command continues.
     pub unfinished_job_id: Option<String>,
@@ -58,10 +60,14 @@ impl Plan {
             collections.retain(|name, _| job.collections.get(name) != Some(&RestoreTargetState::Published));
         }
         // A collection of the job's backup that the job lacks has been dropped from it.
-        if let Some(job) = job.filter(|_| collection.is_none())
-            && let Ok(earlier) = repository.read_manifest(&job.backup).await
-        {
-            collections.retain(|name, _| job.collections.contains_key(name) || !earlier.collections.contains_key(name));
+        let repeated_job = job.filter(|job| collection.is_none() && job.backup == backup_id);
+        let is_dropped = |name: &String| repeated_job.is_some_and(|job| !job.collections.contains_key(name));
+        let dropped_names = collections.extract_if(.., |name, _| is_dropped(name)).map(|(name, _)| name).collect();
+        if let Some((name, _)) = collections.iter().find(|(_, backup)| backup.is_half_merged) {
+            ensure!(
+                options.backup.is_some() || job.is_some(),
+                "backup {backup_id} was taken during an unfinished merge into \"{name}\"; name it or an earlier one with --backup"
+            );
         }
         if let Some(job) = job.filter(|job| job.backup == backup_id || collections.is_empty())
             && let Some(name) = job.list_unfinished_names().into_iter().find(|name| !collections.contains_key(*name))
@@ -84,7 +90,7 @@ impl Plan {
             );
         }
         let filter = TenantFilter { tenant: options.tenant.clone(), excluded_tenants };
-        Ok(Self { backup_id, collections, filter, unfinished_job_id: job.map(|job| job.id.clone()) })
+        Ok(Self { backup_id, collections, dropped_names, filter, unfinished_job_id: job.map(|job| job.id.clone()) })
     }
 
     /// Returns the request that begins a job. Fails if a collection exists that `options` may not write to.

@@ -26,8 +26,15 @@ pub(super) struct JobPath {
 pub(super) async fn list_restores(State(state): SharedState, caller: Caller) -> ApiResult {
     caller.check_actions(DESCRIPTION)?;
     let mut restores = state.node.list_restores().await?;
-    restores.retain(|job| authorize_collections(&caller, DESCRIPTION, job).is_ok());
-    Ok(JsonBody::encode(RestoreJobList { restores }))
+    let other_jobs = restores.extract_if(.., |job| authorize_collections(&caller, DESCRIPTION, job).is_err());
+    let is_allowed = |name: &String| caller.authorize_collection(DESCRIPTION, name).is_ok();
+    let restrict_job = |mut job: RestoreJobStatus| {
+        let source = std::mem::take(&mut job.selection).collection;
+        job.collections.retain(|name, _| is_allowed(name));
+        (!job.collections.is_empty() || source.as_ref().is_some_and(is_allowed)).then_some(job)
+    };
+    let partial_restores = other_jobs.filter_map(restrict_job).collect();
+    Ok(JsonBody::encode(RestoreJobList { restores, partial_restores }))
 }
 
 /// Begins a restore job, and creates its missing collections as hidden. The job writes to each as `{collection}@{id}`.
