@@ -9,7 +9,6 @@ from support.backups import (
     back_up,
     create_tickets,
     drop_collections,
-    restore_backup,
     run_refused_restore,
     write_tickets,
 )
