@@ -12,3 +12,10 @@
 `a_replica_on_a_full_disk_can_become_the_only_one` asserted the exemption on a disk without any free byte. Its successor asserts that the change waits there, and ends once space is freed.
 
 **Cost.** If another program has taken that room, a shard keeps two replicas until space is freed.
+
+## The rewrite could stop the log
+
+The test then failed on one seed. A rewrite reserved only the size of its input, so the parity took space that was left for the log, which by then wrote two copies. The log could
+not store the checkpoint that removes the input, and the node stayed without a free byte.
+
+Such a rewrite now also reserves 1/64 of its size and a quarter of a margin. If that does not fit, it waits for the replicas that the other nodes' changes remove.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::FormatVersion;
-use raftsearch_runtime::{MemoryUse, Pool, Runtime};
+use raftsearch_runtime::{DiskBudget, MemoryUse, Pool, Runtime};
 
 use super::deferral::Deferral;
 use super::space::estimate_output_bytes;
@@ -252,7 +252,9 @@ impl BuildJob {
         }
         // If the free space is unknown, the build's own writes report the problem.
         let space = builder.directory.get_space().ok();
-        let reservation = space.map(|space| options.disk_budget.reserve_space(output_bytes, space));
+        let adds_parity = builder.needs_parity() && inputs.iter().any(lacks_parity);
+        let extra_bytes = if adds_parity { estimate_parity_reserve(output_bytes, &options.disk_budget) } else { 0 };
+        let reservation = space.map(|space| options.disk_budget.reserve_space(output_bytes + extra_bytes, space));
         if matches!(reservation, Some(None)) {
             state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
@@ -306,6 +308,12 @@ impl BuildJob {
             }
         }
     }
+}
+
+/// Returns what a build that adds parity needs besides the `output_bytes` of its rows: twice the share of the parity, which
+/// is rounded up to blocks, and space for the second copy of the log. The inputs stay until the log has stored a checkpoint.
+fn estimate_parity_reserve(output_bytes: u64, disk_budget: &DiskBudget) -> u64 {
+    output_bytes / 64 + disk_budget.get_status().margin_bytes / 4
 }
 
 fn report_corruption(state: &Mutex<State>, corruption: Corruption) {
