@@ -261,22 +261,23 @@ fn a_paused_process_whose_disk_was_replaced_meanwhile_is_no_survivor() {
             join_addresses: vec!["n3:7801".into()],
             ..IdentityConfig::default()
         };
-        let runtime = replacement.start();
-        runtime.disk.create_directory(&config.data_directory).unwrap();
-        raftsearch_identity::adopt_directory(&runtime, &config.data_directory, Some(config.listen_address.clone()))
-            .unwrap();
-        let startup = raftsearch_identity::Startup::open(runtime, config);
+        // An adoption would make the peers refuse the paused process, so only the metadata changes the address.
+        let set_metadata_address = |address: &str| {
+            for node in [1, 3].map(|id| cluster.find_node(id).unwrap()) {
+                [1, 3].into_iter().for_each(|peer| node.get_identity().add_peer(peer, &format!("n{peer}:7801")));
+                node.get_identity().add_peer(2, address);
+                node.get_identity().mark_members_complete();
+            }
+        };
+        set_metadata_address(&config.listen_address);
+        let startup = raftsearch_identity::Startup::open(replacement.start(), config);
         replacement.run(async { drop(startup.await.unwrap().finish().await.unwrap()) }).await;
         cluster.sleep(1_000).await;
         replacement.kill();
         swap_disk(cluster, 1, None);
         cluster.get_host(2).resume();
         cluster.sleep(1_000).await;
-        // The replacement never registered, so the metadata still has the paused process's address.
-        for node in [1, 3].map(|id| cluster.find_node(id).unwrap()) {
-            (1..=3).for_each(|peer| node.get_identity().add_peer(peer, &format!("n{peer}:7801")));
-            node.get_identity().mark_members_complete();
-        }
+        set_metadata_address("n2:7801");
         cluster.sleep(10_000).await;
         assert!(paused_node.is_node_alive(1) && !paused_replica.is_leader());
         assert_eq!(paused_replica.get_configuration().index, 0);
