@@ -556,10 +556,14 @@ class CollectionCalls:
         body = encode_json({"cursor": cursor, "tenant": _format_tenant(tenant)})
         return self._send("POST", "export_deleted_versions", _DELETION_TIMEOUT_MS, body)
 
-    def _send_version_import(self, versions: list[Json]) -> Call[None]:
+    def _send_version_import(self, versions: list[Json]) -> Call[list[str]]:
+        tokens: list[str] = []
         for start in range(0, len(versions), _MAX_IMPORTED_VERSIONS):
             body = encode_json({"versions": versions[start : start + _MAX_IMPORTED_VERSIONS]})
-            yield from self._send("POST", "import_deleted_versions", _DELETION_TIMEOUT_MS, body)
+            response = yield from self._send("POST", "import_deleted_versions", _DELETION_TIMEOUT_MS, body)
+            # A node of release 0.4.0 returns no tokens.
+            tokens += response.get("tokens", ())
+        return tokens
 
     def _record_deletion(self, call: Call[Json]) -> Call[int]:
         body = yield from call

@@ -97,6 +97,10 @@ def reembed_documents(
     is_target_readable = cache(partial(_is_readable, target, tenant))
     has_more = True
 
+    def add_target_tokens(tokens: Iterable[str]) -> None:
+        target_tokens.add_tokens(tokens)
+        state.target_tokens = ",".join(target_tokens.list_tokens())
+
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
         """Return the version conflicts by line index, and raise any other error."""
         conflicts = send_copies(lines, None)
@@ -116,8 +120,7 @@ def reembed_documents(
             result = target._write_copies(lines, parameters | {"copy_token": state.generation_token or None})
         except ApiError as cause:
             raise _convert_lost_token_error(cause) from None
-        target_tokens.add_tokens(item.token for item in result.items if item.token)
-        state.target_tokens = ",".join(target_tokens.list_tokens())
+        add_target_tokens(item.token for item in result.items if item.token)
         for index, error in result.errors.items():
             if not isinstance(error, VersionConflictError):
                 raise _convert_lost_token_error(error)
@@ -173,7 +176,7 @@ def reembed_documents(
         has_more = True
         while has_more:
             page = source._export_deleted_versions(state.deleted_versions or None, tenant)
-            target._import_deleted_versions(page["versions"])
+            add_target_tokens(target._import_deleted_versions(page["versions"]))
             state.deleted_versions, has_more = page["cursor"], page["has_more"]
 
     missed_pages = read_pages(state.start) if state.start else iter(())

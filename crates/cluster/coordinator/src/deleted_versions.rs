@@ -51,13 +51,14 @@ impl Coordinator {
         Ok(VersionPage { versions, cursor: cursor.to_string(), has_more })
     }
 
-    /// Commits `versions` to their shards. It lowers none, so it may be repeated after an error.
+    /// Commits `versions` to their shards. It lowers none, so it may be repeated after an error. Returns a token for each shard
+    /// that has received some.
     pub async fn import_deleted_versions(
         &self,
         routes: &CollectionRoutes,
         versions: &[ExportedVersion],
         deadline: Instant,
-    ) -> Result<()> {
+    ) -> Result<Vec<Token>> {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for &version in versions {
             let mut add_version = |shard| batches.entry(shard).or_default().push(version.into());
@@ -67,7 +68,8 @@ impl Coordinator {
             }
         }
         let imports = batches.into_iter().map(|(shard, batch)| self.raise_versions(routes, shard, batch, deadline));
-        join_all(imports).await.into_iter().collect()
+        let indexes = join_all(imports).await.into_iter().collect::<Result<_>>()?;
+        self.issue_tokens(routes, indexes, deadline).await
     }
 
     /// Makes every shard refuse the copies into `tenant` whose generation is below `generation`. From cluster version 4 on, it
@@ -82,7 +84,7 @@ impl Coordinator {
         let record = DeletedVersion::from_copy_generation(tenant, generation);
         let proposals =
             routes.shard_map.iter_shards().map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
-        join_all(proposals).await.into_iter().collect::<Result<()>>()?;
+        join_all(proposals).await.into_iter().collect::<Result<Vec<_>>>()?;
         if self.get_cluster_version() < FormatVersion::V4 {
             return Ok(None);
         }
@@ -97,10 +99,10 @@ impl Coordinator {
         shard: ShardId,
         versions: Vec<DeletedVersion>,
         deadline: Instant,
-    ) -> Result<()> {
+    ) -> Result<(ShardId, LogIndex)> {
         let action = LeaderAction::Propose(Command::RaiseVersions(versions).encode());
         let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
         let reply = reply.map_err(|failure| routes.describe_write_failure(shard, failure))?;
-        decode_output(&reply.output).map(drop)
+        decode_output(&reply.output).map(|_| (shard, reply.index))
     }
 }

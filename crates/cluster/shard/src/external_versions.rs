@@ -42,6 +42,13 @@ pub enum VersionOrigin {
         /// As in `Deletion`.
         tenant_digest: u64,
     },
+    /// Replaces `TenantCopy` for the copy of a deletion, from format version 5 on.
+    CopiedDeletion {
+        /// The log index of the copy.
+        document_version: LogIndex,
+        /// As in `Deletion`.
+        tenant_digest: u64,
+    },
 }
 
 /// The external version at which a document was deleted. It names the document only by hashes, so a purge keeps it.
@@ -105,9 +112,9 @@ impl DeletedVersion {
     /// Returns the digest of the document's tenant, if the record has it.
     pub fn get_tenant_digest(&self) -> Option<u64> {
         match self.origin? {
-            VersionOrigin::Deletion { tenant_digest } | VersionOrigin::TenantCopy { tenant_digest, .. } => {
-                Some(tenant_digest)
-            }
+            VersionOrigin::Deletion { tenant_digest }
+            | VersionOrigin::TenantCopy { tenant_digest, .. }
+            | VersionOrigin::CopiedDeletion { tenant_digest, .. } => Some(tenant_digest),
             VersionOrigin::Copy { .. } | VersionOrigin::CopyGeneration => None,
         }
     }
@@ -115,9 +122,11 @@ impl DeletedVersion {
     /// Returns the version that a copy gave its document, or 0 for another origin.
     pub(crate) fn get_copy_version(&self) -> LogIndex {
         match self.origin {
-            Some(VersionOrigin::Copy { document_version } | VersionOrigin::TenantCopy { document_version, .. }) => {
-                document_version
-            }
+            Some(
+                VersionOrigin::Copy { document_version }
+                | VersionOrigin::TenantCopy { document_version, .. }
+                | VersionOrigin::CopiedDeletion { document_version, .. },
+            ) => document_version,
             _ => 0,
         }
     }

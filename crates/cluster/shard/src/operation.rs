@@ -202,16 +202,23 @@ impl<'a> EntryWriter<'a> {
         generation: Option<u64>,
         content: Option<Box<Content>>,
     ) -> Result<Outcome> {
-        let document_version = self.log_index;
+        let (document_version, tenant_digest) = (self.log_index, compute_tenant_digest(&key.tenant));
         let origin = match self.shard_version >= FormatVersion::V4 {
-            true => VersionOrigin::TenantCopy { document_version, tenant_digest: compute_tenant_digest(&key.tenant) },
+            true if content.is_none() && self.shard_version >= FormatVersion::V5 => {
+                VersionOrigin::CopiedDeletion { document_version, tenant_digest }
+            }
+            true => VersionOrigin::TenantCopy { document_version, tenant_digest },
             false => VersionOrigin::Copy { document_version },
         };
         let record = DeletedVersion::new(&key, given, self.log_index, Some(origin));
         let previous = self.deleted_versions.lock().find_previous(&record)?;
         if let Some(previous) = previous.filter(|previous| previous.get_copy_version() > empty_index) {
             let stored = previous.external_version;
-            if stored > given || (stored == given && previous.get_copy_version() != self.get_version(&key)?) {
+            // Only a source that has been rolled back has a put with the version of a deletion.
+            let replaces_deletion =
+                content.is_some() && matches!(previous.origin, Some(VersionOrigin::CopiedDeletion { .. }));
+            let unedited_version = if replaces_deletion { 0 } else { previous.get_copy_version() };
+            if stored > given || (stored == given && unedited_version != self.get_version(&key)?) {
                 return Ok(Outcome::SourceVersionConflict { given, stored });
             }
         }

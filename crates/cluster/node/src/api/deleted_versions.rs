@@ -5,8 +5,8 @@ use std::sync::Arc;
 use raftsearch_context::CollectionEntry;
 use raftsearch_model::limits::check_limit;
 use raftsearch_model::{
-    ChangesRequest, CopyResponse, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, VersionExportRequest,
-    VersionPage,
+    ChangesRequest, CopyResponse, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, Token,
+    VersionExportRequest, VersionPage,
 };
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
@@ -30,8 +30,8 @@ impl Node {
         context.run_on_collection(collection, |_| false, export).await
     }
 
-    /// Makes a collection keep `versions` like those of its own deletions.
-    pub async fn import_deleted_versions(&self, collection: &str, versions: &[ExportedVersion]) -> Result<()> {
+    /// Makes a collection keep `versions` like those of its own deletions, and returns the tokens of that write.
+    pub async fn import_deleted_versions(&self, collection: &str, versions: &[ExportedVersion]) -> Result<Vec<Token>> {
         check_limit("the length of `versions`", versions.len(), MAX_IMPORTED_VERSIONS)?;
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;

@@ -2,7 +2,8 @@
 //! keep a copy from restoring such documents.
 
 use axum::extract::State;
-use raftsearch_model::{Action, CopyRequest, CopyResponse, VersionExportRequest, VersionImport, VersionPage, json};
+use raftsearch_model::json::{self, TokenListJson};
+use raftsearch_model::{Action, CopyRequest, CopyResponse, VersionExportRequest, VersionImport, VersionPage};
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
@@ -35,7 +36,7 @@ pub(super) async fn export_deleted_versions(
 /// Keeps exported versions like those of the collection's own deletions. It lowers no version and changes no document.
 #[utoipa::path(post, path = "/v1/collections/{collection}/import_deleted_versions", tag = "collections",
     params(CollectionPath), request_body = VersionImport,
-    responses((status = 200, description = "The versions are committed.", body = Object)))]
+    responses((status = 200, description = "The versions are committed, and these are the tokens of that write.", body = TokenListJson)))]
 pub(super) async fn import_deleted_versions(
     State(state): SharedState,
     caller: Caller,
@@ -45,8 +46,8 @@ pub(super) async fn import_deleted_versions(
     caller.authorize_restore_request(&[Action::Write], &collection)?;
     caller.authorize_deleted_versions()?;
     let VersionImport { versions } = body.parse(&state.bodies, |body| json::decode(body)).await?;
-    state.node.import_deleted_versions(&collection, &versions).await?;
-    Ok(JsonBody::Encoded(b"{}".to_vec()))
+    let tokens = state.node.import_deleted_versions(&collection, &versions).await?;
+    Ok(JsonBody::encode(TokenListJson::new(&tokens)))
 }
 
 /// Begins a copy into this collection. Writes with a lower `copy_generation`, such as delayed ones, are then refused for 7 days.
