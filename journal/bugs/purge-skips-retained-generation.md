@@ -12,4 +12,4 @@
 
 **Cost.** For 15 minutes after such a drop, a purge of that name truncates the log once more.
 
-**What its tester found.** A model that wrote none of the fix showed that no purge reached those files if the successor had another name, as after the move of an alias. A purge now covers every dropped collection whose drop has finished.
+**What its tester found.** A model that wrote none of the fix showed that no purge reached those files if the successor had another name, as after the move of an alias. A purge now covers every dropped collection whose drop has finished. Purging the log once for each of those failed four simulator seeds by the deadline, so they share one.

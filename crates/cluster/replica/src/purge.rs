@@ -227,7 +227,8 @@ impl Service {
         Ok(())
     }
 
-    /// Waits until the empty shards that remain of a dropped collection for an alias's retries have no earlier file.
+    /// Waits until the empty shards that remain of a dropped collection for an alias's retries need no earlier file.
+    /// The purge of the log then removes those files.
     async fn purge_retained_generation(&self, entry: &CollectionEntry) -> anyhow::Result<()> {
         self.catalog.close_combined_index(entry);
         let (first_group, shard_map) = (entry.routes.first_group, &entry.routes.shard_map);
@@ -244,7 +245,7 @@ impl Service {
             self.multiraft.discard_unused_files(group, 0).await?;
         }
         let bounds = shard_map.get_group_bounds();
-        self.multiraft.purge_log(GroupId(bounds.start)..GroupId(bounds.end)).await
+        self.multiraft.checkpoint_groups(GroupId(bounds.start)..GroupId(bounds.end)).await
     }
 
     /// Returns the local replica of `group` once it has applied `index`, and no snapshot before `index` is left. A replica

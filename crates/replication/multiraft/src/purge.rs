@@ -45,13 +45,19 @@ impl MultiRaft {
         Ok(())
     }
 
+    /// Checkpoints those of `groups` that have applied an entry since their last checkpoint.
+    pub async fn checkpoint_groups(&self, groups: Range<GroupId>) -> anyhow::Result<()> {
+        join_all(self.call_driver(|sender| Command::CheckpointGroups(groups, sender)).await?).await;
+        Ok(())
+    }
+
     /// Removes every entry that is applied now from the WAL's files, and every file that only older checkpoints need.
     ///
     /// `groups`, and all others with such entries, are checkpointed. It waits for a full disk, so the caller sets a
     /// timeout. Nothing is promised after an error or a timeout, or for a replica that is damaged or closed meanwhile.
     pub async fn purge_log(&self, groups: Range<GroupId>) -> anyhow::Result<()> {
         // The checkpoints come first, because the clean segment gets a copy of each group's newest one.
-        join_all(self.call_driver(|sender| Command::CheckpointGroups(groups, sender)).await?).await;
+        self.checkpoint_groups(groups).await?;
         // An applied entry or an older checkpoint may still be on its way to the WAL.
         self.call_driver(Command::SyncLog).await?;
         let log = self.get_identity().get_log();
