@@ -25,9 +25,11 @@ on 128 and 320 MiB before the fix, and in none of 20 runs on 64 to 320 MiB after
 **Independent test.** A model that wrote none of the fix overwrote documents of 4.2 KB to 1 MB on one to three disks of 64 to 320 MiB. All 13 runs stayed writable.
 Documents of 3.9 KB still filled disks below 128 MiB.
 
-## Open: a burst of overwrites still fills a disk of 6 MiB
+## A burst of overwrites filled a disk of 6 MiB
 
-`fast_overwrites_of_many_documents_do_not_fill_small_disks` runs two seeds, and began to fail after unrelated changes. About 4% of all seeds fail, in release 0.3.0 too.
+The cause was [the padding of state files](padded-state-file-fills-disk.md), which is fixed. These attempts came before it was found.
+
+`fast_overwrites_of_many_documents_do_not_fill_small_disks` runs two seeds, and began to fail after unrelated changes. About 4% of all seeds failed, in release 0.3.0 too.
 In the traces, up to 2 MB are logged between two measurements of the disk, before the rate limit begins. A state file of 2 MB then takes the rest of the space.
 Either no checkpoint fits afterward, or the log has no space for its queued records, and the record that would free the previous state file waits behind them.
 
@@ -45,5 +47,3 @@ Either no checkpoint fits afterward, or the log has no space for its queued reco
 No variant helps, and C also refuses the checkpoints that would free the disk. With D, the log still queued more than the free space. Untested explanations are the entries
 that a follower accepts in one iteration of the driver, and the entries that are written again. The simulator also limits the reserve file, which is meant to cover queued
 records, to 64 KiB. The variants are in `experiments/small-disk-variants/variants.patch`, for commit `6fc98700`, behind the environment variables `FA` to `FD`.
-
-`known_issue_fast_overwrites_fill_no_small_disk_with_any_seed` is an expected failure.

@@ -34,7 +34,7 @@ pub use prefetch::{prefetch, prefetch_lines, prefetch_slice};
 pub use reader::{BlockReader, locate_parts};
 pub use residency::Priority;
 pub use section::Section;
-pub use writer::BlockFileWriter;
+pub use writer::{BlockFileWriter, FileLayout};
 
 #[cfg(target_endian = "big")]
 compile_error!("typed reads require a little-endian target");

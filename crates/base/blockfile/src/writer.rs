@@ -11,11 +11,36 @@ use crate::format::{
 };
 use crate::parity::{PARITY_SECTION, add_to_parity};
 
-/// The size of one write. The format pads a file of at least half this size to a multiple of it.
+/// The size of one write, and the unit of a padded file.
 const BUFFER_BYTES: usize = EXTENT_BYTES;
 /// A large file is synced this often while it is written. Flushed at once, it would fill the disk's queue and stall the
 /// log. Smaller files are often removed before they reach the disk. See `journal/design/write-path.md`.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+/// The directory of a file with one section and its parity is smaller than this.
+const MAX_SMALL_DIRECTORY_BYTES: usize = 512;
+
+/// What a file holds besides its sections, their checksums and its directory.
+#[derive(Clone, Copy, Debug)]
+pub struct FileLayout {
+    /// Adds 0.8% and at most two blocks, with which a reader repairs one damaged block in each 512 KiB.
+    pub has_parity: bool,
+    /// Extends a file of at least 1 MiB to a multiple of 2 MiB, which can double its length.
+    pub has_padding: bool,
+}
+
+impl FileLayout {
+    /// Returns an upper bound of the length of a file with one section of `section_bytes`.
+    pub fn compute_max_file_bytes(self, section_bytes: u64) -> u64 {
+        let section_bytes = section_bytes as usize;
+        let data_bytes = section_bytes + if self.has_parity { section_bytes / 100 + 3 * BLOCK_BYTES } else { 0 };
+        let checksum_bytes = data_bytes.div_ceil(BLOCK_BYTES) * size_of::<u64>();
+        self.add_padding(data_bytes + checksum_bytes + MAX_SMALL_DIRECTORY_BYTES) as u64
+    }
+
+    fn add_padding(self, length: usize) -> usize {
+        if self.has_padding && length >= BUFFER_BYTES / 2 { length.next_multiple_of(BUFFER_BYTES) } else { length }
+    }
+}
 
 /// Writes the sections of a file, one after another. [`Write`] appends to the section that was begun last.
 ///
@@ -27,6 +52,7 @@ pub struct BlockFileWriter {
     checksums: Vec<u64>,
     sections: Vec<SectionEntry>,
     parity: Option<Vec<u8>>,
+    layout: FileLayout,
 }
 
 impl BlockFileWriter {
@@ -39,14 +65,20 @@ impl BlockFileWriter {
             checksums: Vec::new(),
             sections: Vec::new(),
             parity: None,
+            layout: FileLayout { has_parity: false, has_padding: true },
         }
     }
 
-    /// If `has_parity`, adds 0.8% and at most two blocks to the file, with which a reader repairs one damaged block in
-    /// each 512 KiB. Call it before the first section.
+    /// Replaces the default layout, which has padding and no parity. Call it before the first section.
+    #[must_use]
+    pub fn with_layout(self, layout: FileLayout) -> Self {
+        Self { parity: layout.has_parity.then(Vec::new), layout, ..self }
+    }
+
+    /// Like [`Self::with_layout`], with the default padding.
     #[must_use]
     pub fn with_parity(self, has_parity: bool) -> Self {
-        Self { parity: has_parity.then(Vec::new), ..self }
+        self.with_layout(FileLayout { has_parity, has_padding: true })
     }
 
     /// Ends the current section and begins one called `name`.
@@ -91,9 +123,7 @@ impl BlockFileWriter {
         let directory = encode_directory(&directory);
         self.buffer.extend_from_slice(bytemuck::cast_slice(&self.checksums));
         let length = self.get_length() as usize + directory.len();
-        if length >= BUFFER_BYTES / 2 {
-            self.buffer.resize(self.buffer.len() + length.next_multiple_of(BUFFER_BYTES) - length, 0);
-        }
+        self.buffer.resize(self.buffer.len() + self.layout.add_padding(length) - length, 0);
         self.buffer.extend_from_slice(&directory);
         self.file.write_all_at(&self.buffer, self.flushed_length)?;
         Ok((self.file, content_hash))

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption};
+use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption, FileLayout};
 use raftsearch_runtime::{DiskSpace, HashSet, Pool, Runtime};
 
 use crate::Result;
@@ -87,9 +87,9 @@ impl Directory {
         self: &Arc<Self>,
         section_name: &str,
         bytes: &[u8],
-        has_parity: bool,
+        layout: FileLayout,
     ) -> io::Result<String> {
-        let (temporary, mut writer) = TemporaryFile::create(self, has_parity)?;
+        let (temporary, mut writer) = TemporaryFile::create(self, layout)?;
         writer.write_section(section_name, bytes)?;
         let (file, content_hash) = writer.finish()?;
         file.sync()?;
@@ -142,9 +142,9 @@ pub(crate) struct TemporaryFile {
 }
 
 impl TemporaryFile {
-    pub fn create(directory: &Arc<Directory>, has_parity: bool) -> io::Result<(Self, BlockFileWriter)> {
+    pub fn create(directory: &Arc<Directory>, layout: FileLayout) -> io::Result<(Self, BlockFileWriter)> {
         let path = directory.path.join(format!("{:016x}{TEMPORARY_SUFFIX}", directory.runtime.random.generate_u64()));
-        let writer = BlockFileWriter::new(directory.runtime.disk.create_file(&path)?).with_parity(has_parity);
+        let writer = BlockFileWriter::new(directory.runtime.disk.create_file(&path)?).with_layout(layout);
         directory.temporary_file_count.fetch_add(1, Ordering::Release);
         Ok((Self { directory: directory.clone(), path: Mutex::new(Some(path)) }, writer))
     }

@@ -10,7 +10,8 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use raftsearch_blockfile::{
-    BLOCK_BYTES, BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption, SECTION_ALIGNMENT, Section,
+    BLOCK_BYTES, BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption, FileLayout, SECTION_ALIGNMENT,
+    Section,
 };
 use raftsearch_simulation::Simulation;
 
@@ -93,6 +94,24 @@ fn large_file_is_padded_with_verified_zeros() {
     assert_eq!(bytes.len(), 2 << 20);
     bytes[3 << 19] = 1;
     assert!(open_file(&bytes).unwrap().verify_all_blocks().is_err());
+}
+
+#[test]
+fn file_of_each_layout_is_valid_and_slightly_below_its_length_bound() {
+    let host = Simulation::new(0).add_host("host");
+    let (disk, path) = (host.start().disk, Path::new("/file"));
+    for (has_parity, has_padding) in [(false, false), (false, true), (true, false), (true, true)] {
+        for section_bytes in [20_000, 1 << 20, 2 << 20, 3_000_000] {
+            let layout = FileLayout { has_parity, has_padding };
+            let mut writer = BlockFileWriter::new(disk.create_file(path).unwrap()).with_layout(layout);
+            writer.write_section("state", &create_bytes(section_bytes)).unwrap();
+            writer.finish().unwrap();
+            let bytes = host.get_disk().read_file(path).unwrap();
+            open_file(&bytes).unwrap().verify_all_blocks().unwrap();
+            let excess_bytes = layout.compute_max_file_bytes(section_bytes as u64) as i64 - bytes.len() as i64;
+            assert!((0..32 << 10).contains(&excess_bytes), "{layout:?}, {section_bytes}: {excess_bytes}");
+        }
+    }
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! The budget of a node's disk, which the log, the indexes and snapshot transfers share.
 //!
 //! ```text
-//! headroom = free space - what accepted writes will still take - the largest rewrite - 3 margins
+//! headroom = free space - what accepted writes will still take - the largest rewrite or checkpoint - 3 margins
 //! ```
 //!
-//! The last two terms are the reserve, with which a node can always log deletions and rewrite a segment without the
-//! deleted documents. See `journal/design/disk-budget.md`.
+//! The last two terms are the reserve, with which a node can always log deletions, truncate its log, and rewrite a
+//! segment without the deleted documents. See `journal/design/disk-budget.md`.
 
 mod reserve_file;
 
@@ -112,6 +112,8 @@ pub struct SpaceUsage {
     pub expiring_bytes: u64,
     /// The largest file that a merge or a rewrite may have to write before it frees any space.
     pub rewrite_bytes: u64,
+    /// The file that the next checkpoint has to write before the log can be truncated. Builds make it smaller.
+    pub checkpoint_bytes: u64,
 }
 
 #[derive(Default)]
@@ -209,9 +211,11 @@ impl DiskBudget {
         let rewrite_bytes =
             state.iterate_usages().map(|usage| usage.rewrite_bytes).fold(state.reserved_bytes, u64::max);
         let transient_bytes = state.reserved_bytes + state.sum_obsolete_bytes();
-        let headroom_bytes = free_bytes as i64 - (pending_bytes + rewrite_bytes + 3 * margin_bytes) as i64;
+        let file_bytes = state.iterate_usages().map(|usage| usage.checkpoint_bytes).fold(rewrite_bytes, u64::max);
+        let headroom_bytes = free_bytes as i64 - (pending_bytes + file_bytes + 3 * margin_bytes) as i64;
+        let returning_bytes = transient_bytes + file_bytes - rewrite_bytes;
         let final_headroom_bytes =
-            headroom_bytes + (transient_bytes + state.sum_usages(|usage| usage.garbage_bytes)) as i64;
+            headroom_bytes + (returning_bytes + state.sum_usages(|usage| usage.garbage_bytes)) as i64;
 
         let is_working = std::mem::take(&mut state.has_finished_work) || state.reservation_count > 0;
         if is_working {
@@ -228,7 +232,7 @@ impl DiskBudget {
             || (state.status.level >= SpaceLevel::Full && headroom_bytes < margin_bytes as i64 / 2);
         let mut status =
             SpaceStatus { level: SpaceLevel::Ample, free_bytes, headroom_bytes, transient_bytes, margin_bytes };
-        let uses_reserve = headroom_bytes + ((transient_bytes + margin_bytes) as i64) < 0;
+        let uses_reserve = headroom_bytes + ((returning_bytes + margin_bytes) as i64) < 0;
         if is_full && (uses_reserve || state.status.level == SpaceLevel::Exhausted) {
             status.level = SpaceLevel::Exhausted;
         } else if is_full || (state.status.level >= SpaceLevel::Full && state.has_blocked_replica) {
@@ -503,6 +507,17 @@ mod tests {
         assert_eq!([0, 30].map(measure_level), [Throttled, Throttled]);
         drop(build);
         assert_eq!([31, 40, 42].map(measure_level), [Throttled, Throttled, Full]);
+    }
+
+    #[test]
+    fn next_checkpoint_throttles_writes_but_fills_no_disk_while_builds_run() {
+        let budget = DiskBudget::default();
+        let mut account = budget.open_account(Arc::default());
+        account.set_usage(SpaceUsage { rewrite_bytes: 100, checkpoint_bytes: 900, ..SpaceUsage::default() });
+        let measure_space =
+            |second| budget.record_space(create_space(1000), Instant::default() + Duration::from_secs(second));
+        let _build = budget.reserve_space(20, create_space(1000));
+        assert_eq!([0, 30].map(measure_space).map(|it| (it.level, it.headroom_bytes)), [(Throttled, -200); 2]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_blockfile::ReadScope;
+use raftsearch_blockfile::{FileLayout, ReadScope};
 use raftsearch_model::FormatVersion;
 use raftsearch_routing::ShardMap;
 use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
@@ -94,7 +94,8 @@ impl Builder {
         let _scope = ReadScope::enter();
         let order = RowOrder::new(inputs)?;
         let mut partitions = order.list_partitions();
-        let (temporary, mut writer) = TemporaryFile::create(&self.directory, self.needs_parity())?;
+        let layout = FileLayout { has_parity: self.needs_parity(), has_padding: true };
+        let (temporary, mut writer) = TemporaryFile::create(&self.directory, layout)?;
         writer.write_section(
             section::HEADER,
             &[Header { version: self.format_version as u32, row_count: order.get_row_count() }],

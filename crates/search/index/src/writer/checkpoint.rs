@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, FileLayout};
 use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
 use raftsearch_runtime::DiskBudget;
 use serde::{Deserialize, Serialize, Serializer};
@@ -90,7 +90,7 @@ impl Serialize for MemtableDocuments {
 pub struct CheckpointJob {
     format_version: FormatVersion,
     directory: Arc<Directory>,
-    has_parity: bool,
+    file_layout: FileLayout,
     disk_budget: DiskBudget,
     /// The bytes of the files that only earlier checkpoints need.
     freed_bytes: u64,
@@ -134,15 +134,12 @@ impl CheckpointJob {
         let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
             Manifest::Inline(state)
         } else {
-            if !self.disk_budget.claim_checkpoint_space(
-                state.len() as u64,
-                self.freed_bytes,
-                self.directory.get_space()?,
-            ) {
-                let message = format!("a state file of {} bytes would leave no disk space for the log", state.len());
+            let file_bytes = self.file_layout.compute_max_file_bytes(state.len() as u64);
+            if !self.disk_budget.claim_checkpoint_space(file_bytes, self.freed_bytes, self.directory.get_space()?) {
+                let message = format!("a state file of {file_bytes} bytes would leave no disk space for the log");
                 return Err(io::Error::other(message).into());
             }
-            let name = self.directory.write_state_file(STATE_SECTION, &state, self.has_parity)?;
+            let name = self.directory.write_state_file(STATE_SECTION, &state, self.file_layout)?;
             files.push(name.clone());
             Manifest::File(name)
         };
@@ -179,6 +176,13 @@ fn save_source<Documents>(
 }
 
 impl State {
+    /// A state file is read only once, so padding gains nothing. Files of equal names must be equal on all replicas, so
+    /// the versions before 5 keep it.
+    pub(super) fn get_state_file_layout(&self) -> FileLayout {
+        let has_padding = self.format_version < FormatVersion::V5;
+        FileLayout { has_parity: self.builder.needs_parity(), has_padding }
+    }
+
     pub(super) fn begin_checkpoint(&mut self) -> CheckpointJob {
         self.snapshots.iter().for_each(Snapshot::mark_checkpointed);
         self.expiring_bytes += std::mem::take(&mut self.obsolete_bytes);
@@ -193,7 +197,7 @@ impl State {
             state: self.this.clone(),
             disk_budget: self.options.disk_budget.clone(),
             log_index: self.log_index,
-            has_parity: self.builder.needs_parity(),
+            file_layout: self.get_state_file_layout(),
             layout: self.layout.clone(),
             snapshots: self.snapshots.clone(),
             corruption: self.corruption.clone(),

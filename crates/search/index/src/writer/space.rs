@@ -54,6 +54,8 @@ impl State {
         let merge_bytes = (live_bytes as f64 * self.policy.compute_max_build_share(sizes)) as u64;
         let step_bytes = merge_bytes.min(self.options.disk_budget.get_max_file_bytes());
         let rewrite_bytes = self.snapshots.iter().map(estimate_output_bytes).fold(step_bytes, u64::max);
+        // A state file also holds the replaced rows of the memtables, and the previous one stays until it is durable.
+        let checkpoint_bytes = self.get_state_file_layout().compute_max_file_bytes(sum_memtable_bytes(&self.snapshots));
         let round_down = |byte_count: u64| byte_count - byte_count % USAGE_GRANULARITY_BYTES;
         self.space_account.set_usage(SpaceUsage {
             stored_bytes: round_down(stored_bytes + self.saved_memtable_bytes),
@@ -62,6 +64,7 @@ impl State {
             obsolete_bytes: self.obsolete_bytes,
             expiring_bytes: self.expiring_bytes,
             rewrite_bytes: round_down(rewrite_bytes),
+            checkpoint_bytes: round_down(checkpoint_bytes),
         });
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftsearch_index::{Backlog, IndexOptions};
-use raftsearch_model::{Change, Content, DocumentKey, Metadata};
+use raftsearch_model::{Change, Content, DocumentKey, FormatVersion, Metadata, Text};
 use raftsearch_simulation::Exit;
 
 use crate::generator::TENANTS;
@@ -95,6 +95,20 @@ fn builds_are_retried_after_a_full_disk() {
     assert_eq!(subject.replica.index.get_backlog(), Backlog::Normal);
     assert!(subject.replica.get_view().get_storage_summary().segment_count > 0);
     subject.check_view();
+}
+
+#[test]
+fn state_file_fits_the_free_space_or_is_refused_before_it_is_written() {
+    // The state has 1.1 MB, which version 4 pads to 2 MiB.
+    for (initial_version, fits) in [(FormatVersion::V4, false), (FormatVersion::V5, true)] {
+        let mut subject = Subject::with_options(0, &IndexOptions { initial_version, ..IndexOptions::default() });
+        let content = Content { text: Some(Text::Plain("!".repeat(1_100_000))), ..Content::default() };
+        subject.apply_entry(&Entry::Write(vec![(DocumentKey::new(TENANTS[0], "a"), Change::Put(content))]));
+        subject.replica.host.get_disk().set_available_bytes(Some(1_800_000));
+        let operation_count = subject.replica.host.get_disk().get_operation_count();
+        assert_eq!(subject.replica.index.begin_checkpoint().run().is_ok(), fits);
+        assert_eq!(subject.replica.host.get_disk().get_operation_count() > operation_count, fits);
+    }
 }
 
 #[test]
