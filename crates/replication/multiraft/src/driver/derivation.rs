@@ -108,7 +108,7 @@ impl Driver {
                 if let Some(proof) = log_proof {
                     group.inherit_log_proof(proof);
                 }
-                group.campaign_if_preferred(&mut self.context);
+                group.schedule_campaign_after_derivation(&mut self.context);
             }
             metrics::counter!("raftsearch_raft_derived_replicas_total").increment(1);
         }

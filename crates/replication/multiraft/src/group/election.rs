@@ -115,10 +115,18 @@ impl Group {
         self.schedule_campaign(context, delay + self.get_turn_delay(context));
     }
 
-    /// Lets the preferred leader of a group that has just been derived campaign at once.
-    pub fn campaign_if_preferred(&mut self, context: &mut Context) {
-        if self.get_target().preferred_leader == Some(context.shared.node) {
+    /// Lets the preferred leader of a group that has just been derived campaign at once. While it is live, the others wait
+    /// for its election, which takes several syncs. Their campaigns would split the vote, and requests wait meanwhile.
+    pub fn schedule_campaign_after_derivation(&mut self, context: &mut Context) {
+        let preferred_node = self.get_target().preferred_leader;
+        let is_expected_leader = |voter: &GroupMember| {
+            Some(voter.node) == preferred_node
+                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+        };
+        if preferred_node == Some(context.shared.node) {
             self.schedule_campaign(context, self.get_turn_delay(context));
+        } else if self.configuration.iter_voters().any(is_expected_leader) {
+            self.schedule_campaign(context, context.shared.tuning.election_timeout + self.get_turn_delay(context));
         }
     }
 

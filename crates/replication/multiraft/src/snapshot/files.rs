@@ -48,6 +48,12 @@ pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files:
 
 /// Makes `files` of `source` the only, durable content of the incoming directory of `target`.
 pub(crate) fn link_files(shared: &Shared, source: GroupId, target: GroupId, files: &[String]) -> io::Result<()> {
+    // The requests of a splitting shard wait for each sync.
+    if files.is_empty()
+        && list_directory_if_present(&*shared.runtime.disk, &shared.get_incoming_directory(target))?.is_empty()
+    {
+        return Ok(());
+    }
     prepare_incoming_directory(shared, target, &[])?;
     let (disk, source, target) =
         (&shared.runtime.disk, shared.get_group_directory(source), shared.get_incoming_directory(target));

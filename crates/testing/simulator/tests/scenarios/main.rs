@@ -36,6 +36,7 @@ mod restore_end;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
+mod split_pause;
 mod split_recovery;
 mod split_support;
 mod stalls;
