@@ -22,7 +22,7 @@ space for the record that frees the previous one. The headroom also counted only
 | The same, with a headroom that rises steadily to the padded length | 1 of 150 |
 | The claim, the headroom and no padding | 0 of 600 |
 
-In the two failures with the claim and the headroom, padded files made two disks count as full, and a write got a 507. One of them involved snapshots of padded state files.
+In the two failures with the claim and the headroom, two disks counted as full at once, and a write got a 507. That remains possible at cluster version 4.
 
 **Tests.** `state_file_fits_the_free_space_or_is_refused_before_it_is_written`, `next_checkpoint_throttles_writes_but_fills_no_disk_while_builds_run`, and
 `state_files_of_fast_overwrites_do_not_fill_small_disks`, which has the two seeds that failed.

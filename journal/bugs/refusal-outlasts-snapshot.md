@@ -14,3 +14,5 @@ Without the fix, the follower has every entry and stays unready for the test's 6
 
 **Wrong guess.** The first version of the test refused the append before the snapshot, and passed without the fix: an installation starts a new `Group`, which has no refusal.
 The refused append must arrive after the follower has its entries. Duplicated frames cannot show it, because the transport discards them.
+
+A temporary log line confirmed the cause. In 8 of 24 runs, the follower had every committed entry while its refusal was still set, and became ready only when that expired. All 24 passed.

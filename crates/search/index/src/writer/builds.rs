@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, FileLayout};
 use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
@@ -252,7 +252,12 @@ impl BuildJob {
         }
         // If the free space is unknown, the build's own writes report the problem.
         let space = builder.directory.get_space().ok();
-        let reservation = space.map(|space| options.disk_budget.reserve_space(output_bytes, space));
+        // The length of an input segment already includes padding.
+        let file_bytes = match builder.needs_parity() {
+            true => FileLayout { has_parity: true, has_padding: false }.compute_max_file_bytes(output_bytes),
+            false => output_bytes,
+        };
+        let reservation = space.map(|space| options.disk_budget.reserve_space(file_bytes, space));
         if matches!(reservation, Some(None)) {
             state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
