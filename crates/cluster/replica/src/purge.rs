@@ -213,14 +213,12 @@ impl Service {
         remove_dropped_groups(&member).await?;
         let Some(name) = name else { return Ok(()) };
         let snapshot = self.catalog.snapshot.load_full();
-        for generation in snapshot.state.collections.values() {
-            if (generation.name == name || !generation.is_dropping)
-                && snapshot.state.is_retained(generation)
-                && let Some(entry) = snapshot.entries.get(&generation.first_group)
-            {
-                self.purge_retained_generation(entry).await?;
-            }
-        }
+        let generations = snapshot.state.collections.values();
+        let retained = generations.filter(|it| (it.name == name || !it.is_dropping) && snapshot.state.is_retained(it));
+        let entries = retained.filter_map(|generation| snapshot.entries.get(&generation.first_group));
+        // Each waits for a truncation of the log. One after another, a few would exceed the deadline of every attempt.
+        let purges = Vec::from_iter(entries.map(|entry| self.purge_retained_generation(entry)));
+        futures::future::try_join_all(purges).await?;
         while self.catalog.has_closed_index_files() {
             self.runtime.sleep(BUILD_POLL_INTERVAL).await;
         }
