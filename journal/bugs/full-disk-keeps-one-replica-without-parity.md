@@ -13,9 +13,4 @@
 
 **Cost.** If another program has taken that room, a shard keeps two replicas until space is freed.
 
-## The rewrite could stop the log
-
-The test then failed on one seed. A rewrite reserved only the size of its input, so the parity took space that was left for the log, which by then wrote two copies. The log could
-not store the checkpoint that removes the input, and the node stayed without a free byte.
-
-Such a rewrite now also reserves 1/64 of its size and a quarter of a margin. If that does not fit, it waits for the replicas that the other nodes' changes remove.
+The scenario then failed for some seeds, because [a rewrite did not reserve its parity](parity-takes-log-space.md).
