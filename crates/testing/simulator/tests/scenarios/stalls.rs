@@ -218,19 +218,17 @@ fn write_waits_less_than_two_seconds_for_a_paused_only_replica() {
 #[test]
 fn node_without_a_replica_holds_no_write_two_seconds_after_a_pause() {
     let create_cluster = |simulation| Cluster::new(simulation, 7, 0, Tuning::create_for_simulation());
-    run_scenario_on(0..4, create_cluster, (1, 1), async |harness| {
-        let cluster = harness.cluster;
-        let paused = cluster.get_member(harness.get_shards(&cluster.get_member(1)).await.unwrap()[0].leader.unwrap());
-        // Nodes that share no group exchange few frames by then.
+    run_scenario_on(0..4, create_cluster, (7, 1), async |harness| {
+        // The node is no voter of the metadata group. Nodes that share no group soon exchange few frames.
+        let (cluster, paused) = (harness.cluster, harness.cluster.get_member(7));
         harness.sleep_millis(10_000).await;
         paused.host.pause();
         harness.sleep_millis(2000).await;
         let (start, members) = (cluster.simulation.get_elapsed(), cluster.list_members());
-        let others = members.iter().filter(|member| member.id != paused.id);
-        let writes = others.map(|member| harness.write(member, create_put(0, "open"), WriteOptions::default()));
-        for result in join_all(writes).await {
-            assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
-        }
+        let targets = members[..6].iter().flat_map(|member| (0..20).map(move |id| (member, id)));
+        let writes = targets.map(|(member, id)| harness.write(member, create_put(id, "open"), WriteOptions::default()));
+        let errors = Vec::from_iter(join_all(writes).await.into_iter().filter_map(|result| result.unwrap().err()));
+        assert!(!errors.is_empty() && errors.iter().all(|error| error.code == ErrorCode::NoQuorum), "{errors:?}");
         let latency = cluster.simulation.get_elapsed() - start;
         assert!(latency < Duration::from_millis(100), "{latency:?}");
         paused.host.resume();

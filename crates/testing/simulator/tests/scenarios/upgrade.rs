@@ -185,17 +185,15 @@ fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_versio
             cluster.wait_until(TIMEOUT, upgrade).await.unwrap();
         };
         cluster.keep_stopped(&drained, drain_and_upgrade).await;
-        drained.start();
         let search = |node: Node| async move { node.search("main", create_search(Consistency::Validated)).await };
+        // The node soon learns of its removal, and exits.
+        drained.start();
+        let searches = join_all((0..1000).map(async |index| {
+            cluster.simulation.sleep(index * Duration::from_micros(100)).await;
+            drained.call(TIMEOUT, search).await
+        }));
+        let scores = Vec::from_iter(searches.await.into_iter().flatten().flatten().map(|it| it.hits[0].score));
         let expected_score = member.call(TIMEOUT, search).await.unwrap().unwrap().hits[0].score;
-        while cluster.list_members().len() == 4 {
-            let searches = join_all((0..20).map(async |delay| {
-                harness.sleep_millis(delay).await;
-                drained.call(TIMEOUT, search).await
-            }));
-            for response in searches.await.into_iter().flatten().flatten() {
-                assert_eq!(response.hits[0].score, expected_score);
-            }
-        }
+        assert!(scores.iter().all(|&score| score == expected_score), "{scores:?}");
     });
 }
