@@ -8,6 +8,7 @@ use raftsearch_model::{
     ReindexRequest, Text, WriteOptions,
 };
 use raftsearch_node::{Node, SlotMode, Tuning};
+use raftsearch_runtime::Pool;
 use raftsearch_simulation::Simulation;
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
@@ -175,9 +176,13 @@ fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_versio
     run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
         let (cluster, [member, drained]) = (harness.cluster, [1, 4].map(|node| harness.cluster.get_member(node)));
         write_tickets_that_score_by_version(harness, &member).await;
+        // The node stores its metadata, so that it can search right after its restart.
+        harness.sleep_millis(2000).await;
         drained.host.kill();
         let drain_and_upgrade = async {
             cluster.wait_until(TIMEOUT, async || cluster.drain_member(&drained).await).await.unwrap();
+            // The rise falls between two of the members' periodic checks of the version.
+            harness.sleep_millis(1900).await;
             let upgrade = async || {
                 let result = member.call(TIMEOUT, async |node| node.finish_upgrade().await).await.unwrap();
                 result.map_err(|error| error.message)
@@ -186,13 +191,18 @@ fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_versio
         };
         cluster.keep_stopped(&drained, drain_and_upgrade).await;
         let search = |node: Node| async move { node.search("main", create_search(Consistency::Validated)).await };
-        // The node soon learns of its removal, and exits.
+        // The node exits once the metadata group has committed the refusal of its registration.
+        let set_log_latency = |latency| {
+            (1..4).for_each(|node| cluster.get_member(node).host.set_pool_latency(Pool::Log, latency..=latency));
+        };
+        set_log_latency(Duration::from_millis(20));
         drained.start();
-        let searches = join_all((0..1000).map(async |index| {
-            cluster.simulation.sleep(index * Duration::from_micros(100)).await;
+        let searches = join_all((0..300).map(async |index| {
+            cluster.simulation.sleep(index * Duration::from_millis(1)).await;
             drained.call(TIMEOUT, search).await
         }));
         let scores = Vec::from_iter(searches.await.into_iter().flatten().flatten().map(|it| it.hits[0].score));
+        set_log_latency(Duration::ZERO);
         let expected_score = member.call(TIMEOUT, search).await.unwrap().unwrap().hits[0].score;
         assert!(scores.iter().all(|&score| score == expected_score), "{scores:?}");
     });
