@@ -46,7 +46,8 @@ def test_hits_have_their_best_chunks(tickets):
     assert list_chunk_ids("parcel") == ""
     assert list_chunk_ids("refund parcel", include_chunks=5) == "213"
     assert list_chunk_ids("late fraudster", include_chunks=1, field_weights={"note": 0.1}) == "1"
-    assert list_chunk_ids(vector=[0, 1], include_chunks=2, include_fields=[]) == "32"
+    assert list_chunk_ids(vector=[0, 1], include_chunks=2, include_fields=["text"]) == "32"
+    assert list_chunk_ids(vector=[0, 1], include_chunks=2, include_fields=[]) == ""
     assert list_chunk_ids("refund", vector=[0, 1], include_chunks=3) == "231"
     assert list_chunk_ids(include_chunks=2, track_total_hits=True) == "12"
     [hit] = tickets.search("parcel", highlight=True).hits

@@ -37,4 +37,4 @@ def test_import_syncs_each_checkpoint(rejected_count, tmp_path):
         assert result.returncode == rejected_count
     calls = re.findall(r"(rename|fsync)\w*\(", (tmp_path / "trace").read_text())
     checkpoint_calls = ["fsync", "rename", "fsync"]
-    assert calls == checkpoint_calls + ["fsync", "fsync"] * rejected_count + checkpoint_calls
+    assert calls == checkpoint_calls * 2 + ["fsync", "fsync"] * rejected_count + checkpoint_calls

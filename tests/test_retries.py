@@ -196,9 +196,11 @@ def test_bulk_request_that_two_collections_applied_keeps_its_results_after_a_mov
         assert response["items"][1] == responses[1]["items"][1]
 
 
-def create_foreign_token(collection_id, shard):
-    """Return the token of log index 1. `collection_id` and `shard` must be below 128, so that each is one byte."""
-    body = bytes([1, collection_id, shard, 1])
+def replace_token_shard(token, shard):
+    """Return the token of log index 1 in `shard` of the collection of `token`. `shard` must be from 128 to 4095."""
+    data = base64.urlsafe_b64decode(token + "==")
+    issuer_end = next(index for index in range(1, len(data)) if data[index] < 128) + 1
+    body = data[:issuer_end] + bytes([shard % 128 + 128, shard // 128, 1])
     return base64.urlsafe_b64encode(body + zlib.crc32(body).to_bytes(4, "little")).decode().rstrip("=")
 
 
@@ -206,7 +208,12 @@ def test_session_searches_with_the_tokens_of_9000_earlier_shards():
     with Cluster(1) as cluster, Client(cluster.get_url()) as client:
         cluster.create_collection()
         move_alias(cluster, "tickets")
-        tokens = [create_foreign_token(*divmod(index, 100)) for index in range(9000)]
+        tokens = []
+        for _ in range(9):
+            collection = cluster.create_collection("dropped")
+            token = cluster.send_checked(1, "PUT", f"{collection}/documents/1", {})["token"]
+            tokens += [replace_token_shard(token, shard) for shard in range(128, 1128)]
+            cluster.send_checked(1, "DELETE", collection)
         session = client.open_collection("current").start_session(tokens)
         token = session.put("1", text="refund").token
         assert [hit.id for hit in session.search(text="refund").hits] == ["1"]

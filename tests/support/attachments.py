@@ -3,6 +3,7 @@
 import base64
 import random
 import shutil
+import subprocess
 import time
 
 from support.requests import encode_lines
@@ -52,7 +53,10 @@ def shrink_until_full(cluster, node, free_mib=1):
 
     def shrink_volume():
         volume = cluster.volumes[node]
-        volume.resize(shutil.disk_usage(volume.path).used + (free_mib << 20))
+        try:
+            volume.resize(shutil.disk_usage(volume.path).used + (free_mib << 20))
+        except subprocess.CalledProcessError:
+            return False  # The node has meanwhile written more than `free_mib`.
         time.sleep(0.5)  # The node measures its disk, and may free space.
         return cluster.read_metric(node, "raftsearch_disk_headroom_bytes") < 0
 
