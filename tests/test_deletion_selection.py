@@ -1,5 +1,6 @@
 """A deletion judges whole documents, refuses texts with two readings, and stays within a node's memory."""
 
+import base64
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -172,3 +173,15 @@ def test_replica_of_the_previous_release_decides_no_deletion_and_no_presence():
         cluster.restart_node(3)
         cluster.wait_until_upgraded()
         assert (count_matches("text:*"), run_deletion()) == (60, (0, 60))
+
+
+def test_large_text_with_nested_encodings_fits_the_memory_and_is_read():
+    escapes = "<p>log \\\\n a=3Db %2525252540 \\x40 (0) &amp; </p> "
+    attachment = base64.b64encode(b"forwarded by jo@example.com").decode()
+    words = " ".join(f"word{index % 999}" for index in range(380_000))
+    text = escapes + base64.encodebytes(f"{escapes}{words} {attachment}".encode()).decode()
+    with Cluster(1, arguments=["--cores=2", "--memory-limit=1GiB"]) as cluster:
+        cluster.create_collection(multi_tenant=True)
+        write_documents(cluster, "acme", {"large": {"text": text}, "small": {"text": "from jo@example.com"}})
+        body = send_deletion(cluster, "acme", text="jo@example.com", timeout_ms=50_000).require_success()
+        assert (body["deleted"], body["undecided_ids"]) == (1, ["large"])

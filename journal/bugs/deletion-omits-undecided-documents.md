@@ -38,3 +38,6 @@ These are the seconds of a dry run over 20,000 tickets on a busy machine, as the
 The price of that is Base64 without any upper-case letter or digit after its first character, which is no longer decoded.
 
 The tester also found that `test_deletions_agree_with_the_model` took the undecided documents from the server's own response. Its model now predicts them.
+
+**What a second tester found.** Another model showed a regression: all decodings of a text existed at once, so one of 4 MB failed every deletion of its tenant with 413, even at 2 GiB. They are now tested one after another,
+and cached only up to four times the text. It also found that Base64 inside Base64 was not decoded. `test_large_text_with_nested_encodings_fits_the_memory_and_is_read` tests both.

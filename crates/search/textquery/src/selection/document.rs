@@ -17,7 +17,7 @@ pub struct StoredDocument<'a> {
     pub(super) id: StoredField<'a>,
     /// The name and the text of each field and chunk.
     pub(super) fields: Vec<(&'a str, StoredField<'a>)>,
-    metadata_alphanumerics: OnceCell<String>,
+    metadata_alphanumerics: OnceCell<Option<String>>,
 }
 
 impl<'a> StoredDocument<'a> {
@@ -27,16 +27,16 @@ impl<'a> StoredDocument<'a> {
         Self { content, id: StoredField::new(id), fields, metadata_alphanumerics: OnceCell::new() }
     }
 
-    /// Returns the results of [`append_alphanumerics`] for all metadata values. Most lack a literal's, and are read once.
-    pub(super) fn get_metadata_alphanumerics(&self) -> &str {
-        self.metadata_alphanumerics.get_or_init(|| {
-            let mut alphanumerics = String::new();
-            self.has_metadata_value(&mut |_, text| {
-                append_alphanumerics(text, &mut alphanumerics);
-                false
-            });
-            alphanumerics
-        })
+    /// Returns the results of [`append_alphanumerics`] for all metadata values, unless they are too large. Most lack a
+    /// literal's, and are read once.
+    pub(super) fn get_metadata_alphanumerics(&self) -> Option<&str> {
+        let collect_all = || {
+            let (mut alphanumerics, source_bytes) = (String::new(), self.content.metadata.as_json().len());
+            let is_too_large =
+                self.has_metadata_value(&mut |_, text| !append_alphanumerics(text, &mut alphanumerics, source_bytes));
+            (!is_too_large).then_some(alphanumerics)
+        };
+        self.metadata_alphanumerics.get_or_init(collect_all).as_deref()
     }
 
     /// Returns whether `is_match` holds for the dotted path and the text of a metadata value. The text of an object or a

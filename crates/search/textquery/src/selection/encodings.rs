@@ -20,37 +20,59 @@ const MIN_BASE64_LINE_LENGTH: usize = 40;
 const MIN_DECODED_BYTES: usize = 7;
 /// The longest encoded word of a mail header that is decoded. RFC 2047 allows 75 bytes, but senders exceed that.
 const MAX_ENCODED_WORD_BYTES: usize = 1000;
+/// How often Base64 is nested, as in the attachment of a forwarded e-mail.
+const MAX_BASE64_DEPTH: usize = 2;
 
-/// Returns `text` as it reads under each combination of encodings that changes it.
-pub(super) fn list_decodings(text: &str) -> Vec<String> {
-    let mut decodings = list_unescaped_forms(text);
-    let mut runs = String::new();
-    decode_base64(text, &mut runs);
-    // Escapes and markup may interrupt a run.
-    if let Some(reading) = list_readings(decodings.last().map_or(text, String::as_str)).pop().filter(|it| it != text) {
-        decode_base64(&reading, &mut runs);
+/// A decoder of escapes, and how often its encoding may be nested.
+type Decoder = (fn(&str) -> Option<String>, usize);
+const DECODERS: [Decoder; 3] = [(decode_backslashes, 2), (decode_mail, 1), (decode_percent, MAX_PERCENT_DEPTH)];
+
+/// Returns whether `is_match` holds for `text` under a combination of encodings that changes it. There may be dozens, so
+/// only a few exist at a time.
+pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+    let mut text = Cow::Borrowed(text);
+    for _ in 0..MAX_BASE64_DEPTH {
+        if has_unescaped_form(&text, &DECODERS, is_match) {
+            return true;
+        }
+        let mut runs = String::new();
+        decode_base64(&text, &mut runs);
+        // Escapes and markup may interrupt a run.
+        let unescaped = DECODERS
+            .iter()
+            .fold(Cow::Borrowed(&*text), |form, &decoder| decode_repeatedly(&form, decoder).map_or(form, Cow::Owned));
+        if let Some(reading) = list_readings(&unescaped).pop().filter(|it| *it != text) {
+            decode_base64(&reading, &mut runs);
+        }
+        if runs.is_empty() {
+            return false;
+        } else if is_match(&runs) {
+            return true;
+        }
+        text = Cow::Owned(runs);
     }
-    if !runs.is_empty() {
-        decodings.extend(list_unescaped_forms(&runs));
-        decodings.push(runs);
-    }
-    decodings
+    has_unescaped_form(&text, &DECODERS, is_match)
 }
 
-/// Returns the results of each subset of the decoders of escapes. The last is that of all.
-fn list_unescaped_forms(text: &str) -> Vec<String> {
-    let mut forms = Vec::<String>::new();
-    for (decode, max_depth) in
-        [(decode_backslashes as fn(&str) -> Option<String>, 2), (decode_mail, 1), (decode_percent, MAX_PERCENT_DEPTH)]
-    {
-        for index in 0..=forms.len() {
-            let Some(first) = decode(index.checked_sub(1).map_or(text, |index| &forms[index])) else { continue };
-            let deeper_forms = std::iter::successors(Some(Cow::Borrowed(&*first)), |form| decode(form).map(Cow::Owned));
-            let deepest = deeper_forms.take(max_depth).skip(1).last().map(Cow::into_owned);
-            forms.extend([first].into_iter().chain(deepest));
-        }
+/// Returns whether `is_match` holds for a result of a non-empty subset of `decoders`.
+fn has_unescaped_form(text: &str, decoders: &[Decoder], is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+    let Some((&(decode, max_depth), later_decoders)) = decoders.split_first() else { return false };
+    if has_unescaped_form(text, later_decoders, is_match) {
+        return true;
     }
-    forms
+    let mut has_match = |form: &str| is_match(form) || has_unescaped_form(form, later_decoders, is_match);
+    decode(text).is_some_and(|first| {
+        has_match(&first) || decode_repeatedly(&first, (decode, max_depth - 1)).is_some_and(|form| has_match(&form))
+    })
+}
+
+fn decode_repeatedly(text: &str, (decode, max_depth): Decoder) -> Option<String> {
+    let mut form = None;
+    for _ in 0..max_depth {
+        let Some(next) = decode(form.as_deref().unwrap_or(text)) else { break };
+        form = Some(next);
+    }
+    form
 }
 
 /// Returns `text` with its escapes replaced, if it has any. `read_escape` gets the text after each `sign`. If that is an

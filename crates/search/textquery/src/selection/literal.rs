@@ -9,16 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use super::Verdict;
 use super::boundaries::FieldText;
-use super::encodings::list_decodings;
+use super::encodings::has_decoding;
 use super::numbers::{PHONE_DIGITS, count_digits};
 
 pub(super) const SENTENCE_PUNCTUATION: [char; 5] = ['.', ',', ';', '?', '!'];
+/// The letters and digits of all forms of a text are kept up to this size, however short the text is.
+const MIN_CACHE_BYTES: usize = 1 << 20;
 
 /// One field of a document. Most fields lack a literal's letters and digits, and need no spelling.
 pub(super) struct StoredField<'a> {
     pub source: Cow<'a, str>,
-    /// The result of [`append_alphanumerics`].
-    alphanumerics: OnceCell<String>,
+    /// The result of [`append_alphanumerics`], unless that is too large.
+    alphanumerics: OnceCell<Option<String>>,
     visible_text: OnceCell<FieldText>,
     text_with_markup: OnceCell<FieldText>,
 }
@@ -29,29 +31,41 @@ impl<'a> StoredField<'a> {
         Self { source: source.into(), alphanumerics: OnceCell::new(), visible_text, text_with_markup }
     }
 
-    fn get_alphanumerics(&self) -> &str {
-        self.alphanumerics.get_or_init(|| {
+    /// Returns whether `is_match` holds for the letters and digits of a form of the text.
+    fn has_alphanumerics(&self, mut is_match: impl FnMut(&str) -> bool) -> bool {
+        let cache = self.alphanumerics.get_or_init(|| {
             let mut alphanumerics = String::new();
-            append_alphanumerics(&self.source, &mut alphanumerics);
-            alphanumerics
-        })
+            append_alphanumerics(&self.source, &mut alphanumerics, self.source.len()).then_some(alphanumerics)
+        });
+        match cache {
+            Some(alphanumerics) => is_match(alphanumerics),
+            None => has_alphanumeric_form(&self.source, &mut is_match),
+        }
     }
 }
 
-/// Appends the letters and digits of each of the [`list_readings`] of `source` and of its [`list_decodings`], also
-/// without the `(0)` of `+49 (0)30`. A space follows each.
-pub(super) fn append_alphanumerics(source: &str, output: &mut String) {
-    if source.is_empty() {
-        return;
-    }
-    for text in [Cow::Borrowed(source)].into_iter().chain(list_decodings(source).into_iter().map(Cow::Owned)) {
-        let mut readings = list_readings(&text);
+/// Appends the letters and digits of each form of `source`, and a space after each. Returns `false` instead of letting
+/// `output` grow to many times `source_bytes`, the size of all its sources.
+pub(super) fn append_alphanumerics(source: &str, output: &mut String, source_bytes: usize) -> bool {
+    let max_bytes = (4 * source_bytes).max(MIN_CACHE_BYTES);
+    !has_alphanumeric_form(source, &mut |alphanumerics| {
+        output.extend([alphanumerics, " "]);
+        output.len() > max_bytes
+    })
+}
+
+/// Returns whether `is_match` holds for the letters and digits of one of the [`list_readings`] of `source` or of a decoding,
+/// also without the `(0)` of `+49 (0)30`.
+fn has_alphanumeric_form(source: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+    let mut has_reading = |text: &str| {
+        let mut readings = list_readings(text);
         for trunk_prefix in ["(0)", "（0）"] {
             let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
             readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
         }
-        readings.iter().for_each(|reading| output.extend([&*collect_alphanumerics(reading), " "]));
-    }
+        readings.iter().any(|reading| is_match(&collect_alphanumerics(reading)))
+    };
+    !source.is_empty() && (has_reading(source) || has_decoding(source, &mut has_reading))
 }
 
 /// A spelling that matches only whole.
@@ -90,7 +104,7 @@ impl Literal {
     }
 
     pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
-        if self.text.is_empty() || !self.is_in_alphanumerics(field.get_alphanumerics()) {
+        if self.text.is_empty() || !field.has_alphanumerics(|it| self.is_in_alphanumerics(it)) {
             return Verdict::Spared;
         }
         let occurs_in = |text: &OnceCell<FieldText>, spell: fn(&str) -> Spelling| {

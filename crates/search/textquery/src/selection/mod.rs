@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 use self::ambiguity::find_ambiguity;
 pub use self::document::StoredDocument;
-use self::encodings::list_decodings;
+use self::encodings::has_decoding;
 pub use self::field_probe::FieldProbe;
 use self::literal::{Literal, SENTENCE_PUNCTUATION, StoredField};
 use self::numbers::is_group_separator;
@@ -255,12 +255,12 @@ impl TextSelection {
             has_excluded_word(name, text)
                 || conditions.iter().any(|it| !should_stop(50) && it.classify_field(name, &field) == Verdict::Selected)
         };
-        fields.iter().any(|(name, text)| list_decodings(&text.source).iter().any(|text| is_sparing(name, text)))
+        fields.iter().any(|(name, text)| has_decoding(&text.source, &mut |text| is_sparing(name, text)))
             || self.has_metadata_value(document, &mut |key, text| {
                 // `-status:open` may have been meant for the metadata.
                 conditions.iter().any(|it| it.field.as_ref().is_some_and(|name| is_same_field(name, key)))
                     || is_sparing(key, text)
-                    || list_decodings(text).iter().any(|text| is_sparing(key, text))
+                    || has_decoding(text, &mut |text| is_sparing(key, text))
             })
     }
 
@@ -278,7 +278,7 @@ impl TextSelection {
             // field has the letters and digits of the literal.
             (is_identifier || !self.is_sparing(condition))
                 && (is_identifier && has_match("", &document.id)
-                    || condition.literal.is_in_alphanumerics(document.get_metadata_alphanumerics())
+                    || document.get_metadata_alphanumerics().is_none_or(|it| condition.literal.is_in_alphanumerics(it))
                         && self.has_metadata_value(document, &mut |key, text| has_match(key, &StoredField::new(text))))
         };
         let classify_condition = |condition: &Condition| {
