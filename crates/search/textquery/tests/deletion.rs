@@ -20,7 +20,7 @@ fn parse_selection(analyzer: Analyzer, text: &str, syntax: Syntax) -> Result<Tex
 
 fn classify_text(analyzer: Analyzer, selection: &TextSelection, text: &str) -> Verdict {
     let content = Content { text: Some(Text::Plain(text.into())), ..Content::default() };
-    selection.classify_document(analyzer, &StoredDocument::new(&content))
+    selection.classify_document(analyzer, &StoredDocument::new("", &content))
 }
 
 fn is_selected(analyzer: Analyzer, selection: &TextSelection, text: &str) -> bool {
@@ -109,6 +109,7 @@ fn adjacent_markup_neither_continues_nor_supplies_a_sign() {
         ("{{name}}", "<subject>{{title}}{{name}}</subject>", "<subject>name</subject>"),
         ("★SPAM★", "<subject>★SPAM★</subject>", "★★SPAM★★"),
         ("{id=48213}", "{order={id=48213}}", "id=48213"),
+        ("{id=48213}", "{order={id=48213},n=1}", "id=48213"),
         ("{name}", "{name}", "{{name}}"),
         ("{{name}", "{{name}", "{{name}}"),
         (">90 days", "<td class='age'>&gt;90 days</td>", "<td class='age'>90 days</td>"),
@@ -205,7 +206,7 @@ fn a_hidden_field_changes_no_verdict() {
     {
         let selection =
             TextSelection::new(analyzer, text, &options, &FieldWeights::new(), &hidden_fields, false).unwrap();
-        assert_eq!(selection.classify_document(analyzer, &StoredDocument::new(&content)), expected, "{text}");
+        assert_eq!(selection.classify_document(analyzer, &StoredDocument::new("", &content)), expected, "{text}");
     }
 }
 
