@@ -256,7 +256,15 @@ impl ClusterState {
     }
 
     fn apply_move(&mut self, change: Move) {
+        // A removal may have been planned before `replicas` was raised again.
+        let is_outdated_removal = |collection: &Arc<Collection>| {
+            collection.shard_map.find_group_shard(change.group.0).is_some_and(|shard| {
+                let voter_count = collection.shards[shard as usize].target.voters.len();
+                change.voters.len() < voter_count.min(collection.settings.replicas as usize)
+            })
+        };
         if self.are_members(&change.voters)
+            && !(self.version >= FormatVersion::V5 && self.collections.values().any(is_outdated_removal))
             && !self.splits.contains_key(&change.group.0)
             && let Some(placement) = self.find_placement_mut(change.group)
             && placement.target.version == change.base_version

@@ -36,7 +36,7 @@ impl Liveness {
         self.count_down_nodes(&placement.current_nodes) * 2 < voter_count
     }
 
-    /// Returns whether the running `node` may get a replica for load.
+    /// Returns whether the running `node` may get a replica that another node could take or keep.
     fn can_receive(&self, node: NodeId) -> bool {
         !self.degraded_nodes.contains(&node)
     }
@@ -251,18 +251,23 @@ impl Planner<'_> {
         let transfers =
             voters.iter().filter_map(|&source| Some((source, self.choose_destination(shard, Some(source))?)));
         transfers
+            .filter(|&(_, destination)| self.liveness.can_receive(destination))
             .filter(|&(source, destination)| self.replica_loads.is_improvement(source, destination))
             .max_by_key(|&(source, _)| self.replica_loads.get_load(source))
     }
 
     /// Returns the least loaded node that can join `shard`, in place of `source` if there is one, or `None` while that node is busy receiving.
+    /// It is a degraded node only if no other can join.
     fn choose_destination(&self, shard: Shard, source: Option<NodeId>) -> Option<NodeId> {
         let (voters, domain_limit) = (&shard.placement.target.voters, shard.domain_limit);
         let others = source.map_or_else(|| voters.to_vec(), |source| list_others(voters, source));
         let is_candidate = |&node: &NodeId| {
             !self.liveness.down_nodes.contains(&node) && self.topology.may_join(voters, &others, node, domain_limit)
         };
-        let candidates = || self.topology.iter_nodes().filter(is_candidate);
+        let has_healthy_node =
+            self.topology.iter_nodes().any(|node| is_candidate(&node) && self.liveness.can_receive(node));
+        let is_fit = |&node: &NodeId| !has_healthy_node || self.liveness.can_receive(node);
+        let candidates = || self.topology.iter_nodes().filter(is_candidate).filter(is_fit);
         // A leaving replica stays in its zone until the shard's next move, and fails together with that zone.
         let mut separate_nodes =
             candidates().filter(|&node| !self.topology.is_domain_occupied(node, &others, domain_limit));

@@ -75,7 +75,10 @@ async fn create_probed_report(member: &Member) -> NodeReport {
 
 fn create_report(multiraft: &MultiRaft) -> NodeReport {
     let handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
+    let stalled_groups = multiraft.get_problems().stalled_groups;
     let replicas = handles.map(|handle| {
+        // A stalled apply has its own reason. Otherwise the replica lacks entries, which its group would wait for.
+        let lacks_entries = handle.is_lagging() && !stalled_groups.contains(&handle.get_group());
         let is_serving = !has_disputed_results(&handle) && !handle.is_damaged();
         // It is read first, so that `is_ready` covers its repair.
         let configuration = handle.get_configuration();
@@ -84,6 +87,7 @@ fn create_report(multiraft: &MultiRaft) -> NodeReport {
             is_ready: is_serving
                 && handle.is_ready()
                 && !handle.is_cold()
+                && !lacks_entries
                 && handle.get_leader().is_some()
                 && !handle.is_repair_unconfirmed(),
             is_halted: handle.is_halted(),
@@ -214,10 +218,10 @@ impl HealthSnapshot {
                     && self.is_replica_ready(group.id, voter.node, voter.replica)
                     && !self.problems[&voter.node].stalled_groups.contains(&group.id)
             };
-            // A lower replica count may remove the other replicas at any moment.
-            let is_losing_redundancy = group.shard.is_some()
-                && group.replica_count < MIN_REDUNDANT_REPLICA_COUNT
-                && group.voters.contains(&node);
+            // A lower replica count may remove the other replicas at any moment, even if it has been undone since.
+            let lowest_count = group.replica_count.min(group.voters.len()).min(configuration.target.voters.len());
+            let is_losing_redundancy =
+                group.shard.is_some() && lowest_count < MIN_REDUNDANT_REPLICA_COUNT && group.voters.contains(&node);
             let survives = !is_losing_redundancy
                 && self.has_ready_leader(group.id)
                 && configuration.iter_voters().filter(|voter| is_survivor(voter)).any(|candidate| {

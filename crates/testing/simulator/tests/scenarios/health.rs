@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{HealthCode, HealthStatus};
+use raftsearch_model::{Change, Content, HealthCode, HealthStatus, Operation, Text};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
@@ -288,5 +288,66 @@ fn grown_cluster_is_green_only_once_its_metadata_has_three_voters() {
         let metadata = harness.cluster.get_multiraft(1).unwrap().get_replica(GroupId::METADATA).unwrap();
         assert!(metadata.get_configuration().has_quorum(|voter| voter.node != 1));
         assert!(metadata.is_configuration_durable(&metadata.get_configuration()));
+    });
+}
+
+#[test]
+fn balancing_moves_no_replica_back_to_a_slow_disk() {
+    run_scenario(0..1, (6, 3), async |harness| {
+        let [_, slow, _] = harness.list_metadata_roles();
+        let set_log_latency = |latency| slow.host.set_pool_latency(Pool::Log, latency..=latency);
+        set_log_latency(Duration::from_secs(2));
+        harness.set_replica_count(2).await.unwrap();
+        harness.sleep_millis(40_000).await;
+        assert!(!harness.has_shard_voter(&[slow.id]));
+        set_log_latency(Duration::ZERO);
+        harness.sleep_millis(20_000).await;
+        assert!(harness.has_shard_voter(&[slow.id]));
+    });
+}
+
+#[test]
+fn follower_far_behind_on_a_slow_link_does_not_count() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let ([leader, follower, slow], network) =
+            (harness.list_roles().await, harness.cluster.simulation.get_network());
+        for member in [&leader, &follower] {
+            let conditions = LinkConditions { bytes_per_second: Some(50_000), ..Default::default() };
+            network.set_link_conditions(&member.host, &slow.host, conditions);
+        }
+        let content = Content { text: Some(Text::Plain("refund ".repeat(3000))), ..Content::default() };
+        harness
+            .commit(&leader, (0..60).map(|id| Operation { change: Change::Put(content.clone()), ..create_delete(id) }))
+            .await;
+        harness.sleep_millis(4000).await;
+        assert!(!is_safe_to_stop(&follower).await);
+        assert_eq!(get_status(&leader).await, Some(HealthStatus::Yellow));
+        network.heal();
+        harness.wait_for_health(&[]).await;
+    });
+}
+
+#[test]
+fn node_is_not_safe_to_stop_during_the_removals_of_an_undone_lower_replica_count() {
+    run_scenario(0..2, (3, 3), async |harness| {
+        let members = harness.cluster.list_members();
+        let set_log_latency =
+            |latency| members.iter().for_each(|it| it.host.set_pool_latency(Pool::Log, latency..=latency));
+        let has_pair = || {
+            let replicas = members.iter().flat_map(|member| harness.cluster.list_replicas(member));
+            replicas.filter(|it| it.is_leader()).any(|it| it.get_configuration().voters.len() < 3)
+        };
+        for delay_ms in (0..1200).step_by(40) {
+            set_log_latency(Duration::from_millis(200));
+            harness.set_replica_count(2).await.unwrap();
+            harness.sleep_millis(delay_ms).await;
+            harness.set_replica_count(3).await.unwrap();
+            let is_safe = futures::future::join_all(members.iter().map(|member| is_safe_to_stop(member))).await;
+            let loses_voter = harness.cluster.simulation.wait_until(Duration::from_secs(2), has_pair).await;
+            assert!(!loses_voter || is_safe.contains(&false), "after {delay_ms} ms");
+            set_log_latency(Duration::ZERO);
+            harness.sleep_millis(12_000).await;
+            harness.wait_for_health(&[]).await;
+        }
     });
 }

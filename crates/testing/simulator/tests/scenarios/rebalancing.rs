@@ -24,7 +24,7 @@ fn create_cluster(node_count: u64, delay_seconds: u64) -> impl Fn(Simulation) ->
 
 impl Harness<'_> {
     /// Returns whether a shard that has a leader has a voter on one of `nodes`.
-    fn has_shard_voter(&self, nodes: &[NodeId]) -> bool {
+    pub fn has_shard_voter(&self, nodes: &[NodeId]) -> bool {
         let members = self.cluster.list_members();
         let replicas = members.iter().flat_map(|member| self.list_shard_replicas(member));
         let mut leaders = replicas.filter(|replica| replica.is_leader());
