@@ -12,3 +12,5 @@
 `a_replica_on_a_full_disk_can_become_the_only_one` asserted the exemption on a disk without any free byte. Its successor asserts that the change waits there, and ends once space is freed.
 
 **Cost.** If another program has taken that room, a shard keeps two replicas until space is freed.
+
+The scenario then failed for some seeds, because [a rewrite did not reserve its parity](parity-takes-log-space.md).
