@@ -6,6 +6,6 @@
 
 **Cause,** from reading. `choose_destination` excludes only nodes that are down, and nothing redirects the move.
 
-**Open:** no fix has been tried yet.
+**Fix.** A degraded node is [a destination only if no other can be](balancer-moves-replicas-to-failing-disk.md). A move that has begun is still not redirected.
 
-**Test.** `test_drain_avoids_a_node_with_a_full_disk`, an expected failure.
+**Test.** `test_drain_avoids_a_node_with_a_full_disk`.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.attachments import load_attachments, shrink_until_full
+from support.attachments import drain_beside_full_node, load_attachments
 from support.cluster import Cluster
 from support.disks import MemoryVolume, attach_strace
 from support.shard_operations import (
@@ -26,18 +26,6 @@ def set_replica_count(cluster, collection, replica_count):
     wait_until(lambda: cluster.send(1, "PATCH", collection, {"replicas": replica_count}).status == 200)
 
 
-def drain_beside_full_node(cluster):
-    """Fill the disk of node 3, and drain the last node. Each new replica needs a snapshot."""
-    collection = cluster.create_collection(shards=2 * len(cluster.nodes))
-    load_attachments(cluster, collection, 1000)
-    purge_collection(cluster, collection)
-    cluster.wait_until_green()
-    shrink_until_full(cluster, 3)
-    wait_until(lambda: "disk_full" in str(cluster.get_health()))
-    drain_node(cluster, cluster.nodes[-1])
-    return collection
-
-
 @pytest.mark.xfail(raises=AssertionError, reason="the planner counts a dead learner as a dead voter")
 def test_drain_ends_for_a_node_that_died_while_it_received_a_second_replica():
     with Cluster(4) as cluster:
@@ -54,13 +42,6 @@ def test_drain_ends_for_a_node_that_died_while_it_received_a_second_replica():
         wait_until(lambda: cluster.send(leader, "PUT", f"{collection}/documents/1", {"text": "closed"}).status == 200)
         drain_node(cluster, learner, leader)
         assert poll_until(lambda: has_left_cluster(cluster, learner, leader), 15)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the choice of a destination excludes only nodes that are down")
-def test_drain_avoids_a_node_with_a_full_disk():
-    with Cluster(5, volumes={3: MemoryVolume(512)}) as cluster:
-        collection = drain_beside_full_node(cluster)
-        assert poll_until(lambda: has_left_cluster(cluster, 5), 15), cluster.list_shards(collection)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="readiness exempts only voters whose data does not fit")

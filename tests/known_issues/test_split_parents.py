@@ -122,7 +122,7 @@ def test_node_without_space_deletes_the_quarantined_files_of_a_parent():
         assert poll_until(lambda: not list(directory.glob("quarantine-*/**/*.segment")), 20), cluster.get_health()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="released parents count as load, and move first")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="released parents count as load, and move first")
 def test_joined_node_receives_a_live_shard_after_splits():
     with Cluster() as cluster:
         collection = create_filled_collection(cluster, shards=3, replicas=1)

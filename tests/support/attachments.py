@@ -6,6 +6,7 @@ import shutil
 import time
 
 from support.requests import encode_lines
+from support.shard_operations import drain_node, purge_collection
 from support.system import wait_until
 
 
@@ -57,3 +58,15 @@ def shrink_until_full(cluster, node, free_mib=1):
         return cluster.read_metric(node, "raftsearch_disk_headroom_bytes") < 0
 
     wait_until(shrink_volume)
+
+
+def drain_beside_full_node(cluster):
+    """Fill the disk of node 3, and drain the last node. Each new replica needs a snapshot."""
+    collection = cluster.create_collection(shards=2 * len(cluster.nodes))
+    load_attachments(cluster, collection, 1000)
+    purge_collection(cluster, collection)
+    cluster.wait_until_green()
+    shrink_until_full(cluster, 3)
+    wait_until(lambda: "disk_full" in str(cluster.get_health()))
+    drain_node(cluster, cluster.nodes[-1])
+    return collection
