@@ -15,7 +15,6 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
-| 429 from a node without a majority | `known_issue_isolated_node_reports_no_overload_under_ordinary_load` |
 | The console | The expected failures of `python/tests/test_console.py` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 
@@ -34,7 +33,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
 | `no_quorum` for a search that passes its deadline | Recorded histories under load | It showed in 4 of 68,000 searches, with a timeout of 20 ms |
-| The pause of a split | Wrote or tested the splits | None was written |
+| The pause of a split; writes that wait behind a link that loses large packets; the gaps below cluster version 5 | Wrote or tested the splits | None was written |
 | A purge that each split restarts; a slow search in one field | Tested daily use | They take about a million documents, or continuous splits |
 | The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
 | Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |

@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use raftsearch_model::{
     Change, ChangesRequest, CollectionRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation,
-    SearchRequest, SynonymSet, Text, WriteOptions,
+    SearchRequest, SynonymSet, Text, TextOptions, WriteOptions,
 };
 use raftsearch_multiraft::GroupId;
-use raftsearch_node::Node;
+use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
-use raftsearch_simulator::SimulatedNode;
+use raftsearch_simulator::{Cluster, SimulatedNode};
 use serde_json::json;
 
 use crate::harness::*;
@@ -85,6 +85,82 @@ fn write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown() {
     });
 }
 
+/// Hangs the logs of two replicas behind a write of `pending_bytes`. Each node must then refuse writes at once.
+fn check_refusals_with_hung_logs(includes_leader: bool, pending_bytes: usize) {
+    let create_cluster = |simulation| {
+        let mut tuning = Tuning::create_for_simulation();
+        (tuning.raft.max_group_unapplied_bytes, tuning.raft.max_reserve_file_bytes) = (2 << 10, 4 << 20);
+        Cluster::new(simulation, 3, 0, tuning)
+    };
+    run_scenario_on(0..3, create_cluster, (1, 3), async |harness| {
+        let members = harness.list_roles().await;
+        let hung_members = if includes_leader { &members[..2] } else { &members[1..] };
+        let set_log_latency = |latency| {
+            for (member, pool) in hung_members.iter().flat_map(|it| [(it, Pool::Log), (it, Pool::Disk)]) {
+                member.host.set_pool_latency(pool, latency..=latency);
+            }
+        };
+        set_log_latency(Duration::from_secs(10));
+        let content = Content { text: Some(Text::Plain("x ".repeat(pending_bytes / 2))), ..Content::default() };
+        let pending_write = Operation { change: Change::Put(content), ..create_delete(0) };
+        let check_refusal = async |member: &Rc<SimulatedNode>| {
+            for delay_ms in [2000, 1000, 3000] {
+                harness.sleep_millis(delay_ms).await;
+                let start = harness.cluster.simulation.get_elapsed();
+                let options = WriteOptions { timeout: TIMEOUT, ..WriteOptions::default() };
+                let result = harness.write(member, create_put(1, "open"), options).await.unwrap();
+                let latency = harness.cluster.simulation.get_elapsed() - start;
+                assert_eq!(result.map(drop).map_err(|error| error.code), Err(ErrorCode::NoQuorum), "after {latency:?}");
+                assert!(latency < Duration::from_millis(100), "node {} took {latency:?}", member.id);
+            }
+        };
+        let write = harness.write(&members[0], pending_write, WriteOptions::default());
+        join(write, join_all(members.iter().map(check_refusal))).await;
+        set_log_latency(Duration::from_millis(1));
+    });
+}
+
+#[test]
+fn leader_whose_followers_hang_holds_no_write() {
+    check_refusals_with_hung_logs(false, 100);
+}
+
+#[test]
+fn election_that_hung_logs_prevent_holds_no_write() {
+    check_refusals_with_hung_logs(true, 100);
+}
+
+#[test]
+fn backlog_behind_hung_logs_is_no_overload() {
+    check_refusals_with_hung_logs(false, 8 << 10);
+}
+
+#[test]
+fn followers_that_hang_before_a_large_append_hold_no_write() {
+    check_refusals_with_hung_logs(false, 900 << 10);
+}
+
+#[test]
+fn write_behind_a_slow_transfer_is_not_refused_for_a_missing_majority() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let ([leader, ..], network) = (harness.list_roles().await, harness.cluster.simulation.get_network());
+        network.set_conditions(LinkConditions { bytes_per_second: Some(20 << 10), ..Default::default() });
+        let content = Content { text: Some(Text::Plain("refund ".repeat(16 << 10))), ..Content::default() };
+        let large_write = Operation { change: Change::Put(content), ..create_delete(0) };
+        let write_after = async |delay_ms, operation, timeout| {
+            harness.sleep_millis(delay_ms).await;
+            let result = harness.write(&leader, operation, WriteOptions { timeout, ..WriteOptions::default() }).await;
+            result.unwrap().map(drop).map_err(|error| error.code)
+        };
+        let small_write = write_after(2500, create_put(1, "open"), Duration::from_millis(500));
+        assert_eq!(
+            join(write_after(0, large_write, TIMEOUT), small_write).await,
+            (Ok(()), Err(ErrorCode::OutcomeUnknown))
+        );
+        network.set_conditions(LinkConditions::default());
+    });
+}
+
 #[test]
 fn linearizable_search_outlasts_a_short_pause_of_an_only_replica() {
     run_scenario(0..3, (1, 1), async |harness| {
@@ -139,6 +215,28 @@ fn write_waits_less_than_two_seconds_for_a_paused_only_replica() {
     });
 }
 
+#[test]
+fn node_without_a_replica_holds_no_write_two_seconds_after_a_pause() {
+    let create_cluster = |simulation| Cluster::new(simulation, 7, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..4, create_cluster, (1, 1), async |harness| {
+        let cluster = harness.cluster;
+        let paused = cluster.get_member(harness.get_shards(&cluster.get_member(1)).await.unwrap()[0].leader.unwrap());
+        // Nodes that share no group exchange few frames by then.
+        harness.sleep_millis(10_000).await;
+        paused.host.pause();
+        harness.sleep_millis(2000).await;
+        let (start, members) = (cluster.simulation.get_elapsed(), cluster.list_members());
+        let others = members.iter().filter(|member| member.id != paused.id);
+        let writes = others.map(|member| harness.write(member, create_put(0, "open"), WriteOptions::default()));
+        for result in join_all(writes).await {
+            assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+        }
+        let latency = cluster.simulation.get_elapsed() - start;
+        assert!(latency < Duration::from_millis(100), "{latency:?}");
+        paused.host.resume();
+    });
+}
+
 fn create_synonyms(term: &str) -> SynonymSet {
     serde_json::from_value(json!({"rules": [{"terms": ["refund", term]}]})).unwrap()
 }
@@ -184,7 +282,7 @@ fn search_during_slow_replay(replay_duration: Duration) {
 }
 
 #[test]
-fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
+fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
     run_scenario(0..2, (1, 3), async |harness| {
         let member = set_synonyms_after_checkpoint(harness).await;
         restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
@@ -195,6 +293,7 @@ fn long_replay_of_the_metadata_fails_only_searches_with_a_text() {
                         &member,
                         SearchRequest {
                             text: None,
+                            text_options: TextOptions { field_weights: Some(Default::default()), ..Default::default() },
                             vector: Some(vec![1.0, 0.0].into()),
                             timeout: TIMEOUT,
                             ..create_search(Consistency::Linearizable)
