@@ -27,6 +27,10 @@ Code that *dropped* a token as irrelevant trusted both. A token is now dropped o
 A child's token is up to 4 bytes longer before its Base64 encoding, and so is a cursor. An import sends one more request. The metadata keeps up to 16,384 ids.
 A session on an alias fails if it holds a token of a collection that was dropped before the cluster reached version 5.
 
+## What its tester found
+
+`any_token_round_trips` no longer generated a token without a split id. It now generates both forms.
+
 ## What remains
 
 At version 4 nothing may be added to a token or to the metadata. There, a search can still ignore the token of a lost split, and an alias's session that of a lost reindex.

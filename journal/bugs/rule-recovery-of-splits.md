@@ -36,6 +36,12 @@ A descriptor grows by one entry for each ancestor.
 Its check of a forced recovery returned success as soon as the report mentioned a parent. It now confirms on the disks that the skipped child has no replica, repeats the request with
 `source_node` or `damaged_nodes`, and finishes all checks. It also sends the parent's token to each child.
 
+## What its tester found
+
+- [The advised `source_node` discarded newer replicas of other shards.](source-node-discards-newer-replicas.md)
+- [A recovery deleted the copy that it had promised to leave for a skipped child.](recovery-deletes-copy-of-skipped-child.md)
+- [The report kept a step that never ran.](recovery-reports-step-that-never-ran.md)
+
 ## What remains
 
 - A retry from before a reindex applies again if a recovery has emptied its old shard. The new shards cannot tell it from a first attempt, so only a refusal of all keyed writes to that range

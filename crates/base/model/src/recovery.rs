@@ -18,7 +18,8 @@ pub struct RecoveryRequest {
     pub damaged_nodes: Vec<NodeId>,
     /// Whether to carry out the recovery. Without it, the response only describes what would be done.
     pub accept_data_loss: bool,
-    /// Keeps this node's replicas where it has one, instead of the replicas with the newest logs.
+    /// Keeps this node's copies of the shards that would be skipped, and of diverged groups. If it has no copy of a skipped
+    /// shard, keeps its current replicas instead of those with the newest logs.
     #[schema(value_type = Option<u64>)]
     pub source_node: Option<NodeId>,
 }

@@ -63,8 +63,9 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(5000))]
 
     #[test]
-    fn any_token_round_trips(collection: u64, shard in 0..4096u32, random: u64, index: u64) {
-        let token = Token { issuer: collection, shard, split_id: raftsearch_model::SplitId::from_random(random), index };
+    fn any_token_round_trips(collection: u64, shard in 0..4096u32, random: Option<u64>, index: u64) {
+        let split_id = random.map(raftsearch_model::SplitId::from_random).unwrap_or_default();
+        let token = Token { issuer: collection, shard, split_id, index };
         prop_assert_eq!(token.to_string().parse(), Ok(token));
     }
 

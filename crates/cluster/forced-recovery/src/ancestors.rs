@@ -90,7 +90,7 @@ impl Planner<'_> {
 
     /// Returns the step that gives the live `shard`, which has no replica to keep, the documents of a holder. A founder that has
     /// yet to derive the shard counts as a lagging replica. Any other holder can be of any age, so only the operator may choose
-    /// it. It fails unless every holder may be given up.
+    /// it, for lack of a founder. It fails unless every holder may be given up.
     pub(super) fn plan_revival(
         &self,
         collection: &Collection,
@@ -105,7 +105,11 @@ impl Planner<'_> {
             self.can_derive(collection, shard, voter).then_some(split.index)
         };
         let mut sources = holders.iter().filter(|holder| holder.is_usable);
-        let chosen = sources.clone().find(|holder| self.request.source_node == Some(holder.node));
+        let is_chosen = |holder: &Holder| self.request.source_node == Some(holder.node);
+        let is_founder = |holder: &Holder| find_split_index(holder).is_some();
+        // The shard's own replica is newer than a founder's copy, and that is newer than any other.
+        let candidates = sources.clone().filter(|holder| is_chosen(holder) || is_founder(holder));
+        let kept_holder = candidates.min_by_key(|it| (it.group != group, !is_founder(it), !is_chosen(it)));
         let describe = |cause, node, last_kept_index, epoch| GroupRecovery {
             collection: Some(self.state.get_key(collection).to_owned()),
             shard: Some(shard),
@@ -114,16 +118,15 @@ impl Planner<'_> {
             last_kept_index,
             epoch,
         };
-        if let Some(holder @ &Holder { node, group: source, .. }) =
-            chosen.or_else(|| sources.clone().find(|holder| find_split_index(holder).is_some()))
-        {
+        if let Some(holder @ &Holder { node, group: source, .. }) = kept_holder {
             // The documents keep their versions, which are of the source's epochs.
             let source_epoch = get_epoch(self.inventories[&node].replicas[&source].last_index);
             let epoch = self.compute_next_epoch(group, node).max(source_epoch + 1);
             let description = describe(RecoveryCause::MajorityLost, node, find_split_index(holder).unwrap_or(0), epoch);
             let descriptor = create_descriptor(self.state, collection, shard);
             let target = collection.shards[shard as usize].target.clone();
-            return Ok(Some(Step::new(group, description, Call::Revive { group, source, epoch, descriptor, target })));
+            let step = Step::new(group, description, Call::Revive { group, source, epoch, descriptor, target });
+            return Ok(Some(Step { keeps_outdated_copy: !sources.any(is_founder), ..step }));
         }
         let mut nodes = Vec::from_iter(holders.iter().map(|holder| holder.node));
         if nodes.iter().all(may_give_up) {

@@ -48,7 +48,12 @@ pub(crate) fn continue_stored_plan(
     }
     for step in plan.iter_steps() {
         let node = step.description.node;
-        stored.steps.insert((step.group, find_current_epoch(step.group, state, inventories)), step.description.clone());
+        // A shard's step is stored only with the reservation of its epoch. Otherwise the step that replaces it could have a lower
+        // epoch, and would lose the merge.
+        if plan.metadata_step.is_none() || step.group == GroupId::METADATA {
+            let key = (step.group, find_current_epoch(step.group, state, inventories));
+            stored.steps.insert(key, step.description.clone());
+        }
         stored.leaving_nodes.extend(is_leaving(state, node).then_some(node));
     }
     // Until the metadata is recovered, a repetition may keep another node's.

@@ -1,14 +1,28 @@
-//! Keeps a removed node from deleting a replica that a forced recovery may still need.
+//! Keeps a node from deleting a removed replica that a forced recovery may still need.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use raftsearch_context::MemberContext;
 use raftsearch_model::get_epoch;
 use raftsearch_multiraft::GroupId;
 
 use crate::{Call, Inventory, RecoveryService, Reply, call_all_nodes};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns whether `group` is a split shard with a descendant whose nodes are all unreachable. A removed replica of `group` may
+/// then have the last copy of that range, because the members of `group` delete their documents after the split.
+pub(crate) fn has_unreachable_descendant(member: &MemberContext, group: GroupId) -> bool {
+    let state = member.catalog.get_state();
+    state.collections.values().filter(|collection| !collection.is_dropping).any(|collection| {
+        let shard_map = &collection.shard_map;
+        let ancestor = shard_map.find_group_shard(group.0).filter(|&shard| !shard_map.has_shard(shard));
+        ancestor.into_iter().flat_map(|shard| shard_map.iter_successors(shard)).any(|shard| {
+            !collection.shards[shard as usize].current_nodes.iter().any(|&node| member.multiraft.is_node_alive(node))
+        })
+    })
+}
 
 /// Returns whether this node has an intact replica of an existing shard, and no member reports one that is at least as
 /// new. A node that was drained while it was down still has all of its replicas.

@@ -60,6 +60,10 @@ impl RecoveryService {
         let record_store = RecordStore::open(member.runtime.clone(), member.config.data_directory.clone(), disk_budget);
         let service = Arc::new(Self { member, replicas, record_store });
         register_service(&service);
+        let weak_member = Arc::downgrade(&service.member);
+        service.member.multiraft.set_removal_check(move |group| {
+            weak_member.upgrade().is_some_and(|member| !last_copy::has_unreachable_descendant(&member, group))
+        });
         service
     }
 

@@ -27,11 +27,13 @@ pub(crate) struct Step {
     pub discard: Option<Call>,
     /// Whether it has to wait for another step, and so runs in a later plan.
     pub is_deferred: bool,
+    /// Whether it keeps a copy on `source_node` of a live shard that has no current replica.
+    pub keeps_outdated_copy: bool,
 }
 
 impl Step {
     pub fn new(group: GroupId, description: GroupRecovery, call: Call) -> Self {
-        Self { group, description, call, discard: None, is_deferred: false }
+        Self { group, description, call, discard: None, is_deferred: false, keeps_outdated_copy: false }
     }
 
     /// Makes the step wait for that of its source, which begins `source_epoch`.
@@ -78,6 +80,8 @@ pub(crate) struct Plan {
     pub unconfirmed_groups: BTreeSet<GroupId>,
     /// The shards that need no recovery.
     pub healthy_shards: BTreeSet<GroupId>,
+    /// Whether `source_node` has the copy for a shard that has no current replica, even an unconfirmed one.
+    pub keeps_outdated_copy: bool,
 }
 
 impl Plan {
@@ -88,6 +92,8 @@ impl Plan {
 
 pub(super) struct Planner<'a> {
     pub request: &'a RecoveryRequest,
+    /// The node whose current replica a group without a majority keeps, instead of the one with the newest log.
+    pub preferred_node: Option<NodeId>,
     pub state: &'a ClusterState,
     /// Whether a recovery of the metadata is due or unfinished.
     pub is_metadata_outdated: bool,
@@ -105,7 +111,21 @@ pub(super) fn format_group(group: &GroupRecovery) -> String {
     }
 }
 
+/// A `source_node` that has the last copy of a shard is outdated, so the other groups then keep their newest logs.
 pub(super) fn plan_recovery(request: &RecoveryRequest, round: &Round, previous_round: &Round) -> Result<Plan> {
+    match create_plan(request, None, round, previous_round) {
+        Ok(plan) if plan.keeps_outdated_copy => Ok(plan),
+        _ if request.source_node.is_some() => create_plan(request, request.source_node, round, previous_round),
+        result => result,
+    }
+}
+
+fn create_plan(
+    request: &RecoveryRequest,
+    preferred_node: Option<NodeId>,
+    round: &Round,
+    previous_round: &Round,
+) -> Result<Plan> {
     let Round { inventories, progresses, participants } = round;
     let lineages = progresses.values().flat_map(|progress| progress.lineages.values());
     let mut replaced_ids = BTreeSet::from_iter(lineages.flat_map(|it| &it.ancestors).map(|ancestor| ancestor.id));
@@ -132,7 +152,8 @@ pub(super) fn plan_recovery(request: &RecoveryRequest, round: &Round, previous_r
         )));
     }
     let is_confirmed = &|group| round.has_same_membership(previous_round, group);
-    let planner = Planner { request, state, is_metadata_outdated: false, inventories, progresses, is_confirmed };
+    let planner =
+        Planner { request, preferred_node, state, is_metadata_outdated: false, inventories, progresses, is_confirmed };
     let metadata_step = planner.plan_group(GroupId::METADATA, None, false)?;
     if metadata_step.is_some() && !is_confirmed(GroupId::METADATA) {
         return Ok(Plan { unconfirmed_groups: [GroupId::METADATA].into(), ..Plan::default() });
@@ -238,7 +259,9 @@ impl Planner<'_> {
         for shard in shard_map.iter_shards().chain(split_shards) {
             let (group, placement) = (GroupId(shard_map.get_group(shard)), &collection.shards[shard as usize]);
             let is_live = shard_map.has_shard(shard);
-            match self.plan_group(group, Some((collection, shard, placement)), excludes_dropped && is_live) {
+            let result = self.plan_group(group, Some((collection, shard, placement)), excludes_dropped && is_live);
+            plan.keeps_outdated_copy |= matches!(&result, Ok(Some(step)) if step.keeps_outdated_copy);
+            match result {
                 Ok(None) => _ = plan.healthy_shards.insert(group),
                 _ if !(self.is_confirmed)(group) => {
                     skipped_shards.push(shard);
@@ -282,13 +305,14 @@ impl Planner<'_> {
     }
 
     /// Returns the epoch that `group` begins on `node`. It is above those that an earlier attempt has reserved for other
-    /// disks, which may have begun theirs before they were lost, or may be about to.
+    /// disks, which may have begun theirs before they were lost, or may be about to. It is not below the one that is
+    /// reserved for `node`, so that the step replaces the stored one.
     pub(super) fn compute_next_epoch(&self, group: GroupId, node: NodeId) -> u64 {
         let reservations = self.progresses.values().flat_map(|progress| &progress.record.reserved_epochs);
-        let other_reservations =
-            reservations.filter(|&(&(owner, disk), _)| owner != node || !self.has_disk(node, disk));
-        let reserved_epochs = other_reservations.filter_map(|(_, epochs)| epochs.get(&group).copied());
-        reserved_epochs.fold(find_current_epoch(group, self.state, self.inventories), u64::max) + 1
+        let min_epochs = reservations.filter_map(|(&(owner, disk), epochs)| {
+            Some(epochs.get(&group)? + u64::from(owner != node || !self.has_disk(node, disk)))
+        });
+        min_epochs.fold(find_current_epoch(group, self.state, self.inventories) + 1, u64::max)
     }
 
     /// Returns the command that makes `node` a draining member again, if it has been removed although a recovery keeps, or
@@ -386,15 +410,17 @@ impl Planner<'_> {
                 || self.request.lost_nodes.contains(node)
         };
         // A removed replica can be of any age, so only the operator may choose it for lack of a member.
-        let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
-            let is_removed = shard.is_some_and(|(.., placement)| {
+        let is_removed = |node: NodeId, replica: &ReplicaInventory| {
+            shard.is_some_and(|(.., placement)| {
                 let awaits_new_epoch =
                     get_epoch(replica.last_index) < placement.get_epoch() && placement.target.voters.contains(&node);
                 replica.configuration.index < placement.configuration_index
                     && !placement.current_nodes.contains(&node)
                     && !awaits_new_epoch
-            });
-            replica.is_damaged || (is_removed && self.request.source_node != Some(node))
+            })
+        };
+        let is_unusable = |&(node, replica): &(NodeId, &ReplicaInventory)| {
+            replica.is_damaged || (is_removed(node, replica) && self.request.source_node != Some(node))
         };
         let is_given_up = |replica: &(NodeId, &ReplicaInventory)| is_unusable(replica) && may_give_up(&replica.0);
         let configuration = configurations.max_by_key(|configuration| configuration.index);
@@ -466,9 +492,14 @@ impl Planner<'_> {
                 format_group(&describe(RecoveryCause::MajorityLost, 0, 0))
             )));
         };
+        let has_current_replica = replicas.iter().any(|&(node, it)| !it.is_damaged && !is_removed(node, it));
+        let preferred_node = match has_current_replica && cause == RecoveryCause::MajorityLost {
+            true => self.preferred_node,
+            false => self.request.source_node,
+        };
         let source = replicas.iter().filter(|(_, replica)| !replica.is_damaged).max_by_key(|(node, replica)| {
             (
-                self.request.source_node == Some(*node),
+                preferred_node == Some(*node) && !(has_current_replica && is_removed(*node, replica)),
                 get_epoch(replica.last_index),
                 replica.last_term,
                 replica.last_index,
@@ -498,6 +529,7 @@ impl Planner<'_> {
         };
         let description = describe(cause, node, self.find_last_kept_index(group, node, replica));
         let call = Call::Recover { group, epoch: description.epoch };
-        Ok(Some(Step::new(group, description, call)))
+        let keeps_outdated_copy = !has_current_replica && !is_split && !is_dropping;
+        Ok(Some(Step { keeps_outdated_copy, ..Step::new(group, description, call) }))
     }
 }

@@ -16,7 +16,8 @@ pub struct Arguments {
     /// The running nodes whose damaged and removed replicas are given up. Their other replicas are kept.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     damaged_nodes: Vec<NodeId>,
-    /// Keep this node's replicas where it has one, instead of the replicas with the newest logs.
+    /// Keep this node's copies of the shards that would be skipped, and of diverged groups. If it has no copy of a skipped
+    /// shard, keep its current replicas instead of those with the newest logs.
     #[arg(long, value_name = "ID")]
     source_node: Option<NodeId>,
     /// Carry out the recovery. Without this, only show what would be done and what may be lost.

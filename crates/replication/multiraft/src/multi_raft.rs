@@ -71,6 +71,7 @@ impl Startup {
         let (proposals, proposal_receiver) = mpsc::unbounded_channel();
         let inbox = Inbox { commands: command_receiver, proposals: proposal_receiver };
         let shared = Arc::new(Shared {
+            removal_check: Default::default(),
             runtime: self.runtime,
             tuning: self.tuning,
             node: self.node,
@@ -175,6 +176,12 @@ impl MultiRaft {
     /// Returns true for this node, and for a connected peer that was heard within the election timeout.
     pub fn is_node_alive(&self, node: NodeId) -> bool {
         node == self.shared.node || self.registry.live_peers.load().contains(&node)
+    }
+
+    /// Makes this node confirm removals from a group, and add members to it, only while `check` returns true for that group.
+    /// `check` must not block.
+    pub fn set_removal_check(&self, check: impl Fn(GroupId) -> bool + Send + Sync + 'static) {
+        self.shared.removal_check.store(Some(Arc::new(Box::new(check))));
     }
 
     /// Returns for how long `node` has been silent, if it has timed out but its connections are open. They outlast its

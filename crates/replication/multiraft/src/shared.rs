@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use raftsearch_model::NodeId;
 use raftsearch_runtime::{DiskBudget, HashMap, HashSet, Instant, Runtime};
@@ -22,6 +22,9 @@ use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
 pub(crate) const GROUPS_DIRECTORY: &str = "groups";
 /// The subdirectory with one directory of received snapshot files per group.
 pub(crate) const INCOMING_DIRECTORY: &str = "incoming";
+
+/// Returns whether the removed replicas of a group may be deleted.
+pub(crate) type RemovalCheck = Box<dyn Fn(GroupId) -> bool + Send + Sync>;
 
 /// The node's identity, settings and queues. It refers to no handle, so that handles can refer to it.
 pub(crate) struct Shared {
@@ -46,12 +49,17 @@ pub(crate) struct Shared {
     pub subscribers: Subscribers,
     pub openings: Openings,
     pub blocked_snapshots: BlockedSnapshots,
+    pub removal_check: ArcSwapOption<RemovalCheck>,
 }
 
 impl Shared {
     /// Enqueues `command`, or drops it if the driver has stopped.
     pub fn send(&self, command: Command) {
         let _ = self.commands.send(command);
+    }
+
+    pub fn may_delete_removed_replicas(&self, group: GroupId) -> bool {
+        self.removal_check.load().as_ref().is_none_or(|check| check(group))
     }
 
     pub fn get_group_directory(&self, group: GroupId) -> PathBuf {

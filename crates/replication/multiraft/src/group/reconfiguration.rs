@@ -126,7 +126,12 @@ impl Group {
         {
             return;
         }
-        let mut next = match plan_next_configuration(&self.configuration, self.get_target(), &view) {
+        // A new member replaces the removed replica that its disk may still have.
+        let is_allowed = |next: &Configuration| {
+            next.learners.iter().all(|learner| self.configuration.find_member(learner.replica).is_some())
+                || context.shared.may_delete_removed_replicas(self.id)
+        };
+        let mut next = match plan_next_configuration(&self.configuration, self.get_target(), &view).filter(is_allowed) {
             Some(next) if next.voters.len() > 1 && self.may_reduce_voters(&next) => next,
             _ if must_log_target => {
                 Configuration { target: self.get_target().clone(), ..(*self.configuration).clone() }
@@ -224,9 +229,14 @@ impl Group {
         }
     }
 
-    /// Confirms a removal once no election can need the removed replica's vote.
+    /// Confirms a removal once no election can need the removed replica's vote, and no forced recovery its data. A group
+    /// without a leader may have lost its other copies.
     pub fn answer_removal_inquiry(&self, context: &mut Context, node: NodeId, replica: ReplicaId) {
-        if self.configuration.is_removed(replica) && self.handle.is_configuration_durable(&self.configuration) {
+        if self.configuration.is_removed(replica)
+            && self.handle.is_configuration_durable(&self.configuration)
+            && self.raft.leader_id != INVALID_ID
+            && context.shared.may_delete_removed_replicas(self.id)
+        {
             context.peers.send_to_node(node, Lane::Control, &self.create_envelope(replica, Body::Removed));
         }
     }

@@ -11,6 +11,7 @@ use raftsearch_model::{
     CollectionRequest, ErrorCode, FormatVersion, NodeId, Operation, RecoveryCause, RecoveryReport, RecoveryRequest,
     ShardId, ShardStatus, get_epoch,
 };
+use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulator::{Cluster, SimulatedNode};
@@ -162,6 +163,8 @@ fn parent_whose_split_is_only_in_its_log_keeps_its_documents() {
             let kept_ids = harness.list_tenants(&survivors[0], 0..TENANT_COUNT, "open").await;
             assert!((0..TENANT_COUNT).all(|id| tokens[id].shard != parent || kept_ids.contains(&id)), "{report:?}");
             assert_eq!(list_shards(&survivors[0]).await.len(), 4);
+            let groups = BTreeSet::from_iter(report.groups.iter().map(|group| (&group.collection, group.shard)));
+            assert_eq!(groups.len(), report.groups.len(), "a group is reported twice: {report:?}");
         };
         harness.lose_other_nodes(&survivors, scenario).await;
     });
@@ -246,4 +249,85 @@ fn documents_of_an_ancestor_are_kept_or_given_up_only_on_request() {
             harness.lose_other_nodes(std::slice::from_ref(&replaced), scenario).await;
         });
     }
+}
+
+/// Replaces a stopped node, splits its shards, and lets the children move away from their parents. Then loses all disks but that
+/// node's and those of `survivor_count` members of a parent, its leader among them, that have no replica of one of its children.
+fn recover_with_replaced_node(survivor_count: usize) {
+    const SHARD_COUNT: u32 = 12;
+    /// The groups of the metadata and of the harness's collection precede those of the test's collection.
+    const FIRST_GROUP: u64 = 2;
+    run_at_both_versions(0..1, 5, async |harness| {
+        let (cluster, member, replaced) =
+            (harness.cluster, harness.cluster.get_member(1), harness.cluster.get_member(5));
+        let old_tokens = harness.create_tenant_collection(SHARD_COUNT, 3).await;
+        let old_shards = list_shards(&member).await;
+        replaced.host.kill();
+        let run_without_replaced_node = async {
+            harness.sleep_millis(20_000).await;
+            let mut splits = Vec::new();
+            for shard in old_shards.iter().filter(|shard| has_replica(shard, replaced.id)).skip(2) {
+                splits.push((GroupId(FIRST_GROUP + u64::from(shard.shard)), split_shard(&member, shard.shard).await));
+            }
+            (0..4).for_each(|_| _ = cluster.join_node());
+            harness.sleep_millis(60_000).await;
+            let tokens = put_tickets(&member, 0..TENANT_COUNT, "closed").await;
+            harness.sleep_millis(1_000).await;
+            let shards = list_shards(&member).await;
+            let has_shard = |survivors: &[Rc<SimulatedNode>], shard: ShardId| {
+                shards.iter().any(|it| it.shard == shard && survivors.iter().any(|node| has_replica(it, node.id)))
+            };
+            let find_survivors = |&(parent, children): &(GroupId, [ShardId; 2])| {
+                let find_replica = |node: &SimulatedNode| cluster.get_multiraft(node.id)?.get_replica(parent);
+                children.into_iter().find_map(|child| {
+                    let mut nodes = cluster.list_members();
+                    nodes.retain(|node| find_replica(node).is_some() && !has_shard(std::slice::from_ref(node), child));
+                    nodes.sort_by_key(|node| !find_replica(node).unwrap().is_leader());
+                    nodes.truncate(survivor_count);
+                    (nodes.len() == survivor_count && find_replica(&nodes[0])?.is_leader()).then_some(nodes)
+                })
+            };
+            let survivors = splits.iter().find_map(find_survivors).expect("a child has moved away from its parent");
+            let scenario = async |lost_nodes: &[NodeId]| {
+                replaced.start();
+                harness.sleep_millis(5_000).await;
+                let plan = recover_groups(&survivors[0], lost_nodes, false).await.unwrap();
+                assert!(!plan.skipped.is_empty(), "{plan:?}");
+                let (lost_nodes, source_node) = (lost_nodes.to_vec(), Some(replaced.id));
+                let request = RecoveryRequest { lost_nodes: lost_nodes.clone(), source_node, ..Default::default() };
+                let send_request = async |request: RecoveryRequest| {
+                    call_node(&survivors[0], async move |node| node.force_recovery(&request).await).await.unwrap()
+                };
+                let source_plan = send_request(request.clone()).await;
+                assert!(
+                    plan.groups
+                        .iter()
+                        .all(|it| source_plan.groups.contains(it) || it.cause == RecoveryCause::AllReplicasLost),
+                    "`source_node` changes a group that is not skipped: {plan:?} becomes {source_plan:?}"
+                );
+
+                assert_eq!(recover_groups(&survivors[0], &lost_nodes, true).await.unwrap().skipped, plan.skipped);
+                harness.sleep_millis(10_000).await;
+                assert_eq!(send_request(RecoveryRequest { accept_data_loss: true, ..request }).await.skipped, [""; 0]);
+                let is_current = |&id: &usize| has_shard(&survivors, tokens[id].shard);
+                let has_old_copy = |&id: &usize| has_replica(&old_shards[old_tokens[id].shard as usize], replaced.id);
+                let closed_ids = harness.list_tenants(&replaced, 0..TENANT_COUNT, "closed").await;
+                assert_eq!(closed_ids, (0..TENANT_COUNT).filter(is_current).collect());
+                let open_ids = harness.list_tenants(&replaced, 0..TENANT_COUNT, "open").await;
+                assert_eq!(open_ids, (0..TENANT_COUNT).filter(|id| !is_current(id) && has_old_copy(id)).collect());
+            };
+            harness.lose_other_nodes(&[&survivors[..], std::slice::from_ref(&replaced)].concat(), scenario).await;
+        };
+        cluster.keep_stopped(&replaced, run_without_replaced_node).await;
+    });
+}
+
+#[test]
+fn replaced_node_supplies_exactly_the_skipped_shards_if_a_parent_has_lost_its_majority() {
+    recover_with_replaced_node(1);
+}
+
+#[test]
+fn replaced_node_supplies_exactly_the_skipped_shards_if_a_parent_has_kept_its_majority() {
+    recover_with_replaced_node(2);
 }
