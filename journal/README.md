@@ -39,6 +39,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [The fault test and the history checker](design/fault-test.md)
 - [Damage with one or two replicas](design/few-replicas.md)
 - [Version 4 tags its metadata](design/format-version-4.md)
+- [Version 5 keeps the segments of version 4](design/format-version-5.md)
 - [Grouping by a metadata key](design/grouping.md)
 - [Health, readiness and the node's surroundings](design/health-and-readiness.md)
 - [Replica choice and hedging](design/hedging.md)
@@ -125,8 +126,10 @@ Runs of the whole system. The current figures are in the manual.
 The cause and the fix of each bug. The entries named `rule-*` end a whole kind of bug.
 
 - [An abandoned merge made a tenant's restore take an old backup](bugs/abandoned-merge-selects-old-backup.md)
+- [A rewrite gives space to absent vectors](bugs/absent-vectors-fill-disk.md)
 - [Two messages and a file did not depend on a version](bugs/additions-not-gated-on-version.md)
 - [Changes of different aliases starved each other](bugs/alias-changes-starve.md)
+- [A session on an alias forgot a write that a rollback had lost](bugs/alias-session-forgets-lost-write.md)
 - [Terms depended on letter case and on neighboring text](bugs/analyzer-depends-on-case-and-context.md)
 - [Analyzer version 3 lost matches of version 2](bugs/analyzer-version-3-loses-matches.md)
 - [A node answered from metadata that it could not synchronize](bugs/answers-from-outdated-metadata.md)
@@ -140,42 +143,62 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [One node's 404 left the deleted versions out of a backup](bugs/backup-omits-deleted-versions-after-404.md)
 - [Backups omitted the external versions of deleted documents](bugs/backup-omits-deleted-versions.md)
 - [`backup` replaced or deleted a good backup](bugs/backup-replaces-or-deletes-good-backup.md)
+- [`backup` exited with 0 although it was incomplete](bugs/backup-succeeds-although-incomplete.md)
 - [Backups took a failed listing or one node's 404 for absence](bugs/backup-takes-silence-for-absence.md)
+- [The balancer moved replicas back to a slow or full disk](bugs/balancer-moves-replicas-to-failing-disk.md)
 - [A page in batches repeated until its deadline](bugs/batched-page-repeats.md)
+- [The best chunk lacked the required phrase](bugs/best-chunk-lacks-required-phrase.md)
 - [One broken link in a switch blocked writes through every node](bugs/broken-link-in-switch-blocks-writes.md)
+- [Builds take the space of the checkpoints that would free a disk (open)](bugs/builds-take-space-of-checkpoints.md)
 - [`write_bulk` hid failed lines, and reordered the lines of one document](bugs/bulk-call-hides-or-reorders-lines.md)
+- [A bulk line applies after an earlier one got `no_quorum`](bugs/bulk-line-applies-after-no-quorum.md)
 - [A bulk line was rejected by a dropped collection's settings, and applied anyway](bugs/bulk-line-rejected-by-dropped-settings.md)
 - [The retry of a split bulk request conflicted after an upgrade](bugs/bulk-retry-conflicts-after-upgrade.md)
 - [A bulk retry was not recognized if its shard got other lines of the same body](bugs/bulk-retry-has-other-lines.md)
 - [A bulk retry with a renewed API key applied twice (partly open)](bugs/bulk-retry-with-renewed-key.md)
 - [A bulk response across a switch had invalid tokens](bugs/bulk-tokens-across-switch.md)
 - [With strict overcommit, the block cache ran out of mappings](bugs/cache-exhausts-mappings.md)
+- [A caching proxy served replaced and deleted documents](bugs/caching-proxy-serves-deleted-documents.md)
 - [A cancelled reindex to a new analyzer version was reported as finished](bugs/cancelled-analyzer-upgrade-reported-as-finished.md)
+- [Python reported a cancelled reindex as finished after a split](bugs/cancelled-reindex-before-split-reported-as-finished.md)
 - [The text of a CDATA section was neither found nor deleted (partly open)](bugs/cdata-is-not-indexed.md)
 - [Clones and misplaced directories started without confirmation](bugs/changed-addresses-need-no-confirmation.md)
+- [The history checker denied a bulk line the index of its own entry](bugs/checker-denies-bulk-line-its-index.md)
 - [After a transient read error, a replica's checkpoints failed forever](bugs/checkpoint-fails-forever.md)
 - [An import resumed without its first rows, or refused to start over](bugs/checkpoint-misjudges-its-collection.md)
 - [An import that had only skipped rows resumed in another collection](bugs/checkpoint-without-token-skips-rows.md)
 - [The checkers accepted wrong histories, and the fault tests avoided cases](bugs/checks-accept-wrong-histories.md)
+- [A chunk is accepted as an array](bugs/chunk-accepted-as-array.md)
 - [One damaged byte at the end of a chunk file stopped an only replica](bugs/chunk-trailer-stops-only-replica.md)
 - [A call wrote or deleted another document or tenant](bugs/client-call-addresses-another-document.md)
 - [Calls starved, waited for a silent node, or leaked connections](bugs/client-calls-starve-or-leak-connections.md)
 - [Forked processes read each other's responses](bugs/client-connections-shared-across-forks.md)
+- [A date after the year 9999 was compared as a string](bugs/client-date-with-extended-year.md)
 - [An applied write raised an error that means "not applied"](bugs/client-error-denies-applied-write.md)
 - [A shared session and the LangChain store failed with aliases](bugs/client-fails-with-aliases.md)
 - [Client calls returned wrong or partial results without a sign](bugs/client-results-wrong-without-a-sign.md)
 - [A session, a re-embedding and an import overlooked writes that a forced recovery lost](bugs/clients-miss-forced-recovery.md)
+- [A node that joined a clone wrote into the original](bugs/clone-dials-checkpointed-address.md)
+- [A clone destroyed its original](bugs/clone-dials-original-founders.md)
 - [Starting a copy made the original quarantine its data](bugs/clone-quarantines-original.md)
 - [A clone under its original's device number replaced the original](bugs/clone-reuses-device-number.md)
 - [A closed standard output ended a command with status 0](bugs/closed-output-ends-command.md)
 - [A collection with a removed alias's name acknowledged writes without storing them](bugs/collection-inherits-keys-of-alias.md)
 - [A path with the same hash read a hidden metadata key](bugs/colliding-path-reads-hidden-key.md)
+- [The commands aborted under injected disk errors](bugs/commands-abort-on-unwritable-stderr.md)
 - [Large documents of compound words aborted a node at every start](bugs/compounds-exceed-memory.md)
 - [Two followers removed their files at once](bugs/concurrent-discards.md)
 - [Idle connections took every file descriptor and ended the node (partly open)](bugs/connections-take-all-descriptors.md)
+- [The console shows a restarted node's replicas as moving](bugs/console-calls-recovery-a-move.md)
+- [The console's charts count its own polls](bugs/console-counts-own-polls.md)
+- [The console forgets its collection at a reload](bugs/console-forgets-collection.md)
+- [The console finds no neighbors of a document with only chunk vectors](bugs/console-ignores-chunk-vectors.md)
 - [The console lost clicks, and hid the causes of some failures](bugs/console-loses-clicks-and-causes.md)
 - [The console's next page came from another collection](bugs/console-mixes-collections.md)
+- [The console offers a page after the last hit](bugs/console-offers-empty-page.md)
+- [`/console/` is a 404](bugs/console-path-with-slash.md)
 - [The console showed outdated hits, and ended fused pages early](bugs/console-shows-outdated-hits.md)
+- [The console takes a vector without brackets for an id](bugs/console-takes-vector-for-id.md)
 - [A continued restore succeeded without a collection that its first attempt could not create](bugs/continued-restore-omits-refused-collection.md)
 - [Statements that contradicted each other](bugs/contradictions.md)
 - [`reembed_documents` exceeded a proxy's URL limit (partly open)](bugs/copy-exceeds-url-limit.md)
@@ -186,25 +209,35 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [One broken link failed the writes through a node](bugs/cut-link-to-leader-fails-writes.md)
 - [A one-node cluster took damage to its last acknowledged batch for a torn write](bugs/damaged-last-batch-passes-as-torn.md)
 - [Health was yellow while a shard served nothing](bugs/damaged-leader-counts-as-serving.md)
+- [A node that dies while it receives a second replica blocks the shard's moves](bugs/dead-learner-blocks-shard.md)
 - [A dead learner in the metadata target blocked a drain](bugs/dead-learner-in-metadata-target.md)
 - [`decimal-comma` multiplied JSON and Parquet numbers by 1,000](bugs/decimal-comma-multiplies-numbers.md)
 - [A client's delayed first attempt repeated a drop or a mass deletion](bugs/delayed-attempt-repeats-deletion.md)
+- [A delayed put took a released S3 lock back](bugs/delayed-put-retakes-released-lock.md)
+- [A deletion removed what an exclusion described](bugs/deletion-accepts-unlisted-syntax.md)
+- [A repeated deletion by text makes no progress](bugs/deletion-by-text-restarts-scan.md)
 - [A deletion dropped most symbols of its text](bugs/deletion-drops-signs.md)
+- [A deletion without a value for `text` deleted by its filter alone](bugs/deletion-drops-undefined-field.md)
 - [A mistaken filter passed a deletion's guard](bugs/deletion-filter-passes-guard.md)
 - [A deletion followed its alias into another collection](bugs/deletion-follows-moved-alias.md)
 - [A deletion misjudges some boundaries of identifiers](bugs/deletion-guesses-boundaries.md)
 - [A deletion ignored an exclusion in a field of weight 0](bugs/deletion-ignores-exclusion-in-unweighted-field.md)
 - [A deletion left an identifier after a Thai tone mark](bugs/deletion-leaves-identifier-after-tone-mark.md)
 - [A deletion left a phone number or an address in a list](bugs/deletion-leaves-listed-identifier.md)
+- [`{id=48213}` left `{order={id=48213}}` undecided](bugs/deletion-leaves-nested-group.md)
 - [A deletion leaves a phone number with a line break or beside a slash](bugs/deletion-leaves-wrapped-phone-number.md)
 - [A deletion matched the end of a longer amount or number](bugs/deletion-matches-end-of-amount.md)
 - [A deletion matched the scattered terms of one word](bugs/deletion-matches-scattered-terms.md)
 - [A deletion left an identifier beside its label](bugs/deletion-misses-identifier-beside-label.md)
 - [Under analyzer version 1, a deletion leaves words beside punctuation](bugs/deletion-misses-words-at-version-1.md)
+- [One ticket lifted the refusal of `-status:open`](bugs/deletion-negates-metadata-key.md)
+- [A deletion neither removed nor listed documents with its text](bugs/deletion-omits-undecided-documents.md)
 - [A deletion of the prefix `count(*)` aborted the node](bugs/deletion-prefix-aborts-node.md)
 - [A deletion of `ORD-*` deleted every ticket with "order"](bugs/deletion-prefix-drops-punctuation.md)
 - [Deletions got 507 while a large write took the reserve](bugs/deletion-refused-during-large-batch.md)
+- [A deletion judged a changed document without its chunks](bugs/deletion-rereads-without-chunks.md)
 - [The retry of a mass deletion continued in its alias's new collection](bugs/deletion-retry-follows-alias.md)
+- [One dry run took 3.9 GB on a node of 2 GiB](bugs/deletion-selector-exceeds-memory.md)
 - [A deletion of `3月` deleted `3个月`](bugs/deletion-skips-character-of-pair.md)
 - [A deletion spared documents that had its words](bugs/deletion-spares-its-own-text.md)
 - [A deletion split some phone numbers, codes and host names into words](bugs/deletion-splits-phone-number.md)
@@ -214,41 +247,58 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A deletion's text is read as HTML](bugs/deletion-text-read-as-html.md)
 - [A deletion trusted the analyzer's terms](bugs/deletion-trusts-analyzer-terms.md)
 - [Replicas that were known to differ both kept serving](bugs/differing-replicas-keep-serving.md)
+- [Reads from disk take all file descriptors](bugs/direct-reads-take-all-descriptors.md)
 - [A direction mark hid a phone number from searches for its other spellings](bugs/direction-mark-hides-phone-number.md)
 - [A second full follower left one copy of a shard](bugs/discard-leaves-one-copy.md)
 - [A disk that release 0.1.0 has filled can stay full (open)](bugs/disk-filled-by-first-release.md)
 - [One distant node causes elections and red health (partly open)](bugs/distant-node.md)
+- [A drain moves replicas to a node with a full disk](bugs/drain-chooses-full-node.md)
 - [The drain of a down node waited for the replacement delay](bugs/drain-of-down-node-waits.md)
 - [A drain removed the node with a shard's only replica](bugs/drain-removes-unreported-replica.md)
 - [The drain of a node that could not store an incoming replica never ended](bugs/drain-waits-for-move-to-its-node.md)
 - [A drained founder founded a second cluster](bugs/drained-founder-founds-second-cluster.md)
 - [A drained node joined again or kept running](bugs/drained-node-joins-again.md)
+- [A drained node kept its quarantined data](bugs/drained-node-keeps-quarantine.md)
+- [A drained node ranked by the previous cluster version](bugs/drained-node-ranks-by-previous-version.md)
 - [Dropping an alias's old collection could fail keyed writes](bugs/drop-fails-writes-through-alias.md)
+- [A drop left documents in `incoming/`](bugs/drop-leaves-incoming-files.md)
 - [A drop stalled a start with a lowered memory limit](bugs/drop-stalls-opening.md)
+- [A drop during a slow split never finishes](bugs/drop-waits-for-underived-children.md)
 - [`resolve_tokens` accepted any token while its shard was dropped or replaced](bugs/dropped-shard-skips-token-checks.md)
 - [The second release's `reembed_documents` copies nothing into a target that was emptied at version 3](bugs/earlier-client-copies-nothing.md)
+- [Clients of release 0.3.0 destroyed or omitted what they did not know](bugs/earlier-client-destroys-unknown-fields.md)
+- [During an upgrade, replicas of release 0.4.0 judged an upgraded node's deletion](bugs/earlier-replica-judges-deletion.md)
+- [After a restart, a healthy majority waits for a faulty link](bugs/election-waits-for-faulty-link.md)
+- [After a restart, a healthy majority waits for a hung disk](bugs/election-waits-for-hung-disk.md)
 - [An emptied founder missed its members' greetings](bugs/emptied-founder-misses-greetings.md)
 - [An emptied replica blocked the purges of other collections](bugs/emptied-replica-blocks-other-purges.md)
 - [A node with an emptied replica never became ready](bugs/emptied-replica-blocks-readiness.md)
+- [An empty directory displaced a stopped node](bugs/empty-directory-displaces-stopped-node.md)
 - [An empty text let a vector change without `if_version`](bugs/empty-text-bypasses-vector-rule.md)
 - [A replica refused entries and files until its purge's timeout](bugs/emptying-lasts-until-purge-timeout.md)
 - [Equal fingerprints made an intact backup unreadable](bugs/equal-backup-fingerprints.md)
 - [A bulk line that its shard had rejected was reported as `no_quorum`](bugs/evaluated-line-reported-as-refused.md)
+- [An excluded identifier waived required words](bugs/excluded-identifier-waives-required-word.md)
 - [`--exclude-tenant` finished a wider restore, and `--keep` deleted the tenant's only backup](bugs/exclusion-finishes-wider-restore.md)
 - [An exclusion was inverted or ignored](bugs/exclusion-inverted-or-ignored.md)
+- [An expired key's deletion continued](bugs/expired-key-continues-deletion.md)
 - [`export` wrote an empty file when its alias moved](bugs/export-empty-after-alias-moves.md)
 - [`export` did not retry if the last node that it tried was down](bugs/export-gives-up-after-last-url.md)
 - [A slow backup beside overwrites fills the disk (open)](bugs/export-keeps-disk-space.md)
 - [`export` omitted tenants if its alias moved and returned](bugs/export-misses-alias-round-trip.md)
 - [`export` mixed two collections, repeated tenants, or left its output empty](bugs/export-mixes-collections.md)
+- [`export` writes base64 although the manual promises arrays](bugs/export-mixes-vector-encodings.md)
+- [Concurrent export pages exceed the memory limit](bugs/export-pages-exceed-memory.md)
 - [`export` of many tenants failed over a slow link](bugs/export-repeats-page-that-timed-out.md)
 - [`export` waited repeatedly for a paused node](bugs/export-returns-to-paused-node.md)
 - [External versions and feed deletions were forgotten early](bugs/external-versions-forgotten-early.md)
+- [A split whose links fail takes its shard offline](bugs/failed-link-stops-split.md)
 - [Failed requests in a drain, and others without a known cause (partly open)](bugs/failed-requests-under-load.md)
 - [Bytes whose sync had failed were later trusted from the page cache](bugs/failed-sync-is-trusted.md)
 - [A failed thread start aborted a node](bugs/failed-thread-start-aborts-node.md)
 - [A feed cursor omitted changes after all directories returned to a copy](bugs/feed-cursor-after-rollback.md)
 - [Feed cursors expired without cause](bugs/feed-cursor-expires-without-cause.md)
+- [A tenant's feed cursor survived the loss of its split](bugs/feed-cursor-survives-lost-split.md)
 - [A last page of the feed omitted changes](bugs/feed-page-omits-changes.md)
 - [The length of a feed page revealed the size of hidden fields](bugs/feed-page-reveals-hidden-size.md)
 - [A fenced bulk attempt got `idempotency_conflict` for an equal body](bugs/fenced-attempt-gets-conflict.md)
@@ -261,12 +311,15 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A forwarded search waited for an owner that could not answer](bugs/forwarded-search-waits-for-owner.md)
 - [A search forwarded to a node that has missed the upgrade](bugs/forwarding-across-an-upgrade.md)
 - [Two small placement groups kept their full copies in a large cluster](bugs/full-copies-block-rebalancing.md)
+- [On a full disk, a change to one replica did not wait for the parity](bugs/full-disk-keeps-one-replica-without-parity.md)
 - [On a full disk, deletes were refused or blocked for good](bugs/full-disk-refuses-deletes.md)
 - [With every disk full, a shard could not elect a leader (partly open)](bugs/full-disks-prevent-election.md)
 - [A full follower blocked the purges of its collection](bugs/full-follower-blocks-purge.md)
 - [A full follower can stay full after deletions (partly open)](bugs/full-follower-requests-no-rewrite.md)
+- [A full disk stays full after its large documents are deleted](bugs/garbage-estimate-counts-rows.md)
 - [Health was green before the followers knew the new voters](bugs/green-before-followers-know-voters.md)
 - [Health was green while one disk held the only vote on the metadata](bugs/green-before-metadata-has-voters.md)
+- [The health was green before raised replicas existed](bugs/green-before-raised-replicas.md)
 - [Health was green before a repair was durable](bugs/green-before-repair-is-durable.md)
 - [Health was green while a drop could not finish](bugs/green-health-ignores-unfinished-drop.md)
 - [The guard refused to continue an interrupted deletion](bugs/guard-refuses-interrupted-deletion.md)
@@ -274,6 +327,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A half-open connection blocked its own replacement](bugs/half-open-lane-blocks-reconnection.md)
 - [After a transient read error, `recover` advised giving up an intact replica](bugs/halted-replica-never-reopens.md)
 - [Joining nodes' handshakes timed out again and again](bugs/handshakes-collapse-under-load.md)
+- [Health and `safe_to_stop` counted a replica that stored nothing](bugs/health-counts-replica-that-stores-nothing.md)
+- [The health names the parents of splits](bugs/health-names-split-parents.md)
 - [A hidden external version was exported after its document's deletion](bugs/hidden-external-version-exported.md)
 - [The scores of a key with `hidden_fields` differ in their last bit (fixed by rule-ranking.md)](bugs/hidden-fields-round-scores.md)
 - [Highlighting continued after the deadline](bugs/highlighting-ignores-deadline.md)
@@ -281,6 +336,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [SIGHUP ended a node, and a pod budgeted its host's memory](bugs/host-settings-end-node.md)
 - [An hour's bucket started inside the previous one](bugs/hour-bucket-starts-before-transition.md)
 - [The markup of ordinary mail was indexed as text](bugs/html-markup-indexed-as-text.md)
+- [A shard whose majority's logs hung held writes, or called them an overload](bugs/hung-majority-holds-writes.md)
 - [A failover lost the lookup of an identifier](bugs/identifier-lookup-lost-on-failover.md)
 - [A leader whose reads hung kept a shard without writes](bugs/idle-leader-with-hanging-reads.md)
 - [`import` changed values silently](bugs/import-changes-values.md)
@@ -294,24 +350,38 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [`import` misread the header or the rows of a CSV file, and exited with 0](bugs/import-misreads-csv-structure.md)
 - [`import` chose the JSON layout, and the text key of comments, from one example](bugs/import-misreads-json-layout.md)
 - [`import` missed stray quotes beside a valid quoted cell, and ditto marks](bugs/import-misses-stray-quotes-of-one-cell.md)
+- [An import with appends that was interrupted twice never resumed](bugs/import-never-resumes-after-expiry.md)
 - [Behind a proxy, a resumed import left documents at an earlier row](bugs/import-part-precedes-failed-lines.md)
 - [`import` refused an export of one document](bugs/import-refuses-export-of-one-document.md)
+- [`import` rejected a document with many chunk vectors](bugs/import-rejects-many-chunk-vectors.md)
 - [`import` applied its appends twice after its last check had failed](bugs/import-repeats-appends-after-failed-check.md)
 - [`import` selected a wrapper's array by its first element](bugs/import-selects-array-by-first-element.md)
 - [`import` overlooked an array of rows](bugs/import-skips-arrays.md)
+- [The real header was skipped as a title](bugs/import-skips-header-as-title.md)
 - [`import` reported success after dividing its rows between two collections](bugs/import-splits-across-alias-move.md)
+- [One row's chunks silently became metadata](bugs/import-stores-chunks-as-metadata.md)
 - [`import` stored a whole JSON file as one document, and a second header as a row](bugs/import-stores-file-as-one-document.md)
+- [An import reported rows as stored that a rollback had lost](bugs/import-succeeds-after-lost-split.md)
+- [The objects of other systems' dumps were taken for rows](bugs/import-takes-dump-objects-for-rows.md)
+- [Rows with the id `#REF!` replaced each other](bugs/import-takes-error-value-as-id.md)
 - [`import` took a row for the header of a data frame's CSV file (partly open)](bugs/import-takes-row-for-indexed-header.md)
 - [`import` took the row `type,Type,text` for a second header](bugs/import-takes-row-for-second-header.md)
+- [Two text columns got one field name](bugs/import-text-columns-collide.md)
+- [An imported patch erased the object around a nested column](bugs/imported-patch-erases-parent.md)
 - [`include_fields` omitted a text that is one string](bugs/include-fields-omits-string-text.md)
 - [`reembed_documents` returned normally from an incomplete copy](bugs/incomplete-copy-returns-normally.md)
 - [An incremental backup trusted log positions and earlier files](bugs/incremental-backup-trusts-its-base.md)
 - [Interleaved appends index a document again for each line (open)](bugs/interleaved-appends-reindex.md)
 - [`--keep` deleted the backup of an interrupted `restore --merge`](bugs/interrupted-merge-loses-its-backup.md)
+- [An invalid `timeout_ms` ends the Node.js process](bugs/invalid-timeout-ends-node-js.md)
+- [Joined nodes receive empty parents instead of data](bugs/joined-node-receives-split-parents.md)
 - [A keyed bulk line keeps its result from a dropped collection](bugs/keyed-bulk-keeps-dropped-results.md)
+- [A keyed bulk request with an invalid line never finishes after a split](bugs/keyed-bulk-stuck-after-split.md)
 - [`件名:返金` did not match a text that has it verbatim](bugs/label-in-unspaced-script-never-matches.md)
 - [`Name:王小明` matched scattered characters of its field](bugs/labelled-value-matches-scattered.md)
+- [LangChain's `aadd_texts` stored nothing from a generator](bugs/langchain-aadd-texts-stores-nothing.md)
 - [The LangChain store replaced the id 0 of an array](bugs/langchain-array-of-ids.md)
+- [LangChain returned empty hits behind a proxy](bugs/langchain-hits-lack-chunks.md)
 - [A leader whose large packets are lost is replaced only after 5.5 s](bugs/large-packet-loss-delays-failover.md)
 - [Reads of large documents waited for costly searches](bugs/large-read-waits-for-searches.md)
 - [Large replies between nodes were dropped](bugs/large-replies-are-dropped.md)
@@ -320,12 +390,15 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A delayed write of `reembed_documents` passed the fence of a new target](bugs/late-copy-passes-fence-of-new-target.md)
 - [A delayed write of `reembed_documents` restores a deleted document](bugs/late-copy-restores-deleted-document.md)
 - [Late finds in deletions and upgrades](bugs/late-finds-in-deletions-and-upgrades.md)
+- [A read during a split blamed the metadata group](bugs/late-read-blames-metadata-group.md)
 - [After one slow upload, a later restore selected an old backup](bugs/late-restore-record-selects-old-backup.md)
 - [A leader that receives no large packets keeps its shard](bugs/leader-loses-large-proposals.md)
 - [A leader that could not commit or apply kept its role](bugs/leader-without-progress.md)
 - [On slow links, leaders resign before a large write commits](bugs/leaders-resign-on-slow-links.md)
 - [Leads that the tests of clients, histories and operations left](bugs/leads-of-clients-histories-and-operations.md)
 - [Leads that the tests of membership and resources left](bugs/leads-of-membership-and-stress.md)
+- [A learner that does not fit blocks readiness](bugs/learner-without-space-blocks-readiness.md)
+- [A light load slows a restore 20 to 70 times](bugs/light-load-stalls-restore.md)
 - [`import --no-overwrite` creates a deleted document again](bugs/limit-backfill-restores-deleted-document.md)
 - [A blank text selects every document only beside a filter, a sort or a total](bugs/limit-blank-text.md)
 - [A number of milliseconds before March 1973 is read as seconds](bugs/limit-early-milliseconds.md)
@@ -337,27 +410,34 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Re-embedding needs the writers to stop](bugs/limit-reembedding-needs-stopped-writers.md)
 - [A text with the identifiers of two documents ranks only one of them first](bugs/limit-text-with-two-identifiers.md)
 - [Versions and vectors reveal changes of hidden fields](bugs/limit-versions-reveal-hidden-changes.md)
+- [A takeover of the S3 lock broke retention](bugs/lock-takeover-breaks-retention.md)
+- [An integer of 16 digits makes the TypeScript client exhaust its heap](bugs/long-integer-exhausts-heap.md)
 - [A returning lost node wrote to a dropped collection](bugs/lost-node-serves-dropped-collection.md)
 - [A node that was declared lost served its old epoch (partly open)](bugs/lost-node-serves-old-epoch.md)
 - [At cluster version 2, a recovery that loses a reindex reuses its versions](bugs/lost-reindex-reuses-versions.md)
+- [Searches of a lost shard got the other tenants refused](bugs/lost-shard-refuses-other-tenants.md)
 - [The loss of a survivor during `recover` can leave no metadata](bugs/lost-survivor-leaves-no-metadata.md)
 - [The token of a lost write resolved while its shard had no known leader](bugs/lost-token-resolves-without-leader.md)
 - [The token of a write that a forced recovery lost was accepted again](bugs/lost-write-token-accepted-again.md)
-- [A lower replica count stops shards beside an idle link that drops large packets (open)](bugs/lower-replica-count-keeps-faulty-link.md)
+- [A lower replica count stopped shards beside an idle link that drops large packets](bugs/lower-replica-count-keeps-faulty-link.md)
 - [A lower replica count kept the replica on a hung disk](bugs/lower-replica-count-keeps-hung-disk.md)
 - [A lower replica count stopped shards beside a disk that hung while idle](bugs/lower-replica-count-keeps-idle-hung-disk.md)
+- [A merge kept synonyms that the backup lacked](bugs/merge-keeps-later-synonyms.md)
 - [`restore --merge` took an old backup for all collections](bugs/merge-selects-backup-of-another-restore.md)
 - [One metadata request applied twice](bugs/metadata-request-applies-twice.md)
 - [The response limit of `mget` revealed hidden documents and fields](bugs/mget-limit-counts-hidden-data.md)
 - [A move to a down node blocked the repair of a replaced disk](bugs/move-to-down-node-blocks-disk-repair.md)
+- [A moved cluster waited forever for a drained founder](bugs/moved-cluster-waits-for-drained-founder.md)
 - [A moved node waited for a removed seed](bugs/moved-copy-waits-for-removed-seed.md)
 - [Nodes that moved together did not reach the other members](bugs/moved-founders-split-cluster.md)
 - [A multilingual hit had no highlight](bugs/multilingual-hit-without-highlight.md)
 - [One connection reset let a rolled-back voter outvote the running node that had the write](bugs/new-leader-ends-unanimity-wait.md)
 - [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
 - [A search read `now` three times](bugs/now-read-several-times.md)
+- [A numeric `if_version` matches another write after a rollback (open)](bugs/numeric-if-version-after-rollback.md)
 - [An `offset` page used the replicas of another search](bugs/offset-page-of-another-search.md)
 - [Hits of an approximate search can move between `offset` pages](bugs/offset-pages-move.md)
+- [One collection's error stopped the restore of all](bugs/one-collection-stops-restore.md)
 - [A change to one replica kept a damaged copy](bugs/one-replica-keeps-damaged-copy.md)
 - [A link that drops large packets in one direction kept stalling](bugs/one-way-packet-loss-stalls-lanes.md)
 - [The only node of a cluster waited for a member](bugs/only-node-waits-for-member.md)
@@ -370,30 +450,47 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A reindex of bulk-loaded documents took quadratic time](bugs/ordered-keys-cluster-in-hash-tables.md)
 - [The repair of two replicas kept an outdated one](bugs/outdated-survivor-of-two-replicas.md)
 - [Padded greetings delayed restarts on slow links](bugs/padded-greetings-saturate-link.md)
+- [The padding of a state file filled a small disk](bugs/padded-state-file-fills-disk.md)
+- [A build with parity took the last space of the log](bugs/parity-takes-log-space.md)
 - [A retry of some bulk lines applied twice](bugs/partial-bulk-retry-applies-twice.md)
 - [After a restore of one tenant, `--keep` deleted the other tenants' backups](bugs/partial-restore-replaces-full-backups.md)
+- [`allow_partial` omitted a healthy shard](bugs/partial-search-omits-healthy-shard.md)
 - [A session's partial search omitted its own write after its alias moved](bugs/partial-search-omits-session-write.md)
 - [A partial linearizable search used replaced synonyms](bugs/partial-search-uses-old-synonyms.md)
 - [A patch of one text field erased the others at version 1](bugs/patch-erases-fields-at-version-1.md)
 - [Patches copied memory that nothing counted](bugs/patches-copy-uncounted-memory.md)
+- [One paused node delays half of a client's calls](bugs/paused-node-takes-client-slots.md)
 - [The phrase `"3月"` found `3个月`](bugs/phrase-skips-character.md)
+- [A piped import dropped rows when `$TMPDIR` filled](bugs/piped-import-drops-rows.md)
 - [`O'Brien` did not match `O'Brien's`](bugs/possessive-of-name-with-apostrophe.md)
 - [Nothing bounded the offsets of posting lists](bugs/posting-offsets-overflow.md)
 - [A prefix dropped stop words, and counted an identifier three times](bugs/prefix-changes-other-terms.md)
 - [Behind nginx, the clients denied an applied write](bugs/proxy-retry-hides-applied-write.md)
 - [A purge copied deleted documents into the new WAL segment](bugs/purge-copies-old-checkpoint.md)
+- [A purge expired a feed cursor that lacked no deletion](bugs/purge-expires-cursor-in-sibling.md)
 - [A purge missed a node that joined during it](bugs/purge-misses-joining-node.md)
 - [A purge returned 200 while other copies remained](bugs/purge-misses-other-copies.md)
+- [A purge raced with a reindex and with a late derivation](bugs/purge-races-with-reindex-or-derivation.md)
+- [A purge succeeded while a dropped collection's combined index remained](bugs/purge-skips-dropped-combined-index.md)
+- [A purge succeeded while a dropped collection's text remained](bugs/purge-skips-retained-generation.md)
 - [A purge waited for a replica that no longer existed](bugs/purge-waits-for-closed-replica.md)
+- [A purge hung if the collection's entry changed](bugs/purge-waits-for-its-own-view.md)
 - [A purge waited for replicas of other collections, and then pinned the WAL](bugs/purge-waits-for-other-collections.md)
 - [Two purges left one copy of a shard](bugs/purges-empty-majority.md)
+- [Python reported a proxy's refused tunnel as an unknown outcome](bugs/python-refused-tunnel-is-unknown-outcome.md)
 - [A quarantine left no space to rebuild its node](bugs/quarantine-blocks-rebuild.md)
+- [`x AND NOT x` had hits, and `2024-03-15` found other dates](bugs/query-negation-is-no-complement.md)
+- [`NOT note:*` matched every ticket](bugs/query-presence-ignores-text-field.md)
+- [The `query` syntax read operators as words](bugs/query-reads-operators-as-words.md)
+- [A stop word between groups was required, but not scored](bugs/query-requires-stop-word.md)
 - [A retry waited in the Python client's queue until its key had expired](bugs/queued-retry-outlives-key.md)
+- [Racing appends keep a vector of only one text](bugs/racing-appends-keep-one-vector.md)
 - [A raised rate of a reindex was ignored](bugs/raised-reindex-rate-ignored.md)
 - [A range deleted a document whose integer 0.1.0 had rounded across the bound](bugs/range-deletes-rounded-integer.md)
 - [A ranking test read replicas that lacked its last writes](bugs/ranking-test-reads-lagging-replica.md)
 - [Transient read errors during a start quarantined intact data](bugs/read-errors-at-start-quarantine-data.md)
 - [`mget` and `similar_to` named one unreachable shard](bugs/read-names-one-unreachable-shard.md)
+- [A read of a removed replica reports damage](bugs/read-of-removed-replica-reports-damage.md)
 - [From a read-only location, `restore --merge` continued with another backup](bugs/read-only-restore-continues-with-other-backup.md)
 - [From a read-only location, `restore --merge` skipped its unfinished collection](bugs/read-only-restore-skips-omitted-collection.md)
 - [An emptied node was ready without its replicas](bugs/ready-before-replicas-after-recovery.md)
@@ -401,30 +498,45 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A shard that `recover` keeps on a removed node stays there](bugs/recovered-shard-stays-on-removed-node.md)
 - [`recover --source-node` kept an unfinished copy, and deleted the live shards](bugs/recovery-adopts-partial-copy.md)
 - [`recover --source-node` replaced a collection with an unrelated one of its name](bugs/recovery-adopts-unrelated-collection.md)
+- [A forced recovery continued although a survivor had not stored its record](bugs/recovery-continues-without-stored-record.md)
+- [A recovery deleted the copy that it had promised to leave for a skipped child](bugs/recovery-deletes-copy-of-skipped-child.md)
+- [A forced recovery emptied a shard that its dry run had kept](bugs/recovery-discards-parent-of-lost-split.md)
+- [A forced recovery silently deleted children that had kept their majority](bugs/recovery-drops-healthy-children.md)
+- [A forced recovery emptied grandchildren without a question](bugs/recovery-empties-grandchildren.md)
 - [A forced recovery failed at its last step, and hid what it had forced](bugs/recovery-error-hides-report.md)
+- [A forced recovery failed if nothing was left of an earlier split](bugs/recovery-fails-on-lost-split.md)
+- [A forced recovery forced the children of a running split](bugs/recovery-forces-children-of-running-split.md)
+- [A forced recovery forced healthy shards whose replicas were moving](bugs/recovery-forces-moving-shards.md)
 - [A forced recovery ignored what the kept metadata had missed](bugs/recovery-ignores-age-of-metadata.md)
 - [`recover` kept the metadata on a removed node, which then exited](bugs/recovery-keeps-removed-node.md)
 - [`recover --source-node` deleted the shards that its plan had kept](bugs/recovery-keeps-replaced-generation.md)
 - [A forced recovery misjudged which replicas remain](bugs/recovery-misjudges-survivors.md)
 - [A forced recovery deleted the shards that its plan kept](bugs/recovery-misses-version-raise.md)
+- [On a full disk, a forced recovery waited and then said that the node did not answer](bugs/recovery-on-full-disk-blames-node.md)
 - [A forced recovery planned from metadata that was not replayed](bugs/recovery-plans-before-replay.md)
 - [A forced recovery planned from version 1 metadata](bugs/recovery-plans-from-version-1-metadata.md)
 - [A forced recovery skipped dead groups, forced live ones, and blocked joins](bugs/recovery-plans-wrong-groups.md)
 - [A forced recovery recreated a retired shard without its fence](bugs/recovery-recreates-retired-shard.md)
 - [`recover` failed after it had completed a lost node's drain, and hid the loss](bugs/recovery-refuses-drained-lost-node.md)
+- [The report of a recovery kept a step that never ran](bugs/recovery-reports-step-that-never-ran.md)
 - [A forced recovery understated what it lost](bugs/recovery-understates-loss.md)
 - [A forced recovery mishandled damaged replicas](bugs/recovery-with-damaged-replicas.md)
 - [Health was red for one request after a leader's node paused](bugs/red-health-after-pause.md)
 - [Health reports no leader for a shard behind one cut link](bugs/red-health-behind-cut-link.md)
 - [Health was red in a reindex without a fault](bugs/red-health-without-a-fault.md)
 - [`reembed_documents` accepted a cursor after its target was created again](bugs/reembedding-accepts-cursor-of-dropped-target.md)
+- [A re-embedding did not notice that its target had lost external versions](bugs/reembedding-misses-lost-external-versions.md)
+- [A re-embedding got `invalid_token` instead of `CursorExpiredError`](bugs/reembedding-misses-lost-split.md)
 - [Re-embedding overwrote external versions, and kept old vectors](bugs/reembedding-overwrites-external-versions.md)
+- [After its source's rollback, a re-embedding skipped documents](bugs/reembedding-skips-put-after-source-rollback.md)
 - [A second `reembed_documents` without a cursor kept deleted documents](bugs/reembedding-without-cursor-keeps-deleted.md)
 - [A node that had missed the upgrade answered 400](bugs/refusal-by-outdated-version.md)
 - [A refusal for lack of space outlasted the snapshot](bugs/refusal-outlasts-snapshot.md)
 - [The retry of a refused deletion acted on its alias's old collection](bugs/refused-deletion-selects-collection.md)
 - [A write that a stalled shard refused ended as `outcome_unknown`](bugs/refused-write-ends-as-unknown.md)
+- [`raftsearch reindex` showed a cancelled reindex as a success](bugs/reindex-command-omits-error.md)
 - [A reindex exceeded the memory limit](bugs/reindex-exceeds-memory.md)
+- [A reindex to the current shard count does nothing after splits](bugs/reindex-ignores-split-layout.md)
 - [A running reindex refused its own request after the upgrade](bugs/reindex-request-conflicts-after-upgrade.md)
 - [A reindex of the target made `reembed_documents` skip puts and deletions](bugs/reindex-revives-source-versions.md)
 - [After a forced recovery, a reindex never ended or left the collection unusable](bugs/reindex-stuck-after-forced-recovery.md)
@@ -435,11 +547,13 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A write that raised `invalid_request` applied later](bugs/rejection-through-alias-denies-earlier-attempt.md)
 - [One faulty link still failed some requests](bugs/relay-misses-metadata-and-large-packets.md)
 - [LangChain's relevance scores needed the action `monitor`](bugs/relevance-scores-need-monitor.md)
+- [A removed replica deletes its successor's snapshot](bugs/removed-replica-deletes-snapshot.md)
 - [A pair stopped although its survivor had kept running](bugs/reopened-survivor-repairs-nothing.md)
 - [A repeated bulk request of deletions stalled a shard](bugs/repeated-deletions-stall-shard.md)
 - [A slow import stalled a reindex](bugs/repeated-import-stalls-reindex.md)
 - [A repeated `recover` did not name the collections that it deleted](bugs/repeated-recover-omits-deleted-collections.md)
 - [`reembed_documents` returned normally without having copied all documents](bugs/repeated-reembedding-skips-documents.md)
+- [Replaced replicas confirmed outdated synonyms and field weights](bugs/replaced-replicas-confirm-settings.md)
 - [A change to one replica removed the others before the remaining one had parity](bugs/replicas-removed-before-parity.md)
 - [Writes and document reads failed 0.4 s into a node's pause](bugs/requests-fail-in-short-pause.md)
 - [`operator: and` hid the document with the identifier](bugs/required-words-hide-identifier.md)
@@ -448,10 +562,14 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Large responses waited for each other's memory](bugs/responses-wait-for-each-other.md)
 - [A rolled-back disk lost writes beside a running but slow peer](bugs/restart-skips-slow-peer.md)
 - [An old copy outvoted the running node that had the write](bugs/restarted-copy-outvotes-newer-log.md)
+- [Restarted peers hid a suspension](bugs/restarted-peers-hide-suspension.md)
 - [A restore to another cluster that starts over leaves a record, which retains its backup](bugs/restarted-restore-retains-backup.md)
+- [After a restore, the creation request of a split collection is a 409](bugs/restore-changes-founding-shard-count.md)
 - [A restore to another cluster stopped the backups of an alias](bugs/restore-drill-stops-backup-of-alias.md)
 - [A restore from a full S3 server hung without output](bugs/restore-from-full-s3-hangs.md)
 - [A restore failed from a directory with one free block](bugs/restore-from-nearly-full-directory.md)
+- [A restore job's name reached a collection that its alias had left](bugs/restore-job-name-outlives-alias.md)
+- [A cancelled merge reverted later writes](bugs/restore-job-outlives-its-end.md)
 - [`restore` reported success after a forced recovery had lost its writes](bugs/restore-misses-forced-recovery.md)
 - [`restore` misses the loss of deleted versions on a shard without documents](bugs/restore-misses-lost-deleted-versions.md)
 - [`restore` reported success after a forced recovery had lost documents of an earlier collection](bugs/restore-misses-recovery-of-earlier-collection.md)
@@ -463,13 +581,16 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A reader that resumed its first copy never learned of deletions](bugs/resumed-feed-omits-deletions.md)
 - [A resumed import repeats appends after a proxy's body limit changes](bugs/resumed-import-repeats-append-after-limit-changes.md)
 - [A resumed import repeated appends after a power loss](bugs/resumed-import-repeats-appends.md)
+- [A resumed import let an earlier row replace the last one](bugs/resumed-import-reverts-row-between-entries.md)
 - [A resumed import reverted documents when only an earlier part's key had expired](bugs/resumed-import-reverts-rows-after-key-expires.md)
 - [A resumed import reverted documents after a proxy's limit changed](bugs/resumed-import-reverts-rows-after-limit-changes.md)
+- [A resumed import sent appends whose key had expired](bugs/resumed-import-sends-expired-appends.md)
 - [A resumed import skipped rows, or reverted documents](bugs/resumed-import-skips-or-reverts-rows.md)
 - [`--keep` deleted the backup of an unfinished restore](bugs/retention-deletes-backup-of-unfinished-restore.md)
 - [`--keep` deleted a dropped collection's backups after a reindex of its successor](bugs/retention-deletes-backups-after-reindex.md)
 - [`--keep` deletes the backup of an unfinished `restore --as` from a read-only location](bugs/retention-ignores-read-only-restore.md)
 - [`--keep` deleted the backup of an unfinished restore to another cluster](bugs/retention-ignores-restore-to-other-cluster.md)
+- [`--keep` left an erased tenant's text, and could not free a full location](bugs/retention-leaves-unnamed-backups.md)
 - [`backup --collection --keep` deleted the backup of an unfinished restore](bugs/retention-of-one-collection-ignores-restore.md)
 - [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
 - [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
@@ -485,14 +606,17 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A key whose grant the cluster cannot prove is refused](bugs/rule-grant.md)
 - [HISTORY: every position names the leadership that wrote it](bugs/rule-history.md)
 - [An operator's command decides what a node cannot prove](bugs/rule-identity.md)
+- [A shard's number was reused after a rollback or a forced recovery](bugs/rule-lineage.md)
 - [Floods of each kind of request (partly open)](bugs/rule-overload.md)
 - [Only relevance decides the order](bugs/rule-ranking.md)
+- [A forced recovery destroyed healthy shards that were splitting](bugs/rule-recovery-of-splits.md)
 - [A forced recovery destroys nothing before it has finished](bugs/rule-recovery.md)
 - [RESTORE: a restore is one job, and retention knows nothing of clusters](bugs/rule-restore.md)
 - [A record lives for its promised time, and is consulted before anything is logged](bugs/rule-retry.md)
 - [Small unrelated wrong answers](bugs/rule-single.md)
 - [The analyzer's guesses removed terms](bugs/rule-terms.md)
 - [One rule for the text of a deletion](bugs/rule-text.md)
+- [A client sends its argument, or refuses it](bugs/rule-values.md)
 - [No client is served below cluster version 3](bugs/rule-versions.md)
 - [No timer overrides a running voter's log](bugs/rule-vote.md)
 - [A single Thai character, or a word with a format character, was missed (partly open)](bugs/run-without-spaces-lacks-terms.md)
@@ -500,41 +624,69 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The Rust client did not retry after a slow refusal](bugs/rust-client-no-retry-after-slow-refusal.md)
 - [The Rust client's count omitted shards without a sign](bugs/rust-count-omits-shards.md)
 - [A Rust session could not delete by query after its alias had moved](bugs/rust-session-cannot-delete-after-alias-move.md)
+- [`safe_to_stop` counted a lagging replica, and one that was being removed](bugs/safe-to-stop-counts-lagging-replica.md)
 - [`safe_to_stop` ignored broken links](bugs/safe-to-stop-ignores-links.md)
 - [One large document kept a purge from ever finishing](bugs/sampled-estimate-postpones-rewrite.md)
 - [Scores revealed the words of documents that a key's filter hides](bugs/scores-reveal-hidden-documents.md)
 - [A restarted node searched with the synonyms of its last checkpoint](bugs/search-during-metadata-replay.md)
 - [A linearizable search failed 0.4 s into a node's pause](bugs/search-fails-in-short-pause.md)
+- [A search ignored the token of its own tenant's lost write](bugs/search-ignores-token-of-lost-split.md)
 - [One search pinned all records of a tenant](bugs/search-pins-all-records.md)
+- [Searches saw a half-restored collection](bugs/search-sees-half-restored-collection.md)
+- [A search returned or matched the chunks of excluded fields](bugs/search-uses-excluded-chunks.md)
 - [A second forced recovery reused the first one's epoch](bugs/second-recovery-reuses-epoch.md)
+- [Segments abort a node under an address space limit](bugs/segments-exhaust-address-space.md)
 - [A session's search failed if its alias moved twice during the call](bugs/session-fails-when-alias-moves-back.md)
 - [A session reported a transient failure as `invalid_token`](bugs/session-hides-transient-error.md)
 - [A session could miss its own writes after its alias moved](bugs/session-misses-copies-after-alias-move.md)
 - [A session with over 8,192 tokens could never search again](bugs/session-with-many-tokens-never-recovers.md)
+- [A short prefix ranked below typing errors](bugs/short-prefix-ranks-below-typing-error.md)
 - [A reindex never ended while commits were slow (partly open)](bugs/slow-cluster-aborts-every-switch.md)
 - [A change to one replica did not end on slow disks](bugs/slow-disk-blocks-change-to-one-replica.md)
+- [Slow readers got small searches refused](bugs/slow-readers-refuse-small-searches.md)
+- [Two replicas cannot repair the children of a slow split](bugs/slow-split-loses-log-proof.md)
+- [A split that takes over 5 s refuses requests at once](bugs/slow-split-refuses-requests.md)
+- [Slow uploads got small requests refused](bugs/slow-uploads-refuse-small-requests.md)
 - [An election that needed a slow voter took 45 s (partly open)](bugs/slow-vote-arrives-too-late.md)
 - [Three small leaks and a lockout](bugs/small-access-leaks.md)
 - [A bulk request within 32 lines and 8 MiB was not atomic](bugs/small-bulk-not-atomic.md)
 - [A bulk load aborts a node under a small `RLIMIT_DATA` (open)](bugs/small-data-limit-aborts-node.md)
 - [A small disk stays full with little live data (partly open)](bugs/small-disk-stays-full.md)
 - [Overwrites below 4 KiB fill a small disk (open)](bugs/small-overwrites-fill-small-disk.md)
+- [A snapshot on a slow link never stored a byte](bugs/snapshot-never-ends-on-slow-link.md)
+- [`sort` dropped the ticket with the searched id](bugs/sort-drops-identifier-match.md)
 - [A sorted vector search's result set depended on `limit`](bugs/sorted-result-set-depends-on-limit.md)
+- [The advised `--source-node` discarded newer replicas of other shards](bugs/source-node-discards-newer-replicas.md)
 - [`recover --source-node` never finishes if that node missed a drop](bugs/source-node-missed-drop.md)
+- [The children of a split needed several elections](bugs/split-children-contest-election.md)
+- [Splits exceed the replicas' share of the memory](bugs/split-exceeds-replica-memory.md)
+- [After a split, deletions do not free a full disk](bugs/split-keeps-disk-full.md)
+- [A splitting shard stops without a metadata majority](bugs/split-needs-metadata-majority.md)
+- [A parent without a majority blocks readiness](bugs/split-parent-blocks-readiness.md)
+- [An unreleased parent holds memory that other collections need](bugs/split-parent-holds-memtables.md)
+- [A split's parent keeps its idempotency keys for good](bugs/split-parent-keeps-idempotency-keys.md)
+- [A parent's quarantined files are never deleted](bugs/split-parent-stays-quarantined.md)
+- [A full follower and a split's parent wait for each other](bugs/split-parent-waits-for-full-follower.md)
+- [A split reports its intact parent as damaged](bugs/split-reports-intact-parent.md)
+- [A splitting shard without a majority queues writes](bugs/splitting-shard-queues-writes.md)
 - [Sporadic read errors quarantined an intact mirrored log](bugs/sporadic-errors-quarantine-mirrored-log.md)
 - [A stalled follower served default searches without a time limit](bugs/stalled-follower-serves-searches.md)
 - [A start exceeds a lowered memory limit (partly open)](bugs/start-exceeds-lowered-memory-limit.md)
 - [A start read the whole retained WAL into memory](bugs/start-loads-whole-wal.md)
 - [A start trusted its directory's knowledge of the cluster](bugs/start-waits-or-exits-wrongly.md)
+- [A starting node holds requests past their deadline](bugs/starting-node-holds-requests.md)
 - [Storage leads from the fault tests](bugs/storage-leads.md)
 - [Moves that could not finish blocked all others](bugs/stuck-moves-hold-incoming-slots.md)
 - [A node that was suspended for 15 minutes applied a write again](bugs/suspended-node-repeats-write.md)
 - [Tenants' changes of synonyms starved each other](bugs/synonym-changes-starve.md)
 - [A synonym of one part of an identifier matched unrelated documents](bugs/synonym-splits-identifier.md)
 - [Synonyms depended on accents and hyphens, and lost their symbols](bugs/synonyms-depend-on-spelling.md)
+- [One tenant's deletion expires another's feed cursor](bugs/tenant-deletion-expires-other-cursors.md)
 - [A tenant deletion misreported its second step](bugs/tenant-deletion-misreports-synonyms.md)
 - [The clients cannot delete some tenants through nodes of earlier releases](bugs/tenant-deletion-needs-new-route.md)
+- [One tenant takes the whole write allowance](bugs/tenant-takes-write-allowance.md)
 - [A few single writes kept a disk without headroom from counting as full](bugs/throttled-disk-never-counts-as-full.md)
+- [`min_vector_score` gave a far document the similarity of a near one](bugs/tied-hit-gets-other-vector-score.md)
 - [Ids ordered equal scores past the window](bugs/ties-past-the-window.md)
 - [A time with the offset `-0030` did not equal itself during the upgrade](bugs/time-differs-from-itself-in-upgrade.md)
 - [A move turned repairable damage of an only replica into a stopped shard](bugs/transfer-bypasses-parity.md)
@@ -542,7 +694,16 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A transient error on every replica stopped a shard until a restart](bugs/transient-error-stops-shard.md)
 - [Trimmed external versions returned after a restart](bugs/trimmed-external-versions-return.md)
 - [Two drains put a shard's majority in one zone](bugs/two-drains-crowd-one-zone.md)
+- [A boost's filter accepted `undefined`](bugs/typescript-boost-filter-unchecked.md)
+- [`writeBulk` does not shrink after a proxy's early 413](bugs/typescript-bulk-misses-early-413.md)
+- [A filter with getters or inherited keys became `{}`](bugs/typescript-getter-widens-filter.md)
+- [An invalid Day.js date removed a key](bugs/typescript-invalid-date-becomes-null.md)
+- [The TypeScript client sends some idempotency keys as Latin-1](bugs/typescript-key-sent-as-latin-1.md)
+- [Two invalid tenants became one](bugs/typescript-merges-invalid-tenants.md)
+- [A filter with a symbol key became `{}`](bugs/typescript-symbol-key-widens-filter.md)
+- [`toJSON` bypassed the check of a filter](bugs/typescript-to-json-widens-filter.md)
 - [Unexplained failures, compared with the later fixes](bugs/unexplained-failures.md)
+- [A follower without space for its snapshot reports no full disk](bugs/unfitting-snapshot-is-not-reported.md)
 - [`get` took an unknown route for an absent document](bugs/unknown-route-is-absent-document.md)
 - [Many small shards made a disk count as full early](bugs/unsealed-memtables-fill-disk-early.md)
 - [An entry that no majority could store blocked its shard (partly open)](bugs/unstorable-entry-blocks-shard.md)

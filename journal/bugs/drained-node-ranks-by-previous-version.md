@@ -13,3 +13,5 @@
 **Cost.** A search that is in flight during a rise runs twice.
 
 **Limit.** A former member can still get the earlier scores from a node that has not yet applied the rise itself, if no other node has told it in a handshake.
+
+The finder's script asserts that the cluster rises to version 4. A copy that accepts version 5 passed.

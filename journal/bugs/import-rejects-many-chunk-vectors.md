@@ -11,3 +11,5 @@
 **Tests.** `test_import_counts_replaced_rows_and_stores_many_chunk_vectors` in `tests/test_import_completeness.py`.
 
 **Cost.** Each line is parsed once more; not measured.
+
+The finder's script now stops in its final scroll, which [needs a header](earlier-client-destroys-unknown-fields.md) for a page with chunks. It passed before that rule.

@@ -15,6 +15,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
+| A retry after a forced recovery has emptied a replaced shard; a purge in the child of a split of version 4 | The `should_panic` scenarios of `reindex_faults.rs` and `split_feed.rs` |
 | The console | The expected failures of `python/tests/test_console.py` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 
@@ -36,6 +37,8 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | The pause of a split; writes that wait behind a link that loses large packets; the gaps below cluster version 5 | Wrote or tested the splits | None was written |
 | A purge that each split restarts; a slow search in one field | Tested daily use | They take about a million documents, or continuous splits |
 | The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
+| The original of an adopted directory beside nodes that missed the adoption; a clone whose nodes were replaced under 0.4.0; a parent's copy that is deleted before a recovery; a merge within one collection's backup | Wrote the fixes around them | They were found by reading, and none was written |
+| A 507 beside slow builds | Ran its scenario on more seeds | [The failing seed changes](builds-take-space-of-checkpoints.md) with the order of events |
 | Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
 | A node that loses 5% of its packets | Measured lossy nodes | None was written |
 | A slow `status` beside a missing founder | Followed the manual as a new user | It would wait 30 s |
@@ -50,3 +53,11 @@ The [keyword score just after the version rise](late-finds-in-deletions-and-upgr
   So the excess grows with the threads. Immediate purging gave 333 MiB, and no huge pages 307 MiB.
 - **Moves with one replica.** Drains under load, with random pauses of up to 0.8 s, failed no request. With pauses of up to 1.3 s, searches timed out with and without moves.
   In the simulator, a delay of 300 ms from the metadata leader to the entry node failed 63 searches in four seeds with moves. No run without moves was compared with that.
+
+## Simulator seeds without a confirmed cause
+
+| Seed | Failure | State |
+|---|---|---|
+| 97100088 of `--split --upgrade`, at `688f87be` | The checker lacked a split that was pending when the cluster stopped | A gap of the checker, by reading |
+| 97100135 of `--split --upgrade`, at `688f87be` | A revocation waited for lost nodes | A known issue, by reading |
+| 7100093, at `c7f00090` | A search was `overloaded` just after a clock jump | Not traced. Its options were not recorded |
