@@ -5,8 +5,10 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from support.attachments import load_attachments
 from support.cluster import FIRST_GROUP_ID
 from support.network import PartitionableCluster, list_cut_links, run_nft
+from support.shard_operations import purge_collection
 from support.system import get_release_binary, poll_until, require_programs, wait_until
 
 FAILURE_DETECTION_SECONDS = 2
@@ -66,6 +68,22 @@ def test_large_write_commits_over_slow_links():
     require_programs("tc")
     with PartitionableCluster() as cluster:
         assert_large_write_commits_at_8_mbit(cluster, cluster.create_collection())
+
+
+def test_emptied_node_receives_its_snapshots_over_slow_links():
+    require_programs("tc")
+    with PartitionableCluster() as cluster:
+        collection = cluster.create_collection(shards=6)
+        load_attachments(cluster, collection, 200)
+        purge_collection(cluster, collection)
+        cluster.stop_node(3)
+        cluster.erase_directory(3)
+        limit_peer_egress(cluster, "1600kbit")
+        cluster.start_node(3)
+        assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200, 120)
+        cluster.wait_until_green(timeout=120)
+        sent_bytes = sum(cluster.read_metric(node, "raftsearch_raft_snapshot_sent_bytes_total") for node in (1, 2))
+        assert sent_bytes < 1.5 * cluster.read_metric(3, "raftsearch_raft_snapshot_received_bytes_total")
 
 
 def test_write_through_alias_succeeds_with_cut_link():

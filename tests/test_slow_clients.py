@@ -3,27 +3,15 @@
 import contextlib
 import random
 import select
-import socket
 
 from support.assertions import expect_success, send_search
 from support.cluster import Cluster
-from support.requests import encode_json
-
-
-def open_requests(stack, cluster, count, path, body_size, body=b""):
-    """Return `count` connections, each of which has sent the headers of a POST, and `body`."""
-    headers = f"POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {body_size}\r\n\r\n"
-    connections = [
-        stack.enter_context(socket.create_connection(("127.0.0.1", cluster.get_port(1)))) for _ in range(count)
-    ]
-    for connection in connections:
-        connection.sendall(headers.encode() + body)
-    return connections
+from support.requests import encode_json, open_requests
 
 
 def test_slow_uploads_leave_memory_for_other_connections():
     with Cluster(1, arguments=["--cores=2", "--memory-limit=2GiB"]) as cluster, contextlib.ExitStack() as stack:
-        collection, body = cluster.create_collection(), b'{"text": "ticket"}'
+        collection, body = cluster.create_collection(dimensions=768), encode_json({"vector": [1 / 3] * 768})
         uploads = open_requests(stack, cluster, 130, f"{collection}/bulk", 1_000_000, b" " * 8000)
         assert b" 429 " in select.select(uploads, [], [], 60)[0][0].recv(100)
         for connection in open_requests(stack, cluster, 30, f"{collection}/search", len(body), body):

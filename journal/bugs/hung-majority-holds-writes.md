@@ -29,3 +29,5 @@ counted the silence from then, so it held writes for 3 s. It now counts from the
 **Cost.** While the syncs of a majority take over 1.75 s, new writes fail instead of waiting for them. A node that shares no group with a paused one may wait only 0.5 s for it.
 
 **Limits.** The new refusal needs cluster version 5, so until then a leader's refusals are still repeated. So are those of a leader whose only majority is behind a link that loses large packets, since no node reports that fault.
+
+**What its tester found.** A model that wrote none of the fix found [a regression beside slow disks](slow-election-gets-no-quorum.md), which is open.

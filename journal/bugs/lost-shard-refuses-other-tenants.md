@@ -11,3 +11,10 @@
 **Tests.** `reads_of_a_lost_shard_get_no_request_of_another_shard_refused`, and `isolated_node_reports_no_overload_under_ordinary_load`, which was an expected failure.
 
 **Cost.** One more timer for each read. Only the limit of connections bounds the reads that wait.
+
+**What its tester found.** A model that wrote none of the fix found two variants, which are open.
+
+| Variant | Cause | Test |
+|---|---|---|
+| With two frozen disks, 25% of the intact shards' reads got 429 | A majority counts as live by its heartbeats, also if its logs hang | None. A simulated hung log did not show it |
+| With vectors of 768 dimensions, 62% did | A waiting read keeps the memory of its connection | `test_searches_of_a_lost_shard_leave_memory_for_other_connections`, an expected failure |

@@ -16,6 +16,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | A retry after a forced recovery has emptied a replaced shard; a purge in the child of a split of version 4 | The `should_panic` scenarios of `reindex_faults.rs` and `split_feed.rs` |
+| A failover beside a slow disk | `known_issue_failover_beside_a_slow_disk_refuses_no_write` |
 | The console | The expected failures of `python/tests/test_console.py` |
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 
@@ -38,6 +39,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | A purge that each split restarts; a slow search in one field | Tested daily use | They take about a million documents, or continuous splits |
 | The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
 | The original of an adopted directory beside nodes that missed the adoption; a clone whose nodes were replaced under 0.4.0; a parent's copy that is deleted before a recovery; a merge within one collection's backup | Wrote the fixes around them | They were found by reading, and none was written |
+| 429 for other shards beside a hung majority | Tested the fix for lost shards | A simulated hung log did not show it |
 | A 507 beside slow builds | Ran its scenario on more seeds | [The failing seed changes](builds-take-space-of-checkpoints.md) with the order of events |
 | Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
 | A node that loses 5% of its packets | Measured lossy nodes | None was written |

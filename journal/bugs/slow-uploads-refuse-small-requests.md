@@ -11,3 +11,5 @@
 **Tests.** `test_slow_uploads_leave_memory_for_other_connections`.
 
 **Cost.** An eighth fewer large requests can be in progress.
+
+**What its tester found.** A model that wrote none of the fix showed that a search with 768 dimensions counted as large. A connection is now small up to 256 KiB, which covers bodies of 32 KiB, and the test sends such searches.

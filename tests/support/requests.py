@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import socket
 import time
 from dataclasses import dataclass
 from typing import Any
@@ -74,3 +75,14 @@ def encode_json(value):
 
 def encode_lines(lines):
     return b"\n".join(line if isinstance(line, bytes) else encode_json(line) for line in lines)
+
+
+def open_requests(stack, cluster, count, path, body_size, body=b""):
+    """Return `count` connections, each of which has sent the headers of a POST, and `body`."""
+    headers = f"POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {body_size}\r\n\r\n"
+    connections = [
+        stack.enter_context(socket.create_connection(("127.0.0.1", cluster.get_port(1)))) for _ in range(count)
+    ]
+    for connection in connections:
+        connection.sendall(headers.encode() + body)
+    return connections

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 const SMALL_RESERVATION_DIVISOR: u64 = 256;
 const HEADROOM_DIVISOR: u64 = 8;
 /// A connection with more memory is receiving a large request, and leaves the headroom within the share to the others.
-const SMALL_CONNECTION_BYTES: u64 = 64 << 10;
+const SMALL_CONNECTION_BYTES: u64 = 256 << 10;
 
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -116,8 +116,10 @@ impl Peer {
                 );
                 return self.close_channels(shared);
             }
-            // On a lane of calls, one end of a stalled connection receives nothing.
-            if channel.lane == Lane::Replication || (channel.lane != Lane::Control && silent_ticks > 1) {
+            // On a lane of calls, one end of a stalled connection receives nothing. A snapshot asks whether its lane moves.
+            if matches!(channel.lane, Lane::Replication | Lane::Bulk)
+                || (channel.lane != Lane::Control && silent_ticks > 1)
+            {
                 start_measurement(shared, self, channel);
             }
         }

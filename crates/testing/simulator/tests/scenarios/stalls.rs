@@ -372,3 +372,24 @@ fn node_with_a_hung_disk_changes_synonyms() {
         hung.call(TIMEOUT, set).await.unwrap().unwrap();
     });
 }
+
+/// See `journal/bugs/slow-election-gets-no-quorum.md`.
+#[test]
+#[should_panic(expected = "a write was refused")]
+fn known_issue_failover_beside_a_slow_disk_refuses_no_write() {
+    run_scenario(0..8, (1, 3), async |harness| {
+        let [leader, slow, follower] = harness.list_roles().await;
+        let latency = Duration::from_secs(1);
+        slow.host.set_pool_latency(Pool::Log, latency..=latency);
+        let write = async |index: usize| {
+            harness.sleep_millis(100 * index as u64).await;
+            let options = WriteOptions { timeout: TIMEOUT / 2, ..WriteOptions::default() };
+            let result = harness.write(&follower, create_put(index, "open"), options).await.unwrap();
+            assert!(result.is_ok(), "a write was refused: {result:?}");
+        };
+        leader.host.kill();
+        harness.cluster.keep_stopped(&leader, join_all((1..60).map(write))).await;
+        leader.start();
+        slow.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+    });
+}

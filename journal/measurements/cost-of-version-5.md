@@ -1,0 +1,34 @@
+# The cost of version 5's fixes
+
+`a6cce6b9` (before the fixes) and `6946da4f` (with them) alternated three times, `a6cce6b9` first, on a virtual machine with 32 AMD EPYC cores that ran nothing else.
+Each used its own driver, whose source is the same in both. Three nodes shared 8 cores:
+
+```sh
+CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 cargo build --release --locked
+taskset -c 8-11 target/release/raftsearch bench --cpus 0-7 --documents 1000000 --warmup 2 --samples 32 --settle-timeout 20 \
+  --phases load,mixed,writes --rate 8000 --duration 10
+```
+
+The release profile has one codegen unit, not 16, so these figures are not comparable with those of release builds.
+No run had a failed request, an election or a wrong answer. The virtual CPUs waited at most 0.08 s per run for the host's.
+
+Each commit has its runs in order, then their median and range. The last column compares the medians, and says whether the new one is outside the range of `a6cce6b9`.
+
+| Measure | `a6cce6b9` | Median (range) | `6946da4f` | Median (range) | Change |
+|---|---|---|---|---|---|
+| Loaded documents/s | 69,105; 131,115; 118,025 | 118,025 (69,105–131,115) | 121,394; 116,406; 122,979 | 121,394 (116,406–122,979) | +3%, inside |
+| CPU µs per loaded document | 111.2; 59.7; 66.4 | 66.4 (59.7–111.2) | 64.5; 67.2; 63.6 | 64.5 (63.6–67.2) | −3%, inside |
+| 8,000 searches/s: CPU µs per search, with its writes | 425; 418; 430 | 425 (418–430) | 428; 462; 446 | 446 (428–462) | **+5%, outside** |
+| Search p50, ms | 1.63; 1.58; 1.89 | 1.63 (1.58–1.89) | 1.80; 2.53; 2.22 | 2.22 (1.80–2.53) | **+36%, outside** |
+| Search p99, ms | 5.44; 5.57; 6.21 | 5.57 (5.44–6.21) | 6.43; 7.49; 6.66 | 6.66 (6.43–7.49) | **+20%, outside** |
+| Write p50, ms | 3.20; 3.10; 3.52 | 3.20 (3.10–3.52) | 3.38; 4.22; 3.81 | 3.81 (3.38–4.22) | **+19%, outside** |
+| Write p99, ms | 7.97; 8.03; 8.77 | 8.03 (7.97–8.77) | 9.34; 10.62; 9.79 | 9.79 (9.34–10.62) | **+22%, outside** |
+| Search p99 in the 2 s warm-up, ms | 132; 193; 137 | 137 (132–193) | 207; 182; 178 | 182 (178–207) | +33%, inside |
+| Single writes/s | 38,723; 37,721; 37,434 | 37,721 (37,434–38,723) | 38,113; 37,858; 37,629 | 37,858 (37,629–38,113) | +0.4%, inside |
+| CPU µs per single write | 142.7; 150.9; 153.0 | 150.9 (142.7–153.0) | 145.9; 149.4; 152.5 | 149.4 (145.9–152.5) | −1%, inside |
+| Single write p99, ms | 32.6; 30.2; 31.2 | 31.2 (30.2–32.6) | 31.7; 31.2; 30.6 | 31.2 (30.6–31.7) | 0%, inside |
+
+- **Searches with writes were slower with the fixes**, in each of the three pairs of runs. The ranges of the two p99 latencies do not overlap; those of the p50 latencies and of CPU time do.
+  The evidence is three phases of 10 s per commit. The cause was not traced, and the highest sustained rate was not measured.
+- Bulk loads and single writes show no difference beyond the spread. The first load of `a6cce6b9`, which was the machine's first run, was slow for an unknown reason and widens that range.
+  The new median is also between its other two loads.
