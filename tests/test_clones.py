@@ -52,6 +52,47 @@ def test_moved_cluster_with_an_empty_node_does_not_wait_for_a_drained_founder():
         assert list(cluster.scroll_documents(collection)) == ["1"]
 
 
+def move_cluster(cluster, peer_ports):
+    """Start the stopped nodes with `peer_ports`, and return whether all of them become ready."""
+    cluster.get_peer_port = peer_ports.get
+    founders = ",".join(f"{node}={cluster.get_peer_address(node)}" for node in cluster.nodes)
+    for node in cluster.nodes:
+        cluster.membership_arguments[node] = ["--initial-cluster", founders]
+        cluster.start_node(node)
+    return poll_until(lambda: all(cluster.send(node, "GET", "/ready").status == 200 for node in cluster.nodes), 30)
+
+
+def test_moved_cluster_rebuilds_a_node_whose_copy_is_older_than_the_others(tmp_path):
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.stop_node(3, signal.SIGTERM)
+        copy_directory(cluster.get_data_directory(3), tmp_path / "copy")
+        cluster.start_node(3)
+        cluster.wait_until_ready()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.wait_until_green()
+        cluster.stop_all_nodes()
+        copy_directory(tmp_path / "copy", cluster.get_data_directory(3))
+
+        assert move_cluster(cluster, {node: cluster.get_port(node) + 21 for node in cluster.nodes})
+        assert "a peer has seen later state of this disk" in cluster.read_log(3)
+        cluster.wait_until_green()
+        assert list(cluster.scroll_documents(collection, 3)) == ["1"]
+
+
+def test_moved_cluster_registers_an_empty_node_whose_former_address_another_node_has():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": "1"}])
+        cluster.wait_until_green()
+        cluster.stop_all_nodes()
+        cluster.erase_directory(3)
+
+        assert move_cluster(cluster, {node: cluster.get_peer_port(node + 1) for node in cluster.nodes})
+        cluster.wait_until_green()
+        assert list(cluster.scroll_documents(collection, 3)) == ["1"]
+
+
 def test_empty_directory_at_another_address_does_not_replace_a_stopped_node(tmp_path):
     with Cluster() as cluster:
         cluster.wait_until_green()

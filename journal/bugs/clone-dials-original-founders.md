@@ -46,3 +46,13 @@ disk before its peers, it joined the clone. They followed it, and the original l
 like any other. A new field would have needed version 5.
 
 **Test.** `clone_without_founders_does_not_admit_the_emptied_founder_of_its_original`.
+
+## What its tester found next
+
+A clone in which one copy was older than the others never started. That node quarantined its data and was then refused as one of another clone, and the others waited for it.
+
+**Cause.** The start whose disk was rejected still confirmed the directory. That completed the move with ids that no peer had collected, and the new disk kept this incarnation.
+
+**Fix.** A moved directory whose disk is rejected stays moved, and takes part in the move with its new disk.
+
+**Test.** `test_moved_cluster_rebuilds_a_node_whose_copy_is_older_than_the_others`.

@@ -42,3 +42,13 @@ the cluster's description. The new node knew no other address for that id, and r
   node is adopted or the whole cluster has left the recorded address.
 
 The tests are `empty_directory_with_the_id_of_a_stopped_node_admits_no_new_node` and `unadopted_node_changes_both_its_address_and_its_disk_only_in_a_move_of_the_cluster`.
+
+## What its tester found next
+
+In a move from the addresses A, B and C to B, C and D, an empty node 3 at D never registered, and its `/ready` stayed at 503.
+
+**Cause.** The original addresses exclude those that peers use now. So the metadata took C, which it still had for node 3, for the address of a member that would be displaced.
+
+**Fix.** The registration also lists the addresses at which other nodes have answered, because no directory of this node runs there.
+
+**Test.** `test_moved_cluster_registers_an_empty_node_whose_former_address_another_node_has`.

@@ -177,7 +177,8 @@ pub enum Command {
         zone: Option<String>,
         /// The node's disk.
         disk: DiskId,
-        /// The addresses from before the moves of the whole cluster. A record with one of them may be replaced.
+        /// The addresses from before the moves of the whole cluster, and those of other nodes. A record with one of them may
+        /// be replaced.
         original_addresses: Vec<String>,
     },
 }

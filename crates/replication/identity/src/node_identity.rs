@@ -137,9 +137,12 @@ impl NodeIdentity {
         self.boot.state.lock().get_adopted_address(self.boot.config.node_id) == Some(self.get_advertise_address())
     }
 
-    /// Returns the addresses from before the moves of the whole cluster.
-    pub fn list_original_addresses(&self) -> BTreeSet<String> {
-        self.boot.state.lock().identity.address_history.original_addresses.clone()
+    /// Returns the addresses at which no other directory of this node can be a member: those from before the moves of the
+    /// whole cluster, and those at which other nodes have answered, because a move may reuse addresses.
+    pub fn list_replaceable_addresses(&self) -> BTreeSet<String> {
+        let state = self.boot.state.lock();
+        let peer_addresses = state.peers.values().filter(|peer| peer.checking_disk.is_some()).map(|peer| &peer.address);
+        state.identity.address_history.original_addresses.iter().chain(peer_addresses).cloned().collect()
     }
 
     /// Returns the existing directory that belongs to the disk id. All replicas' files belong under it.

@@ -135,9 +135,13 @@ impl State {
         state
     }
 
-    /// Makes this boot's files, settings and peer addresses those that later boots compare theirs with.
+    /// Makes this boot's files, settings and peer addresses those that later boots compare theirs with. A moved
+    /// directory whose disk is rejected stays moved, because it may not have exchanged incarnation ids with any peer.
     pub fn confirm_directory(&mut self, file_identity: FileIdentity) {
         if self.directory_state == DirectoryState::Moved {
+            if self.identity.is_rejected {
+                return;
+            }
             self.identity.address_history.original_addresses = self.list_original_addresses();
             self.identity.incarnation.complete_move();
         }

@@ -85,7 +85,7 @@ async fn register_node(member: &Member) -> Option<Outcome> {
     let (address, disk) = (recovery.get_advertise_address().to_owned(), recovery.get_disk_id());
     // The peer that has admitted this process may not know the member with its id.
     let command = if recovery.get_cluster_version() >= FormatVersion::V5 && !recovery.has_adopted_address() {
-        let original_addresses = Vec::from_iter(recovery.list_original_addresses());
+        let original_addresses = Vec::from_iter(recovery.list_replaceable_addresses());
         Command::RegisterUnadoptedNode { node, address, zone, disk, original_addresses }
     } else {
         Command::RegisterNode { node, address, zone, disk }
