@@ -109,6 +109,7 @@ Runs of the whole system. The current figures are in the manual.
 - [Both routings on 90 machines](measurements/both-routings-at-full-scale.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
 - [The cost of version 4's fixes](measurements/cost-of-version-4.md)
+- [The cost of version 5's fixes](measurements/cost-of-version-5.md)
 - [Measuring failures on one machine](measurements/failure-scenarios.md)
 - [The checks after the last fixes of format version 4](measurements/final-checks-of-version-4.md)
 - [The checks after the last fixes of format version 3](measurements/final-checks.md)
@@ -643,6 +644,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A short prefix ranked below typing errors](bugs/short-prefix-ranks-below-typing-error.md)
 - [A reindex never ended while commits were slow (partly open)](bugs/slow-cluster-aborts-every-switch.md)
 - [A change to one replica did not end on slow disks](bugs/slow-disk-blocks-change-to-one-replica.md)
+- [A failover beside a slow disk gets `no_quorum` (open)](bugs/slow-election-gets-no-quorum.md)
 - [Slow readers got small searches refused](bugs/slow-readers-refuse-small-searches.md)
 - [Two replicas cannot repair the children of a slow split](bugs/slow-split-loses-log-proof.md)
 - [A split that takes over 5 s refuses requests at once](bugs/slow-split-refuses-requests.md)

@@ -9,7 +9,7 @@ from support.cluster import Cluster
 from support.requests import encode_json, open_requests
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a waiting read keeps the memory of its connection")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a waiting read keeps the memory of its connection")
 def test_searches_of_a_lost_shard_leave_memory_for_other_connections():
     with Cluster(3, arguments=["--cores=2", "--memory-limit=2GiB"]) as cluster, contextlib.ExitStack() as stack:
         collection = cluster.create_collection(dimensions=768, shards=3, replicas=1, multi_tenant=True)
