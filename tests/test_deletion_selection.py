@@ -178,10 +178,12 @@ def test_replica_of_the_previous_release_decides_no_deletion_and_no_presence():
 def test_large_text_with_nested_encodings_fits_the_memory_and_is_read():
     escapes = "<p>log \\\\n a=3Db %2525252540 \\x40 (0) &amp; </p> "
     attachment = base64.b64encode(b"forwarded by jo@example.com").decode()
-    words = " ".join(f"word{index % 999}" for index in range(380_000))
+    words = " ".join(f"word{index % 999}" for index in range(200_000))
     text = escapes + base64.encodebytes(f"{escapes}{words} {attachment}".encode()).decode()
-    with Cluster(1, arguments=["--cores=2", "--memory-limit=1GiB"]) as cluster:
+    with Cluster(1, arguments=["--cores=2", "--memory-limit=512MiB"]) as cluster:
         cluster.create_collection(multi_tenant=True)
         write_documents(cluster, "acme", {"large": {"text": text}, "small": {"text": "from jo@example.com"}})
-        body = send_deletion(cluster, "acme", text="jo@example.com", timeout_ms=50_000).require_success()
+        # One decoding for each address would take minutes.
+        addresses = " ".join(["jo@example.com", *(f"absent{index}@example.com" for index in range(100))])
+        body = send_deletion(cluster, "acme", text=addresses, operator="or", timeout_ms=58_000).require_success()
         assert (body["deleted"], body["undecided_ids"]) == (1, ["large"])

@@ -41,3 +41,5 @@ The tester also found that `test_deletions_agree_with_the_model` took the undeci
 
 **What a second tester found.** Another model showed a regression: all decodings of a text existed at once, so one of 4 MB failed every deletion of its tenant with 413, even at 2 GiB. They are now tested one after another,
 and cached only up to four times the text. It also found that Base64 inside Base64 was not decoded. `test_large_text_with_nested_encodings_fits_the_memory_and_is_read` tests both.
+
+A third model showed that such a text was then decoded again for each word, so 50 addresses took over 60 s. One pass now looks for all words of a text. Each `$text` condition still has its own pass.

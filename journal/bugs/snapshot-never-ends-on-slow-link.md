@@ -8,8 +8,8 @@
 
 **Fix.** The timeout counts from the last time that the lane's backlog moved.
 
-**Tests.** `a_snapshot_completes_on_a_link_that_takes_longer_than_all_timeouts_for_one_chunk`.
+**Tests.** `test_emptied_node_receives_its_snapshots_over_slow_links`, on real processes. A simulated test passed without the fix too, and was deleted.
 
 **Cost.** A request that its source has dropped is repeated only after 120 s if other transfers keep the lane busy.
 
-**What its tester found.** A model that wrote none of the fix showed that its first form worked only in the simulator. The transport measured the bulk lane only while it was silent, which a slow TCP stream never is. It now measures that lane whenever it is in use. `test_emptied_node_receives_its_snapshots_over_slow_links` tests real processes.
+**What its tester found.** A model that wrote none of the fix showed that its first form had no effect. The transport measured the bulk lane only while it was silent, which a slow TCP stream never is. It now measures that lane whenever it is in use.

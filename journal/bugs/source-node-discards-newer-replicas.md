@@ -15,3 +15,5 @@ from this node. It lost 414 of 877 acknowledged documents that a survivor had.
 
 **Rejected.** Limiting the option to skipped and diverged groups. Choosing a member's replica is documented, so it still works if the node has no copy of a skipped shard.
 That includes a repetition after the skipped shards have been recovered.
+
+**What its tester found.** A model that wrote none of the fix repeated an interrupted request after the skipped shards had been recovered, and lost about 790 of 983 surviving documents. The option now yields to a replica that an earlier attempt has chosen. `source_node_does_not_replace_the_newer_replica_that_an_interrupted_attempt_has_chosen` tests that.

@@ -494,7 +494,10 @@ impl Planner<'_> {
         };
         let has_current_replica = replicas.iter().any(|&(node, it)| !it.is_damaged && !is_removed(node, it));
         let preferred_node = match has_current_replica && cause == RecoveryCause::MajorityLost {
-            true => self.preferred_node,
+            // An interrupted attempt may have kept the newest log, because `source_node` then had a last copy.
+            true => self.preferred_node.filter(|&preferred| {
+                !replicas.iter().any(|&(node, _)| node != preferred && self.has_reserved_epoch(group, node))
+            }),
             false => self.request.source_node,
         };
         let source = replicas.iter().filter(|(_, replica)| !replica.is_damaged).max_by_key(|(node, replica)| {

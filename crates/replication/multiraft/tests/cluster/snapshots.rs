@@ -1,7 +1,7 @@
 //! Checkpoints, WAL truncation, snapshots and the repair of damaged replicas.
 
 use raftsearch_multiraft::{GroupId, Pressure, Tuning};
-use raftsearch_simulation::{DiskOperation, LinkConditions};
+use raftsearch_simulation::DiskOperation;
 
 use crate::harness::{Cluster, GROUP, milliseconds, run_cluster, run_group};
 
@@ -235,20 +235,5 @@ fn retries_of_failed_checkpoints_do_not_keep_a_disk_from_counting_as_full() {
         host.get_disk().set_available_bytes(Some((192 << 20) - 1000));
         let log = cluster.find_node(3).unwrap().get_identity().get_log().clone();
         cluster.wait_until("the disk is full", || log.is_disk_full()).await;
-    });
-}
-
-#[test]
-fn a_snapshot_completes_on_a_link_that_takes_longer_than_all_timeouts_for_one_chunk() {
-    run_group(Tuning { snapshot_chunk_bytes: 1 << 20, ..Tuning::create_for_small_logs() }, async |cluster| {
-        cluster.get_host(3).kill();
-        cluster.write_many(GROUP, 1000).await;
-        let conditions = LinkConditions { bytes_per_second: Some(10 << 10), ..LinkConditions::default() };
-        for source in [1, 2] {
-            let network = cluster.simulation.get_network();
-            network.set_link_conditions(cluster.get_host(source), cluster.get_host(3), conditions.clone());
-        }
-        cluster.start(3);
-        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
     });
 }

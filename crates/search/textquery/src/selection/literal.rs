@@ -1,7 +1,8 @@
 //! A text that a document must have in one piece and as it is written.
 
 use std::borrow::Cow;
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
 
 use raftsearch_analyzer::{Spelling, collect_alphanumerics, has_markup, list_readings};
 use raftsearch_runtime::should_stop;
@@ -21,6 +22,8 @@ pub(super) struct StoredField<'a> {
     pub source: Cow<'a, str>,
     /// The result of [`append_alphanumerics`], unless that is too large.
     alphanumerics: OnceCell<Option<String>>,
+    /// The results of [`Self::search_literals`].
+    literal_results: RefCell<BTreeMap<Literal, bool>>,
     visible_text: OnceCell<FieldText>,
     text_with_markup: OnceCell<FieldText>,
 }
@@ -28,19 +31,46 @@ pub(super) struct StoredField<'a> {
 impl<'a> StoredField<'a> {
     pub fn new(source: impl Into<Cow<'a, str>>) -> Self {
         let (visible_text, text_with_markup) = (OnceCell::new(), OnceCell::new());
-        Self { source: source.into(), alphanumerics: OnceCell::new(), visible_text, text_with_markup }
+        Self {
+            source: source.into(),
+            alphanumerics: OnceCell::new(),
+            literal_results: RefCell::default(),
+            visible_text,
+            text_with_markup,
+        }
     }
 
-    /// Returns whether `is_match` holds for the letters and digits of a form of the text.
-    fn has_alphanumerics(&self, mut is_match: impl FnMut(&str) -> bool) -> bool {
-        let cache = self.alphanumerics.get_or_init(|| {
+    fn get_alphanumerics(&self) -> Option<&str> {
+        let collect_all = || {
             let mut alphanumerics = String::new();
             append_alphanumerics(&self.source, &mut alphanumerics, self.source.len()).then_some(alphanumerics)
-        });
-        match cache {
-            Some(alphanumerics) => is_match(alphanumerics),
-            None => has_alphanumeric_form(&self.source, &mut is_match),
+        };
+        self.alphanumerics.get_or_init(collect_all).as_deref()
+    }
+
+    /// If the forms of the text are too large to keep, looks for all of `literals` while it decodes them once.
+    pub fn search_literals<'b>(&self, literals: impl Iterator<Item = &'b Literal>) {
+        if self.get_alphanumerics().is_some() {
+            return;
         }
+        let mut results = self.literal_results.borrow_mut();
+        let mut missing = Vec::from_iter(literals.filter(|literal| !results.contains_key(*literal)));
+        if !missing.is_empty() {
+            has_alphanumeric_form(&self.source, &mut |form| {
+                results.extend(missing.extract_if(.., |it| it.is_in_alphanumerics(form)).map(|it| (it.clone(), true)));
+                missing.is_empty()
+            });
+            results.extend(missing.into_iter().map(|it| (it.clone(), false)));
+        }
+    }
+
+    /// Returns whether a form of the text has the letters and digits of `literal`.
+    fn has_alphanumerics(&self, literal: &Literal) -> bool {
+        if let Some(alphanumerics) = self.get_alphanumerics() {
+            return literal.is_in_alphanumerics(alphanumerics);
+        }
+        self.search_literals([literal].into_iter());
+        self.literal_results.borrow()[literal]
     }
 }
 
@@ -104,7 +134,7 @@ impl Literal {
     }
 
     pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
-        if self.text.is_empty() || !field.has_alphanumerics(|it| self.is_in_alphanumerics(it)) {
+        if self.text.is_empty() || !field.has_alphanumerics(self) {
             return Verdict::Spared;
         }
         let occurs_in = |text: &OnceCell<FieldText>, spell: fn(&str) -> Spelling| {

@@ -265,6 +265,10 @@ impl TextSelection {
     }
 
     fn classify_texts(&self, analyzer: Analyzer, document: &StoredDocument<'_>, fields: &Fields<'_>) -> Verdict {
+        for (_, text) in fields.iter().take_while(|_| !should_stop(50)) {
+            let conditions = self.conditions.iter().chain(&self.pieces);
+            text.search_literals(conditions.flat_map(|it| [&it.literal].into_iter().chain(&it.literal_with_field)));
+        }
         let has_excluded_word = || {
             !self.exclusions.clauses.is_empty() && {
                 let mut is_match = self.create_exclusion_matcher(analyzer, document.content);

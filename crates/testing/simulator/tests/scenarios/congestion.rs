@@ -135,7 +135,10 @@ fn isolated_node_reports_no_overload_under_ordinary_load() {
 #[test]
 fn reads_of_a_lost_shard_get_no_request_of_another_shard_refused() {
     run_scenario(0..1, (1, 3), async |harness| {
-        let (tokens, member) = (harness.create_tenant_collection(3, 1).await, harness.cluster.get_member(1));
+        harness.create_tenant_collection(3, 1).await;
+        // With few tenants, the fairness between them would hide the waiting reads.
+        let member = harness.cluster.get_member(1);
+        let tokens = split_support::put_tickets(&member, 0..2000, "open").await;
         let shards = split_support::list_shards(&member).await;
         let lost_shard = shards.iter().find(|shard| shard.replicas[0].node == 3).unwrap().shard;
         harness.isolate_node(3);

@@ -104,10 +104,10 @@ fn fast_overwrites_of_many_documents_do_not_fill_small_disks() {
     assert_fast_overwrites_fill_no_disk(0..2, 32);
 }
 
-/// These seeds filled a disk with a padded state file. See `journal/bugs/padded-state-file-fills-disk.md`.
+/// The seeds 28 and 59 filled a disk with a padded state file. See `journal/bugs/padded-state-file-fills-disk.md`.
 #[test]
 fn state_files_of_fast_overwrites_do_not_fill_small_disks() {
-    for seed in [28, 59] {
+    for seed in (2..20).chain([28, 59]) {
         assert_fast_overwrites_fill_no_disk(seed..seed + 1, 32);
     }
 }

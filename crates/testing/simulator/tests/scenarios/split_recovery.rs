@@ -331,3 +331,44 @@ fn replaced_node_supplies_exactly_the_skipped_shards_if_a_parent_has_lost_its_ma
 fn replaced_node_supplies_exactly_the_skipped_shards_if_a_parent_has_kept_its_majority() {
     recover_with_replaced_node(2);
 }
+
+#[test]
+fn source_node_does_not_replace_the_newer_replica_that_an_interrupted_attempt_has_chosen() {
+    run_at_both_versions(0..1, 5, async |harness| {
+        let (cluster, [survivor, stale]) = (harness.cluster, [1, 5].map(|id| harness.cluster.get_member(id)));
+        harness.create_tenant_collection(1, 5).await;
+        stale.host.kill();
+        let scenario = async |lost_nodes: &[NodeId]| {
+            stale.start();
+            harness.sleep_millis(5_000).await;
+            let set_latency = |latency| survivor.host.set_pool_latency(Pool::Log, latency..=latency);
+            set_latency(Duration::from_millis(100));
+            let crash_survivor = async {
+                let is_halted = || {
+                    cluster
+                        .get_multiraft(survivor.id)
+                        .and_then(|it| it.get_replica(GroupId(2)))
+                        .is_some_and(|it| it.is_halted())
+                };
+                assert!(cluster.simulation.wait_until(TIMEOUT, is_halted).await);
+                survivor.host.cut_power();
+            };
+            let first_attempt = cluster.keep_stopped(&survivor, recover_groups(&stale, lost_nodes, true));
+            assert!(join(first_attempt, crash_survivor).await.0.is_err());
+            set_latency(Duration::ZERO);
+            survivor.start();
+            harness.sleep_millis(5_000).await;
+            let (lost_nodes, source_node) = (lost_nodes.to_vec(), Some(stale.id));
+            let request = RecoveryRequest { lost_nodes, source_node, accept_data_loss: true, ..Default::default() };
+            call_node(&stale, async move |node| node.force_recovery(&request).await).await.unwrap();
+            assert_eq!(harness.list_tenants(&stale, 0..TENANT_COUNT, "closed").await.len(), TENANT_COUNT);
+        };
+        let run_without_stale_node = async {
+            harness.sleep_millis(2_000).await;
+            put_tickets(&survivor, 0..TENANT_COUNT, "closed").await;
+            harness.sleep_millis(1_000).await;
+            harness.lose_other_nodes(&[survivor.clone(), stale.clone()], scenario).await;
+        };
+        cluster.keep_stopped(&stale, run_without_stale_node).await;
+    });
+}
