@@ -107,6 +107,7 @@ Runs of the whole system. The current figures are in the manual.
 
 - [Baseline](measurements/baseline.md)
 - [Both routings on 90 machines](measurements/both-routings-at-full-scale.md)
+- [Checks after the first fixes of version 5](measurements/checks-of-version-5.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
 - [The cost of version 4's fixes](measurements/cost-of-version-4.md)
 - [The cost of version 5's fixes](measurements/cost-of-version-5.md)
