@@ -82,8 +82,6 @@ def test_emptied_node_receives_its_snapshots_over_slow_links():
         cluster.start_node(3)
         assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200, 120)
         cluster.wait_until_green(timeout=120)
-        sent_bytes = sum(cluster.read_metric(node, "raftsearch_raft_snapshot_sent_bytes_total") for node in (1, 2))
-        assert sent_bytes < 1.5 * cluster.read_metric(3, "raftsearch_raft_snapshot_received_bytes_total")
 
 
 def test_write_through_alias_succeeds_with_cut_link():

@@ -21,7 +21,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 
 Among the expected failures that are not strict, because they depend on a race or on the machine's speed, are
-[the memory of waiting reads](lost-shard-refuses-other-tenants.md), [a joined node after splits](joined-node-receives-split-parents.md),
+[concurrent export pages](export-pages-exceed-memory.md), [the memory of waiting reads](lost-shard-refuses-other-tenants.md), [a joined node after splits](joined-node-receives-split-parents.md),
 [a splitting shard that queues writes](splitting-shard-queues-writes.md), [the write allowance](tenant-takes-write-allowance.md), [a slow restore](light-load-stalls-restore.md),
 [a proxy's early 413](typescript-bulk-misses-early-413.md), and the false reports of damage by a removed replica's [snapshot](removed-replica-deletes-snapshot.md) and [reads](read-of-removed-replica-reports-damage.md).
 

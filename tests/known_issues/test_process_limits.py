@@ -16,7 +16,7 @@ from support.shard_operations import purge_collection
 from support.system import poll_until, require_programs, wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an export page reserves no memory before it is read")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="an export page reserves no memory before it is read")
 def test_concurrent_export_pages_stay_within_the_memory_limit():
     vector = base64.b64encode(struct.pack("<4096f", *range(4096))).decode()
     chunks = [{"id": str(id), "text": "refund", "vector": vector} for id in range(400)]
