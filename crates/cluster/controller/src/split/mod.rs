@@ -3,6 +3,10 @@
 //! The parent's leader commits the split and later the release. Every replica derives the children and reports the split to
 //! the metadata group. All of them resume from the metadata and the parent's state alone.
 
+mod fence;
+mod release;
+mod routing;
+
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,17 +14,17 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT, create_descriptor};
-use raftsearch_metadata::{Collection, Command as MetadataCommand, Split, SplitCommand};
-use raftsearch_model::{FormatVersion, ReplicaState, SplitId, get_epoch};
-use raftsearch_multiraft::{Configuration, GroupId, Target};
+use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
+use raftsearch_metadata::{Command as MetadataCommand, Split, SplitCommand};
+use raftsearch_model::get_epoch;
+use raftsearch_multiraft::GroupId;
 use raftsearch_replica::Service;
-use raftsearch_routing::choose_cut;
-use raftsearch_runtime::{Instant, Pool};
-use raftsearch_shard::{Command, Fence, ShardDescriptor, SplitPlan, SplitRecord};
+use raftsearch_shard::{ShardDescriptor, SplitRecord};
 use tokio::sync::Notify;
 
-use crate::reindex::commit_command;
+use self::fence::commit_split;
+use self::release::release_parent;
+use self::routing::route_to_children;
 
 /// The time between two steps while requests may be waiting for the children.
 const SWITCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -28,8 +32,6 @@ const SWITCH_INTERVAL: Duration = Duration::from_millis(2);
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// After this time, the children are routed to even without leaders, so that repairs and forced recoveries reach them.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// The number of documents from which the cut is chosen.
-const SAMPLE_SIZE: u64 = 4096;
 
 /// Runs one task for each local replica whose split has begun and not ended. `signal` reports a split that the local
 /// metadata may lack.
@@ -129,86 +131,4 @@ async fn repeat_lost_step(member: &MemberContext, service: &Service, replica: &L
     state.check_split(generation, parent).is_ok_and(|it| it.is_none()).then_some(())?;
     let command = MetadataCommand::Split(SplitCommand::Begin { collection, parent });
     member.propose_command(command, deadline).await.ok().map(drop)
-}
-
-/// Chooses the cut, and commits the entry that retires the parent. The parent's voters found the children.
-async fn commit_split(member: &MemberContext, service: &Service, replica: &LocalReplica, split: Split) -> Option<()> {
-    let state = member.catalog.get_state();
-    let has_documents = match replica.reader.get_split() {
-        Some(record) => record.is_superseded_by(GroupId(split.first_group)),
-        None => matches!(replica.reader.get_fence(), Fence::Lifted(_)),
-    };
-    let collection = state.find_generation(split.collection).filter(|_| has_documents && replica.is_ready())?;
-    let (view, layout) = (replica.reader.get_view(), collection.shard_map.get_layout());
-    let keys = member.runtime.run_blocking(Pool::Compute, move || view.sample_routing_keys(layout, SAMPLE_SIZE)).await;
-    let keys = keys.inspect_err(|error| replica.report_error(error)).ok()?;
-    let cut = choose_cut(collection.shard_map.get_range(split.parent), keys);
-    let split_id = match state.version >= FormatVersion::V5 {
-        true => SplitId::from_random(member.runtime.random.generate_u64()),
-        false => SplitId::default(),
-    };
-    // The descriptors need the founding shard count, which is the modulus of hash routing.
-    let collection = Collection {
-        settings: collection.settings.clone(),
-        ..collection.split_at(cut, split.first_group, split_id, 0)?
-    };
-    let describe =
-        |shard| (GroupId(collection.shard_map.get_group(shard)), create_descriptor(&state, &collection, shard));
-    let children = collection.shard_map.find_children(split.parent)?.map(describe);
-
-    let current = Some(replica.handle.get_configuration()).filter(|it| !it.is_joint())?;
-    let voters = current.voters.iter().map(|voter| voter.node).collect();
-    // The replica ids have the recovery epoch, so children from before a forced recovery of the parent are superseded.
-    let configuration = Configuration {
-        voters: current.voters.clone(),
-        next_replica: current.next_replica,
-        target: Target { voters, preferred_leader: Some(member.config.id), ..Target::default() },
-        ..Configuration::default()
-    };
-    let command = Command::Split(Box::new(SplitPlan { cut, children, configuration }));
-    commit_command(member, service, replica, command).await.then_some(())
-}
-
-/// Puts the children into the shard map once their local replicas are open and have leaders, or at `election_deadline`.
-async fn route_to_children(
-    member: &MemberContext,
-    split: Split,
-    record: &SplitRecord,
-    election_deadline: Instant,
-) -> Option<()> {
-    let SplitRecord { index, plan: SplitPlan { cut, children, .. }, .. } = record;
-    let is_serving = |(group, _): &(GroupId, _)| {
-        member.multiraft.get_replica(*group).is_some_and(|it| it.get_applied_index() > *index)
-    };
-    let now = member.runtime.now();
-    (now >= election_deadline || children.iter().all(is_serving)).then_some(())?;
-    let (GroupId(first_group), first_shard) = (children[0].0, ShardDescriptor::decode(&children[0].1).ok()?.shard);
-    let command = SplitCommand::Finish {
-        collection: split.collection,
-        first_shard,
-        first_group,
-        cut: *cut,
-        epoch: get_epoch(*index),
-        split_id: record.plan.get_split_id(),
-    };
-    member.propose_command(MetadataCommand::Split(command), now + PROPOSAL_TIMEOUT).await.ok().map(drop)
-}
-
-/// Empties the parent once every replica of its children is ready, so that none needs its files any more.
-async fn release_parent(member: &MemberContext, service: &Service, replica: &LocalReplica, split: Split) -> Option<()> {
-    let routes = member.catalog.snapshot.load().find_by_id(split.collection)?.routes.clone();
-    if replica.reader.get_split().is_none_or(|record| !record.is_released) {
-        let (span, deadline) =
-            (routes.shard_map.find_shard_span(split.parent), member.runtime.now() + PROPOSAL_TIMEOUT);
-        let children = member.coordinator.get_shards(&routes, &span, false, deadline).await.ok()?;
-        let are_ready = children
-            .iter()
-            .all(|it| it.leader.is_some() && it.replicas.iter().all(|replica| replica.state == ReplicaState::Ready));
-        // A forced recovery of the parent may have lost the split.
-        let is_retired = replica.reader.get_fence() == Fence::Retired
-            || commit_command(member, service, replica, Command::SetFence(Fence::Retired)).await;
-        (is_retired && are_ready && commit_command(member, service, replica, Command::Release).await).then_some(())?;
-    }
-    let command = MetadataCommand::Split(SplitCommand::Release(replica.handle.get_group()));
-    member.propose_command(command, member.runtime.now() + PROPOSAL_TIMEOUT).await.ok().map(drop)
 }
