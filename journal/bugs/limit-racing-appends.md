@@ -8,3 +8,5 @@
 vector was computed from: these two requests equal, byte for byte, those of one writer that embeds the whole thread after each comment. To refuse the second, or to remove its
 vector, would break that writer and the promise that concurrent patches never conflict. A writer states its base with `if_version`, or
 [embeds afterward](../../docs/changes.md#appending-and-editing-lists).
+
+This judgement was wrong, and version 5 [refuses such patches](racing-appends-keep-one-vector.md).

@@ -7,25 +7,6 @@ import pytest
 from support.cluster import Cluster
 from support.system import REPOSITORY, run_checked_command
 
-LINES = ["subject", "first", "second"]
-
-
-def embed_text(text):
-    return [float(line in text.split("\n")) for line in LINES]
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="an append with a vector needs no `if_version`")
-def test_racing_appends_keep_no_vector_of_only_one_text():
-    with Cluster(1) as cluster:
-        collection = cluster.create_collection(dimensions=3)
-        cluster.write_bulk(collection, [{"id": "1", "text": "subject", "vector": embed_text("subject")}])
-        for comment in LINES[1:]:  # Both writers have read the document before either append.
-            patch = {"append": comment, "vector": embed_text(f"subject\n{comment}")}
-            if (response := cluster.send(1, "PATCH", f"{collection}/documents/1", patch)).status not in (400, 409):
-                response.require_success()
-        document = cluster.scroll_documents(collection, include_vector=True)["1"]
-        assert document.get("vector") in (None, embed_text(document["text"]))
-
 
 @pytest.mark.xfail(raises=AssertionError, reason="the deserializer accepts a sequence for a struct")
 def test_chunk_that_is_an_array_is_refused():

@@ -89,6 +89,7 @@ impl Draft {
         edit: Edit,
         has_if_version: bool,
         entry_version: FormatVersion,
+        shard_version: FormatVersion,
     ) -> Result<Outcome> {
         let Edit {
             content: mut patch,
@@ -124,6 +125,17 @@ impl Draft {
                 }
             }
             _ => {}
+        }
+        let keeps_stored_text = || match (&appended_text, &patch.text) {
+            (None, Some(Text::Plain(_))) => false,
+            (None, _) => self
+                .merge_field_lengths(&field_lengths, removed_fields)
+                .keys()
+                .any(|name| !field_lengths.contains_key(name)),
+            (Some(_), _) => true,
+        };
+        if shard_version >= FormatVersion::V5 && patch.vector.is_some() && !has_if_version && keeps_stored_text() {
+            return Ok(Outcome::VectorOfStoredText);
         }
         if !self.chunks.is_empty() || !patch.chunks.is_empty() {
             let own_text_bytes = match (&appended_text, &patch.text) {

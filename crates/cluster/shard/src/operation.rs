@@ -164,7 +164,7 @@ impl<'a> EntryWriter<'a> {
             draft.load_row(self.index, &key)?;
         }
         let (previous_version, document_bytes) = (draft.get_external_version(), draft.get_byte_count());
-        let outcome = draft.apply_edit(edit, if_version.is_some(), self.entry.version)?;
+        let outcome = draft.apply_edit(edit, if_version.is_some(), self.entry.version, self.shard_version)?;
         if self.shard_version >= FormatVersion::V3 && previous_version > draft.get_external_version() {
             self.retain_external_version(&key, previous_version)?;
         }

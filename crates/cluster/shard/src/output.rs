@@ -62,6 +62,7 @@ pub(crate) enum Outcome {
     LostToken(Token),
     ChunksTooLarge(ChunkedSize),
     PutOverUnknownChunks,
+    VectorOfStoredText,
 }
 
 impl Output {
@@ -136,6 +137,10 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
         Outcome::VectorWithoutVersion => {
             Error::invalid_request("a patch of `vector` without `text` requires `if_version`")
         }
+        Outcome::VectorOfStoredText => Error::invalid_request(
+            "the patch appends or keeps a stored field of `text`, so its `vector` requires `if_version`; to write \
+             without reading, put the new text and its vector in `put_chunks`, or give `remove_vector`",
+        ),
         Outcome::FieldsOfPlainText => Error::invalid_request(
             "the document's `text` is one string, which a patch of named fields would erase; put the whole document",
         ),

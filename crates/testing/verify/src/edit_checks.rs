@@ -56,7 +56,8 @@ impl EditedDocument<'_> {
         let append_comments = async |writer: u64| {
             let mut versions = Vec::new();
             for number in (0..WRITES_PER_WRITER).map(|index| writer * WRITES_PER_WRITER + index) {
-                let patch = json!({"append": number.to_string(), "add": {"tags": number}, "vector": [number + 1]});
+                let chunk = json!({"id": "last", "text": "", "vector": [number + 1]});
+                let patch = json!({"append": number.to_string(), "add": {"tags": number}, "put_chunks": [chunk]});
                 let request = self.create_write(Method::PATCH, "", number, patch);
                 versions.push((self.client.send_request("append", request).await?.0["version"].as_u64(), number));
             }
@@ -68,7 +69,7 @@ impl EditedDocument<'_> {
         let text = numbers.iter().map(u64::to_string).collect::<Vec<_>>().join("\n");
         let expected = json!([text, {"tags": numbers}, [numbers[numbers.len() - 1] as f64 + 1.0]]);
         let document = self.read_document().await?;
-        compare_values(&json!([document["text"], document["metadata"], document["vector"]]), &expected)
+        compare_values(&json!([document["text"], document["metadata"], document["chunks"][0]["vector"]]), &expected)
     }
 
     /// The highest version is a deletion in every second document.

@@ -190,8 +190,8 @@ pub(super) async fn put_document(State(state): SharedState, target: WriteTarget,
 /// Merges metadata keys and named text fields into a document, appends to its text, and edits its lists.
 ///
 /// `null` removes a key or a field. A `text` that is a string, and a `vector`, replace the stored ones.
-/// The text of a document that has a vector changes only together with `vector` or `remove_vector`. `vector` alone needs
-/// `if_version`.
+/// The text of a document that has a vector changes only together with `vector` or `remove_vector`. `vector` needs
+/// `if_version`, unless the patch supplies the whole text.
 #[utoipa::path(patch, path = "/v1/collections/{collection}/documents/{id}", tag = "documents",
     params(DocumentPath, WriteQuery, IdempotencyHeader), request_body = PatchJson,
     responses((status = 200, description = "The write is committed.", body = WriteResultJson)))]
