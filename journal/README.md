@@ -425,6 +425,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A lower replica count kept the replica on a hung disk](bugs/lower-replica-count-keeps-hung-disk.md)
 - [A lower replica count stopped shards beside a disk that hung while idle](bugs/lower-replica-count-keeps-idle-hung-disk.md)
 - [A merge kept synonyms that the backup lacked](bugs/merge-keeps-later-synonyms.md)
+- [A merge makes the token of a lost write valid again](bugs/merge-revalidates-lost-token.md)
 - [`restore --merge` took an old backup for all collections](bugs/merge-selects-backup-of-another-restore.md)
 - [One metadata request applied twice](bugs/metadata-request-applies-twice.md)
 - [The response limit of `mget` revealed hidden documents and fields](bugs/mget-limit-counts-hidden-data.md)
@@ -715,6 +716,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An upgrade widened a key's month and year bounds](bugs/upgrade-widens-key-month-bounds.md)
 - [Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0 (partly open)](bugs/values-change-meaning-in-upgrade.md)
 - [Digests and the scrub missed damage that a restart would meet](bugs/verification-skips-checkpoint-files.md)
+- [A cluster at version 3 keeps six losses and leaks](bugs/version-3-keeps-losses.md)
 - [A memtable's vocabulary never finished](bugs/vocabulary-build-restarts.md)
 - [A restore that stopped between collections can continue with a newer backup](bugs/whole-restore-record-is-lost.md)
 - [One tenant's overload got other tenants' writes refused](bugs/write-limiter-ignores-tenants.md)

@@ -12,7 +12,6 @@ from raftsearch import Client
 
 from support.assertions import expect_invalid
 from support.cluster import Cluster
-from support.system import get_release_binary
 
 WORDS = ["refund", "card", "cargo", "lost", "stolen", "open", "parcel", "invoice"]
 FIELDS = ["subject", "body", "note"]
@@ -409,13 +408,3 @@ def test_refusals(cluster, tickets):
         (f"{tickets}/delete_by_query", {"text": "john NOT 2fa:true", "syntax": "query"}, "with `$text`"),
     ]:
         assert message in cluster.send(1, "POST", path, request).error["message"]
-
-
-def test_cluster_version_3_refuses_both():
-    with Cluster(binary=get_release_binary(3)) as cluster:
-        collection = cluster.create_collection()
-        cluster.replace_binary(1)
-        for route in ("search", "delete_by_query"):
-            for selection in ({"text": "x", "syntax": "query"}, {"filter": {"$text": "x"}}):
-                response = cluster.send(1, "POST", f"{collection}/{route}", selection)
-                assert "needs cluster version 4" in response.error["message"]

@@ -204,19 +204,14 @@ def test_search_command_prints_the_included_chunks(cluster, tickets):
     assert "delivery | please refund" in run_command("search", "tickets", "refund", *options).stdout
 
 
-def test_chunks_need_cluster_version_4():
+def test_document_of_version_3_takes_chunks():
     with Cluster(binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()[:1]) as client:
         cluster.create_collection()
         tickets = client.open_collection("tickets").start_session()
         tickets.put("a", text="delivery", vector=[1, 2])
         tickets.patch("a", metadata={"status": "open"})
-        cluster.replace_binary(1)
-        for patch in [{"put_chunks": CHUNKS}, {"remove_chunks": ["1"]}]:
-            with pytest.raises(ApiError, match="chunks needs cluster version 4"):
-                tickets.patch("a", **patch)
-        assert [hit.chunks for hit in tickets.search(vector=[1, 1], include_chunks=1).hits] == [()]
-        for node in (2, 3):
-            cluster.replace_binary(node)
+        cluster.upgrade_all_nodes()
         cluster.wait_until_upgraded()
+        assert [hit.chunks for hit in tickets.search(vector=[1, 1], include_chunks=1).hits] == [()]
         tickets.patch("a", put_chunks=CHUNKS)
         assert (tickets.get("a").vector, tickets.get("a").chunks) == ([1, 2], CHUNKS)

@@ -51,10 +51,10 @@ def test_held_version_rises_on_request_once_every_node_answers():
         message = expect_error(cluster.send(1, "POST", UPGRADE_PATH, {}), 503, "no_quorum")
         return "cannot rise" in message and message
 
-    with Cluster(arguments=("--cores", "2", "--hold-cluster-version=3")) as cluster:
+    with Cluster(arguments=("--cores", "2", "--hold-cluster-version=4")) as cluster:
         collection = cluster.create_collection(shards=3)
         description = expect_success(cluster.send(1, "GET", collection))
-        assert description["analyzer_version"] == 3 and "reindex_recommendation" not in description
+        assert description["analyzer_version"] == 4 and "reindex_recommendation" not in description
         load_lines(cluster, collection, generate_tickets(50))
         tokens = load_lines(cluster, collection, generate_tickets(50))
         expect_success(cluster.send(1, "POST", f"{collection}/purge", {}, timeout=120))
@@ -67,8 +67,8 @@ def test_held_version_rises_on_request_once_every_node_answers():
         cluster.start_node(3)
         cluster.wait_until_ready()
         status = expect_success(cluster.send(2, "GET", UPGRADE_PATH))
-        versions = {"supported_version": LATEST_VERSION, "disk_version": 3, "held_version": 3, "outdated_replicas": 0}
-        assert (status["cluster_version"], status["nodes"][1]["versions"]) == (3, versions)
+        versions = {"supported_version": LATEST_VERSION, "disk_version": 4, "held_version": 4, "outdated_replicas": 0}
+        assert (status["cluster_version"], status["nodes"][1]["versions"]) == (4, versions)
 
         output = read_output("upgrade", "--finish", "--url", cluster.get_url(2))
         assert f"The cluster is at version {LATEST_VERSION}." in output

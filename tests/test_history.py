@@ -1,6 +1,7 @@
 """Tokens, cursors, checkpoints and backups after all data directories have returned to a copy."""
 
 import json
+from functools import partial
 
 import pytest
 from raftsearch import ApiError, Client, CursorExpiredError, VersionConflictError, reembed_documents
@@ -249,21 +250,24 @@ def test_delayed_reembedding_write_does_not_revive_a_document_in_a_restored_clus
         assert target.get("1") is None
 
 
-def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade():
-    with Cluster(binary=get_release_binary(3)) as cluster, Client(cluster.list_urls()) as client:
+@pytest.mark.parametrize("release", [3, 4])
+def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade(release):
+    with Cluster(binary=get_release_binary(release)) as cluster, Client(cluster.list_urls()) as client:
         path, session = cluster.create_collection(shards=2), client.open_collection("tickets").start_session()
         cursor = None
-        for upgraded_node in (1, 2, 3, None):
-            cluster.replace_binary(upgraded_node) if upgraded_node else cluster.wait_until_upgraded()
+        steps = [partial(cluster.replace_binary, node) for node in cluster.nodes]
+        if release == 3:
+            steps = [cluster.wait_until_ready, cluster.upgrade_all_nodes]
+        for index, run_step in enumerate([*steps, cluster.wait_until_upgraded]):
+            run_step()
             for node in (1, 3, 2, 3):
-                session.put(id := f"{upgraded_node}-{node}")
+                session.put(id := f"{index}-{node}")
                 for expected_ids in ([id], []):
                     page = cluster.send_checked(node, "POST", f"{path}/changes", {"cursor": cursor})
                     assert [change["id"] for change in page["changes"]] == expected_ids
                     cursor = page["cursor"]
                 cluster.send_checked(node, "POST", f"{path}/resolve_tokens", {"tokens": session.tokens})
-        assert len(session.tokens) > 2
-        assert session.count() == 12
+        assert session.count() == 3 * (len(steps) + 1)
         assert len(session.tokens) == 2
 
 
@@ -307,8 +311,6 @@ def test_import_does_not_resume_past_lost_rows_at_cluster_version_3(tmp_path, re
     binary = get_release_binary(3) if release == 3 else BINARY
     with Cluster(1, binary=get_release_binary(3)) as cluster:
         cluster.create_collection()
-        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = "3"
-        cluster.replace_binary(1)
         copy_stopped_directory(cluster, cluster.get_data_directory(1), tmp_path / "copy")
         command = interrupt_import(cluster, tmp_path, binary=binary)
         return_to_copy(cluster, tmp_path / "copy", 30)

@@ -17,6 +17,7 @@ from support.assertions import (
 )
 from support.cluster import Cluster
 from support.single_node_archives import ARCHIVE_DIRECTORY, ARTICLES, TICKETS, ArchiveNode, generate_vector
+from support.system import BINARY, get_release_binary
 
 RELEASED_VERSIONS = [1, 2, 3, 4]
 
@@ -125,7 +126,7 @@ def check_exchange(node, request, expected, is_purged):
     if "hits" in expected:
         replace_hit_cursors(node, request, actual, expected)
         # Version 3 is the last one with the recorded scores.
-        if node.version < 4 and not node.is_held and isinstance(request["body"].get("text"), str):
+        if node.version < 4 and isinstance(request["body"].get("text"), str):
             actual, expected = (remove_ranks(response) | {"cursor": None} for response in (actual, expected))
     check_json_is_equal(actual, expected, request)
 
@@ -146,6 +147,20 @@ def test_node_gives_the_recorded_responses_before_and_after_a_rewrite(version, i
         node.stop_node(1)
         node.start_all_nodes()
         check_recorded_responses(node, is_purged=True)
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_archive_of_an_earlier_ranking_has_the_scores_that_the_previous_release_gives_it(version):
+    def list_hits(binary):
+        with ArchiveNode(version, binary=binary) as node:
+            node.wait_until_upgraded()
+            requests = [it["request"] for it in node.read_recording("exchanges.json") if "hits" in it["response"]]
+            requests = [it for it in requests if "search_after" not in it["body"]]
+            return [node.send_recorded(request)["hits"] for request in requests]
+
+    expected = list_hits(get_release_binary(4))
+    assert any(expected)
+    check_json_is_equal(list_hits(BINARY), expected)
 
 
 @pytest.mark.parametrize("version", RELEASED_VERSIONS)
@@ -188,10 +203,8 @@ def test_directory_of_format_version_1_gives_its_recorded_answers():
         return answers | {"document_count": expect_success(node.send(1, "GET", TICKETS))["document_count"]}
 
     expected = json.loads((ARCHIVE_DIRECTORY / "directory-1/answers.json").read_bytes())
-    # Version 4 has other scores.
-    with FirstReleaseNode(1, arguments=("--cores", "2", "--hold-cluster-version=3")) as node:
-        check_json_is_equal(collect_answers(), expected)
-        expect_success(node.send(1, "POST", "/v1/cluster/upgrade", {}))
+    with FirstReleaseNode(1) as node:
+        # The first release had other scores.
         check_json_is_equal(remove_ranks(collect_answers(), tenants), remove_ranks(expected, tenants))
         tokens = load_lines(node, TICKETS, [{"tenant": "acme", "id": "new", "text": "upgrade"}])
         assert search_ids(node, TICKETS, {"tenant": "acme", "text": "upgrade", "tokens": tokens}) == ["new"]

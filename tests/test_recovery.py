@@ -135,7 +135,7 @@ def test_lost_node_serves_no_dropped_collection_while_the_metadata_has_no_leader
 
 
 def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_new_shards():
-    with PartitionableCluster(5, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "3"}) as cluster:
+    with PartitionableCluster(5, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
         collection = cluster.create_collection(replicas=5)
         cluster.wait_until_green()
         # Node 1 leads the metadata unless it stalls. Node 2 stops before a relay can deliver the raise.

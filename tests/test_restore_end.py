@@ -146,3 +146,22 @@ def test_merge_removes_the_synonyms_of_exactly_the_restored_tenants(cluster, tmp
     with Proxy(cluster.get_port(1), refuse_listing) as proxy:
         run_checked_command("restore", tmp_path, "--url", proxy.url, "--merge", "--exclude-tenant=excluded")
     assert [cluster.read_json(path) for path in paths] == [{"rules": []}] * 2 + [SYNONYMS] * 2
+
+
+def test_merge_does_not_make_the_token_of_a_lost_write_valid(tmp_path):
+    with Cluster() as cluster:
+        collection = cluster.create_collection(shards=1, replicas=1)
+        cluster.write_bulk(collection, [{"id": "1", "text": "open"}])
+        back_up(cluster, tmp_path)
+        token = cluster.send_checked(1, "PUT", f"{collection}/documents/1", {"text": "closed"})["token"]
+        run_checked_command("reindex", "tickets", "--analyzer=english", "--url", cluster.get_url())
+        cluster.wait_until_green()
+        lost_node = cluster.list_shards(collection)[0]["replicas"][0]["node"]
+        cluster.stop_node(lost_node)
+        cluster.erase_directory(lost_node)
+        cluster.force_recovery(lost_node % 3 + 1, [lost_node])
+        cluster.start_node(lost_node)
+        cluster.wait_until_green()
+        run_checked_command("restore", tmp_path, "--merge", "--url", cluster.get_url())
+        for route in ("count", "resolve_tokens"):
+            assert cluster.send(1, "POST", f"{collection}/{route}", {"tokens": [token]}).code == "invalid_token"

@@ -19,7 +19,6 @@ from support.cluster import Cluster
 from support.network import PartitionableCluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.s3 import MockS3
 from support.system import get_release_binary, run_checked_command, run_command, wait_until
 
 SYNONYMS = {"rules": [{"terms": ["refund", "money back"], "also_finds": []}]}
@@ -137,22 +136,14 @@ def test_delayed_write_of_a_replaced_merge_overwrites_no_later_edit(tmp_path):
     assert read_texts_after_delayed_write(tmp_path, is_merge=True) == {"edited"}
 
 
-def test_repeated_merge_from_a_read_only_location_takes_no_later_backup_at_version_3():
-    def refuse_records(request, forward):
-        is_refused = request.method == "PUT" and "unfinished-restores" in request.path
-        return ProxyResponse(403) if is_refused else forward(request)
-
-    location = "s3://backups/series"
-    with Cluster(1, binary=get_release_binary(3)) as cluster, MockS3(refuse_records) as s3:
-        collection = create_tickets(cluster, shards=2)
-        back_up(cluster, location, environment=s3.environment)
-        cluster.write_bulk(collection, [{"op": "delete", "id": str(index)} for index in range(20)])
-        run_refused_restore(cluster, location, "--merge", accepted_count=1, environment=s3.environment)
-        back_up(cluster, location, environment=s3.environment)
-        result = run_command("restore", location, "--url", cluster.get_url(), "--merge", environment=s3.environment)
-        assert result.returncode == 1 and "select a backup with --backup" in result.stderr
-        restore_backup(cluster, location, "--merge", "--backup=1", environment=s3.environment)
-        assert len(cluster.scroll_documents(collection)) == 20
+def test_restore_into_a_cluster_of_version_3_is_refused_before_any_write(tmp_path):
+    with Cluster(1, binary=get_release_binary(3)) as cluster:
+        create_tickets(cluster)
+        back_up(cluster, tmp_path)
+        drop_collections(cluster)
+        result = run_command("restore", tmp_path, "--url", cluster.get_url())
+        assert result.returncode == 1 and "needs cluster version 4" in result.stderr
+        assert cluster.read_json("/v1/collections")["collections"] == []
 
 
 def test_repetition_publishes_no_tenant_that_was_excluded_meanwhile(cluster, tmp_path):
@@ -391,7 +382,7 @@ def test_limited_key_reaches_no_job_of_another_collection(tmp_path):
         assert cluster.send(1, "PUT", "/v1/collections/articles@first/documents/1", {}, api_key=key).status == 404
 
 
-@pytest.mark.parametrize("cluster_version", [3, 4])
+@pytest.mark.parametrize("cluster_version", [4, 5])
 def test_unfinished_restore_of_version_3_continues_with_its_backup(tmp_path, cluster_version):
     release = get_release_binary(3)
     with Cluster(1, binary=release) as cluster:
@@ -418,17 +409,19 @@ def test_merge_asks_for_the_backup_if_only_the_location_records_a_restore_of_ver
     restore_backup(cluster, tmp_path, "--merge", "--backup=1")
 
 
-def test_interrupted_merge_at_version_3_takes_no_backup_of_its_partial_result(source, tmp_path):
+def test_interrupted_merge_at_version_3_takes_no_later_backup_after_the_upgrade(source, tmp_path):
     release, collection = get_release_binary(3), create_tickets(source, shards=2)
     back_up(source, tmp_path)
     with Cluster(1, binary=release) as cluster:
         cluster.create_collection()
-        run_refused_restore(cluster, tmp_path, "--merge", accepted_count=1)
-        back_up(cluster, tmp_path, binary=release)
+        run_refused_restore(cluster, tmp_path, "--merge", accepted_count=1, binary=release)
+        back_up(source, tmp_path)
+        cluster.upgrade_all_nodes()
         result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
         assert "restore of backup 000001" in result.stderr
         restore_backup(cluster, tmp_path, "--merge", "--backup=1")
         assert len(cluster.scroll_documents(collection)) == 20
+        shutil.rmtree(tmp_path / "unfinished-restores")
         restore_backup(cluster, tmp_path, "--merge")
 
 

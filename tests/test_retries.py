@@ -9,7 +9,7 @@ from raftsearch import ApiError, BulkError, Client, OutcomeUnknownError
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_lines
-from support.system import run_checked_command, run_command, wait_until
+from support.system import get_release_binary, run_checked_command, run_command, wait_until
 
 IDEMPOTENCY_HEADERS = {"Idempotency-Key": "key"}
 ALIAS = "/v1/collections/current"
@@ -144,14 +144,15 @@ def test_first_write_through_a_moved_alias_applies_although_another_alias_used_i
         assert list(cluster.scroll_documents(ALIAS)) == ["1"]
 
 
-@pytest.mark.parametrize(("version", "names"), [("3", ["old", "current"]), ("4", ["old", "current"])])
-def test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move(version, names):
-    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
+@pytest.mark.parametrize("release", [3, 4])
+def test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move(release):
+    with Cluster(1, binary=get_release_binary(release)) as cluster:
         for name in ("new", "old"):
             cluster.create_collection(name)
         move_alias(cluster, "old")
-        responses = [put_keyed_document(cluster, name) for name in names]
-        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+        responses = [put_keyed_document(cluster, name) for name in ("old", "current")]
+        cluster.upgrade_all_nodes()
+        cluster.wait_until_upgraded()
         move_alias(cluster, "new")
         assert put_keyed_document(cluster, "current") == responses[0]
         assert not cluster.scroll_documents(ALIAS)

@@ -31,9 +31,3 @@ def test_shards_report_sizes_and_loads_except_to_restricted_keys():
             assert cluster.send(1, "POST", "/v1/keys", {"actions": ["search", "monitor"], **grant}).status == 400
             key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], **grant})
             assert cluster.send(1, "GET", f"{collection}/shards", api_key=key["secret"]).status == 403
-
-
-def test_shards_have_no_loads_at_cluster_version_3():
-    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version", "3")) as cluster:
-        (shard,) = cluster.list_shards(cluster.create_collection(shards=1))
-        assert shard["leader"] == 1 and not FIELDS & set(shard)

@@ -208,12 +208,3 @@ def test_invalid_routing_settings_are_refused_with_their_cause(tmp_path):
         cluster.send_checked(1, "DELETE", collection)
         result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--routing=tenant")
         assert result.returncode == 1 and "`multi_tenant` is false" in result.stderr
-
-
-@pytest.mark.parametrize("route", [("PUT", "routed"), ("POST", "tickets/reindex")])
-def test_tenant_routing_needs_cluster_version_4(route):
-    with Cluster(1, arguments=("--cores", "2", "--hold-cluster-version", "3")) as cluster:
-        cluster.create_collection(multi_tenant=True)
-        body = {"dimensions": 2, **ROUTED} if route[0] == "PUT" else {"routing": "tenant"}
-        response = cluster.send(1, route[0], f"/v1/collections/{route[1]}", body)
-        assert response.status == 400 and "needs cluster version 4" in response.error["message"], response

@@ -62,9 +62,12 @@ def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
         wait_until(lambda: cluster.send(2, "DELETE", f"/v1/keys/{revoked['id']}").status in (200, 404))
         cluster.stop_all_nodes()
         cluster.binaries[1] = BINARY
-        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "3"} if is_held else {}
+        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"} if is_held else {}
         cluster.start_node(1)
         cluster.force_recovery(1, [2, 3])
+        for node in (2, 3):
+            wait_until(lambda node=node: cluster.send(1, "DELETE", f"/v1/cluster/nodes/{node}").status == 200)
+        cluster.wait_until_ready([1])
         response = cluster.send(1, "GET", "/v1/collections", api_key=revoked["secret"])
         assert response.status == 403 and "forced recovery" in response.body["error"]["message"]
         cluster.send_checked(1, "POST", f"/v1/keys/{valid['id']}/confirm")
@@ -77,8 +80,6 @@ def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
             assert causes == {key["id"]: ["forced_recovery"] if key is revoked else None for key in keys}
 
         check_keys()
-        for node in (2, 3):
-            cluster.send_checked(1, "DELETE", f"/v1/cluster/nodes/{node}")
         cluster.environments[1] = {}
         cluster.restart_node(1)
         cluster.wait_until_upgraded()
@@ -86,7 +87,7 @@ def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
 
 
 def test_revoked_key_is_refused_after_a_recovery_by_the_previous_release():
-    with Cluster(5, binary=get_release_binary(3), use_tls=True) as cluster:
+    with Cluster(5, binary=get_release_binary(4), use_tls=True) as cluster:
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["monitor"]})
         for node in (1, 2):
             cluster.send_checked(node, "GET", "/v1/collections", api_key=key["secret"])
@@ -102,7 +103,7 @@ def test_revoked_key_is_refused_after_a_recovery_by_the_previous_release():
         assert cluster.send(1, "GET", "/v1/collections", api_key=key["secret"]).status in (401, 403)
 
 
-def test_first_upgraded_node_confirms_the_keys_of_an_earlier_recovery():
+def test_only_keys_from_before_an_earlier_recovery_need_a_confirmation():
     with Cluster(binary=get_release_binary(3), use_tls=True) as cluster:
         revoked, valid = (create_key(cluster, actions=["admin"]) for _ in range(2))
         cluster.stop_node(1, signal.SIGTERM)
@@ -117,27 +118,19 @@ def test_first_upgraded_node_confirms_the_keys_of_an_earlier_recovery():
             cluster.join_node(node)
         cluster.wait_until_ready()
         created = create_key(cluster, actions=["monitor"])
-        for node in (1, 2, 3):
-            cluster.binaries[node] = BINARY
-            cluster.restart_node(node)
-            cluster.wait_until_ready()
-            if node == 1:
-                assert list_statuses(cluster, [valid], 1) == [403]
-                for key in cluster.send_checked(1, "GET", "/v1/keys")["keys"]:
-                    if "unconfirmed" in key and key["id"] != revoked["id"]:
-                        cluster.send_checked(1, "POST", f"/v1/keys/{key['id']}/confirm")
-            assert [list_statuses(cluster, [valid, created], other) for other in (1, 2, 3)] == [[200, 200]] * 3
-            assert list_statuses(cluster, [revoked], node) == [403]
+        cluster.upgrade_all_nodes()
+        assert [list_statuses(cluster, [revoked, valid, created], node) for node in (1, 2, 3)] == [[403, 403, 200]] * 3
+        cluster.send_checked(1, "POST", f"/v1/keys/{valid['id']}/confirm")
         cluster.wait_until_upgraded()
         assert [list_statuses(cluster, [revoked, valid, created], node) for node in (1, 2, 3)] == [[403, 200, 200]] * 3
 
 
 def test_key_created_through_the_previous_release_after_a_recovery_works():
-    with Cluster(binary=get_release_binary(3), use_tls=True) as cluster:
+    with Cluster(binary=get_release_binary(4), use_tls=True) as cluster:
         earlier = create_key(cluster, actions=["monitor"])
         cluster.stop_all_nodes()
         cluster.binaries[1] = BINARY
-        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "3"}
+        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}
         cluster.start_node(1)
         cluster.force_recovery(1, [2, 3])
         for node in (2, 3):

@@ -7,7 +7,7 @@ import pytest
 from raftsearch import Client
 
 from support.cluster import Cluster
-from support.system import get_release_binary
+from support.system import BINARY, get_release_binary
 
 # A text, and the documents that it deletes, leaves undecided, and spares.
 CASES = [
@@ -54,15 +54,17 @@ def test_deletion_needs_its_text_in_one_piece():
         check_cases(cluster)
 
 
-def test_upgraded_node_follows_the_same_rule_beside_nodes_of_version_3():
-    with Cluster(binary=get_release_binary(3)) as cluster:
+def test_upgraded_node_follows_the_same_rule_beside_nodes_of_version_4():
+    with Cluster(binary=get_release_binary(4)) as cluster:
         cluster.replace_binary(1)
         check_cases(cluster)
 
 
-@pytest.mark.parametrize("arguments", [(), ("--hold-cluster-version=3",)])
-def test_undecided_documents_are_counted_once_and_listed_in_pages(arguments):
-    with Cluster(2, arguments=("--cores", "2", *arguments)) as cluster:
+@pytest.mark.parametrize("has_previous_release", [False, True])
+def test_undecided_documents_are_counted_once_and_listed_in_pages(has_previous_release):
+    with Cluster(2, binary=get_release_binary(4) if has_previous_release else BINARY) as cluster:
+        if has_previous_release:
+            cluster.replace_binary(1)
         collection = cluster.create_collection(shards=2, replicas=1)
         texts = {str(index): ["no-reply", "no reply", "other"][index % 3] for index in range(36_000)}
         cluster.write_bulk(collection, [{"id": id, "text": text} for id, text in texts.items()])

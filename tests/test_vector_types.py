@@ -236,13 +236,6 @@ def test_clients_work_at_cluster_version_3_and_through_the_upgrade(tmp_path):
             run_checked(cluster.get_url(1), command, "tickets", tmp_path / "rows.jsonl")
         run_checked(cluster.get_url(1), "backup", tmp_path / "backups")
         assert run_command("check-backup", tmp_path / "backups", binary=get_release_binary(3)).returncode == 0
-        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = "3"
-        cluster.replace_binary(1)
-        with pytest.raises(ApiError, match="`vector_type` f16 needs cluster version 4"):
-            client.create_collection("other", 2, vector_type="f16")
-        with pytest.raises(ApiError, match="`vector_type` int8 needs cluster version 4"):
-            client.reindex("tickets", vector_type="int8")
-        del cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"]
         cluster.replace_binary(1)
         cluster.wait_until_upgraded()
         assert read_vectors(client, "tickets", 2) == [[1, 2], [3, 4]]

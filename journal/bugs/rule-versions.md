@@ -59,3 +59,5 @@ The wait for searches grows with the data. An operator who cannot accept it upgr
 - Tests that held version 1 or 2 now write their data with that release, and then restart with the new binary.
 - The simulator and `raftsearch verify` upgrade from 3 to 4. Their checkers no longer excuse any answer before the rise, and feeds, appends and keyed metadata changes
   now run on both sides of it. A round of `verify` with mixed binaries, 4 rollbacks and 21 faults found no violation.
+
+Release 0.5.0 has [raised this limit to version 4](version-3-keeps-losses.md).

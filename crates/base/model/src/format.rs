@@ -29,7 +29,7 @@ impl FormatVersion {
     pub const LATEST: Self = Self::V5;
     /// The oldest cluster version at which this release serves clients, and the oldest release that it accepts as a peer.
     /// It still reads the data of every earlier version, and raises such a cluster to this one first.
-    pub const OLDEST_SERVED: Self = Self::V3;
+    pub const OLDEST_SERVED: Self = Self::V4;
 
     /// Returns the version of the segments that a shard at this version writes. Version 5 has the segments of version 4, so
     /// the rise to it rewrites no file.

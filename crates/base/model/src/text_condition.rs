@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BoostTarget, Filter, FormatVersion, Operator, Result, SearchRequest, Syntax, TextOptions};
+use crate::{BoostTarget, Filter, Operator, SearchRequest, Syntax, TextOptions};
 
 /// A `$text`, or adjacent words and phrases of a text in the `query` syntax.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,14 +82,8 @@ impl SearchRequest {
         self.text.is_some() || self.has_text_filter()
     }
 
-    /// Fails if the request has `$text` or the `query` syntax, and the cluster's `version` lacks them.
-    pub fn check_text_features(&self, version: FormatVersion) -> Result<()> {
-        if self.text_options.syntax == Syntax::Query {
-            version.check_feature(FormatVersion::V4, "the `syntax` \"query\"")
-        } else if self.has_text_filter() {
-            version.check_feature(FormatVersion::V4, "`$text`")
-        } else {
-            Ok(())
-        }
+    /// Returns whether the request has `$text`, or the `query` syntax, which compiles to such conditions.
+    pub fn may_have_text_conditions(&self) -> bool {
+        self.text_options.syntax == Syntax::Query || self.has_text_filter()
     }
 }

@@ -61,14 +61,29 @@ impl ReplacedGeneration {
 pub struct Lineage {
     /// The earlier generations, oldest first.
     pub ancestors: Vec<ReplacedGeneration>,
-    /// The log index at which each current shard had every write of the earlier generations, or of a restore.
+    /// The log index at which each current shard had every write of the earlier generations. Their tokens
+    /// become this index, whose epoch lets a shard refuse them after a forced recovery.
     pub import_indexes: Vec<LogIndex>,
+    /// The log index at which each shard had every write of the last restore, from version 5 on.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
+    pub restore_indexes: Vec<LogIndex>,
 }
 
 impl Lineage {
+    /// Returns for each shard of `shard_map` the log index below which it lacks documents of a reindex or a restore.
+    pub fn list_minimum_indexes(&self, shard_map: &ShardMap) -> Vec<LogIndex> {
+        let get_minimum_index = |shard| {
+            let restore_indexes =
+                shard_map.iter_ancestry(shard).filter_map(|(it, _)| self.restore_indexes.get(it as usize));
+            restore_indexes.chain(self.import_indexes.get(shard as usize)).copied().max().unwrap_or(0)
+        };
+        (0..shard_map.get_id_limit() as ShardId).map(get_minimum_index).collect()
+    }
+
     /// Appends `generation`, and shortens the oldest histories to [`History::MAX_INHERITED_LENGTH`] in total.
     pub fn add_ancestor(&mut self, generation: ReplacedGeneration) {
         self.ancestors.push(generation);
+        self.restore_indexes.clear();
         let mut free_count = History::MAX_INHERITED_LENGTH;
         for ReplacedGeneration { histories, .. } in self.ancestors.iter_mut().rev() {
             let max_length = free_count / histories.len().max(1);

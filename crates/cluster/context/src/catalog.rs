@@ -102,7 +102,7 @@ pub struct LocalReplicas {
     pub combined: Option<Arc<CombinedIndex>>,
     /// Whether the shards are the hidden target of a reindex or a restore, as far as this node knows.
     pub is_importing: bool,
-    /// The `import_indexes` of the lineage. It is empty before the first reindex or restore.
+    /// The log index below which each shard lacks documents of a reindex or a restore.
     pub import_indexes: Vec<LogIndex>,
     /// Chooses the shard that is charged for the next search of several.
     pub metering_sequence: std::sync::atomic::AtomicU32,

@@ -59,15 +59,12 @@ impl Coordinator {
         }
         let previous_positions = &cursor.positions.clone();
         let mut page = self.read_page(routes, request, cursor, read_indexes.clone(), deadline).await?;
-        let (tracks_last_entries, cursor) = (self.tracks_last_entries(&page.cursor), &mut page.cursor);
-        if !tracks_last_entries || !cursor.version_3_hashes.is_empty() {
-            cursor.version_3_hashes =
-                Box::pin(self.advance_hashes(routes, cursor, previous_positions, deadline)).await?;
-        }
-        if tracks_last_entries {
+        let cursor = &mut page.cursor;
+        if !cursor.version_3_hashes.is_empty() {
+            Box::pin(self.check_hashes(routes, cursor, previous_positions, deadline)).await?;
             cursor.version_3_hashes.clear();
-            self.advance_last_entries(routes, cursor, previous_positions, &read_indexes, deadline).await?;
         }
+        self.advance_last_entries(routes, cursor, previous_positions, &read_indexes, deadline).await?;
         Ok(page)
     }
 

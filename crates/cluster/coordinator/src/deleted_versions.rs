@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token,
-    VersionPage,
+    ChangesRequest, ExportedVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token, VersionPage,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, decode_output};
@@ -45,9 +44,7 @@ impl Coordinator {
             }
             has_more |= position.version < minimum_index;
         }
-        if self.tracks_last_entries(&cursor) {
-            self.advance_last_entries(routes, &mut cursor, &previous_positions, &read_indexes, deadline).await?;
-        }
+        self.advance_last_entries(routes, &mut cursor, &previous_positions, &read_indexes, deadline).await?;
         Ok(VersionPage { versions, cursor: cursor.to_string(), has_more })
     }
 
@@ -72,7 +69,7 @@ impl Coordinator {
         self.issue_tokens(routes, indexes, deadline).await
     }
 
-    /// Makes every shard refuse the copies into `tenant` whose generation is below `generation`. From cluster version 4 on, it
+    /// Makes every shard refuse the copies into `tenant` whose generation is below `generation`. It
     /// returns a token that only a history with that generation has.
     pub async fn begin_copy(
         &self,
@@ -80,17 +77,14 @@ impl Coordinator {
         tenant: &str,
         generation: u64,
         deadline: Instant,
-    ) -> Result<Option<Token>> {
+    ) -> Result<Token> {
         let record = DeletedVersion::from_copy_generation(tenant, generation);
         let proposals =
             routes.shard_map.iter_shards().map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
         join_all(proposals).await.into_iter().collect::<Result<Vec<_>>>()?;
-        if self.get_cluster_version() < FormatVersion::V4 {
-            return Ok(None);
-        }
         let shard = routes.shard_map.get_first_shard();
-        let summary = self.fetch_history(routes, shard, LogIndex::MAX, false, deadline).await?;
-        Ok(Some(routes.create_token(shard, summary.history.find_position(summary.read_index))))
+        let summary = self.fetch_history(routes, shard, LogIndex::MAX, deadline).await?;
+        Ok(routes.create_token(shard, summary.history.find_position(summary.read_index)))
     }
 
     async fn raise_versions(

@@ -1,10 +1,7 @@
 //! Exports a shard from one pinned view of one replica.
 
 use raftsearch_index::RowAddress;
-use raftsearch_model::{
-    Error, ErrorCode, ExportPage, FormatVersion, LogIndex, NO_LEADERSHIP, NodeId, Position, Result, ShardId,
-    SplitResult, Token,
-};
+use raftsearch_model::{Error, ErrorCode, ExportPage, LogIndex, NodeId, Position, Result, ShardId, SplitResult, Token};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ExportCall, ExportStart, Request, Response};
@@ -47,8 +44,7 @@ impl Coordinator {
                 (start, vec![node], since_index.unwrap_or(earlier.index), position)
             }
             None => {
-                let has_leadership = earlier.leadership != NO_LEADERSHIP;
-                let summary = self.fetch_history(routes, shard, earlier.index, has_leadership, deadline).await?;
+                let summary = self.fetch_history(routes, shard, earlier.index, deadline).await?;
                 let mut nodes = routes.get_group(shard).get_placement().nodes.to_vec();
                 nodes.sort_by_key(|&node| node != self.node_id);
                 // Ignoring `since` only costs time, so it must have its leadership if there is one.
@@ -72,14 +68,10 @@ impl Coordinator {
                         Some(position) => routes.create_token(shard, position),
                         None => self.issue_tokens(routes, vec![(shard, reply.position)], deadline).await?[0],
                     };
-                    let decisions = match token.get_position(routes.id) {
-                        _ if self.get_cluster_version() < FormatVersion::V4 && earlier.leadership == NO_LEADERSHIP => {
-                            String::new()
-                        }
-                        Position { index, leadership } => format!("-{since_index}-{index}-{leadership}"),
+                    let Position { index, leadership } = token.get_position(routes.id);
+                    let format_cursor = |(export, RowAddress { source, row })| {
+                        format!("{node}-{export}-{source}-{row}-{since_index}-{index}-{leadership}")
                     };
-                    let format_cursor =
-                        |(export, RowAddress { source, row })| format!("{node}-{export}-{source}-{row}{decisions}");
                     return Ok(ExportPage {
                         token,
                         // The `backup` command of release 0.4.0 takes the shard's number from it, so it has no split id.

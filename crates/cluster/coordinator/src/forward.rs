@@ -7,9 +7,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use raftsearch_model::{
-    Error, ErrorCode, FormatVersion, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse,
-};
+use raftsearch_model::{Error, ErrorCode, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse};
 use raftsearch_runtime::{BoxFuture, Instant, WorkBudget};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
@@ -206,12 +204,8 @@ impl Coordinator {
     async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {
         let synonym_index = call.request.use_synonyms.then(|| self.cluster.get_synonym_index());
         let (call, version) = (Box::new(call), self.get_cluster_version());
-        let request = match synonym_index {
-            // An owner that has not learned of `version` would compute other scores.
-            index if version >= FormatVersion::V4 => Request::ForwardAtVersion(call, index.unwrap_or(0), version),
-            Some(index) => Request::ForwardAfter(call, index),
-            None => Request::Forward(call),
-        };
+        // An owner that has not learned of `version` would follow other rules.
+        let request = Request::ForwardAtVersion(call, synonym_index.unwrap_or(0), version);
         let response = self.cluster.call(owner, request, deadline).await;
         let Ok(Response::Forward(reply)) = response else { return None };
         self.slots.advance_clock(reply.clock, self.runtime.now());

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use raftsearch_model::{
-    DocumentKey, ExpectedVersion, FormatVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token,
-};
+use raftsearch_model::{DocumentKey, ExpectedVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token};
 use raftsearch_routing::{Lineage, ShardMap, StaleRoute, TokenTranslator};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, Import, VersionOrigin, decode_output};
@@ -72,13 +70,9 @@ impl CollectionRoutes {
     }
 
     /// Checks `operation` against the settings, and the token of its `if_version` as far as its shard cannot.
-    pub fn check_operation(&self, operation: &Operation, cluster_version: FormatVersion) -> Result<()> {
+    pub fn check_operation(&self, operation: &Operation) -> Result<()> {
         self.settings.check_operation(operation)?;
-        if operation.change.has_chunks() {
-            cluster_version.check_feature(FormatVersion::V4, "a write of chunks")?;
-        }
         let Some(ExpectedVersion::Token(token)) = &operation.if_version else { return Ok(()) };
-        cluster_version.check_feature(FormatVersion::V4, "a token in `if_version`")?;
         self.get_translator().check_expected_version(token, &operation.key)
     }
 

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use raftsearch_model::{
-    ErrorCode, FeedCursor, FeedPosition, FormatVersion, History, LogIndex, NO_LEADERSHIP, Position, Result, ShardId,
-    Token, get_epoch,
+    ErrorCode, FeedCursor, FeedPosition, History, LogIndex, Position, Result, ShardId, Token, get_epoch,
 };
 use raftsearch_runtime::Instant;
 
@@ -33,19 +32,14 @@ impl LogSummary {
 
 impl Coordinator {
     /// Returns the history of `shard` from `first_index` on, or `shards_unreachable` if it has no leader with a majority.
-    /// `has_leadership` says that the request has the id of one, which proves that the cluster is at version 4.
     pub async fn fetch_history(
         &self,
         routes: &CollectionRoutes,
         shard: ShardId,
         first_index: LogIndex,
-        has_leadership: bool,
         deadline: Instant,
     ) -> Result<LogSummary> {
-        let action = match has_leadership || self.get_cluster_version() >= FormatVersion::V4 {
-            true => LeaderAction::ReadHistory(first_index),
-            false => LeaderAction::ReadIndex,
-        };
+        let action = LeaderAction::ReadHistory(first_index);
         match Box::pin(self.call_leader_across_pause(routes.get_group(shard), action, deadline)).await {
             Ok(reply) => {
                 let history = postcard::from_bytes(&reply.output).unwrap_or_default();
@@ -64,10 +58,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Vec<Token>> {
         let issue_token = |(shard, index): (ShardId, LogIndex)| async move {
-            let history = match self.get_cluster_version() >= FormatVersion::V4 {
-                true => self.fetch_history(routes, shard, index, false, deadline).await?.history,
-                false => History::default(),
-            };
+            let history = self.fetch_history(routes, shard, index, deadline).await?.history;
             Ok(routes.create_token(shard, history.find_position(index)))
         };
         try_join_all(indexes.into_iter().map(issue_token)).await
@@ -106,12 +97,11 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<LogSummary> {
         let oldest = &tokens[tokens.len() - 1];
-        let has_leadership = tokens.iter().any(|token| token.get_position(routes.id).leadership != NO_LEADERSHIP);
         loop {
             if routes.get_group(oldest.shard).get_placement().epoch > get_epoch(oldest.index) {
                 return Err(oldest.create_loss_error());
             }
-            match self.fetch_history(routes, oldest.shard, oldest.index, has_leadership, deadline).await {
+            match self.fetch_history(routes, oldest.shard, oldest.index, deadline).await {
                 // A call fails at once while a recovered shard's placement names only lost nodes.
                 Err(error)
                     if error.code == ErrorCode::ShardsUnreachable && self.runtime.now() + RETRY_INTERVAL < deadline =>
@@ -121,11 +111,6 @@ impl Coordinator {
                 result => return result,
             }
         }
-    }
-
-    /// Returns whether `cursor` has or gets [`FeedCursor::last_entries`].
-    pub(crate) fn tracks_last_entries(&self, cursor: &FeedCursor) -> bool {
-        !cursor.last_entries.is_empty() || self.get_cluster_version() >= FormatVersion::V4
     }
 
     /// Ends a page that began at `previous_positions` and `read_indexes`. It checks the last entries of `cursor`, and
@@ -155,7 +140,7 @@ impl Coordinator {
             }
             // The reader may also have passed entries of Raft's own, whose indexes a rollback can give to writes.
             let passed_index = entry.map_or(read_indexes[shard], |it| it.index.max(previous.get_minimum_index()));
-            let summary = self.fetch_history(routes, shard as ShardId, passed_index, true, deadline).await?;
+            let summary = self.fetch_history(routes, shard as ShardId, passed_index, deadline).await?;
             if entry.is_some_and(|it| !summary.contains(it) || summary.history.find_position(passed_index) != it) {
                 return Err(create_expiry_error(LOST_CURSOR_CAUSE));
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
-use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, FormatVersion, LogIndex, Result, ShardId, Token};
+use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, LogIndex, Result, ShardId, Token};
 use raftsearch_runtime::{Instant, MemoryUse};
 use tokio::sync::SemaphorePermit;
 
@@ -41,7 +41,6 @@ impl Coordinator {
         key: &DocumentKey,
         deadline: Instant,
     ) -> Result<(Document, Token)> {
-        self.get_cluster_version().check_feature(FormatVersion::V4, "`include_token`")?;
         let (document, read_index) = self.read_document(routes, key, deadline).await?;
         let index = (routes.shard_map.find_shard(key), read_index.max(document.version));
         Ok((document, self.issue_tokens(routes, vec![index], deadline).await?[0]))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{FormatVersion, LogIndex, NodeId, Result, ShardId};
+use raftsearch_model::{LogIndex, NodeId, Result, ShardId};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{LeaderAction, LeaderReply, Request, Response};
@@ -90,7 +90,7 @@ impl Coordinator {
 
     /// Makes one attempt to get the read indexes of `groups`, if there are several, from their probable leader `node`.
     async fn ask_node(&self, node: Option<NodeId>, groups: &[u64], deadline: Instant) -> Option<Vec<Option<LogIndex>>> {
-        let node = node.filter(|_| groups.len() > 1 && self.get_cluster_version() >= FormatVersion::V4)?;
+        let node = node.filter(|_| groups.len() > 1)?;
         let now = self.runtime.now();
         let deadline = now + MAX_BATCH_TIMEOUT.min((deadline - now) / 2);
         match self.supervise_call(node, Request::ReadIndexes(groups.to_vec()), deadline, || false).await {

@@ -1,9 +1,7 @@
 //! The feed cursors and hashed tokens of cluster version 3, which identify each shard's log by a hash.
 
 use futures::future::try_join_all;
-use raftsearch_model::{
-    FeedCursor, FeedHistory, FeedPosition, HashedToken, HistoryHash, LogIndex, Result, ShardChanges, ShardId,
-};
+use raftsearch_model::{FeedCursor, FeedPosition, HashedToken, HistoryHash, LogIndex, Result, ShardId};
 use raftsearch_runtime::Instant;
 
 use crate::changes::{MAX_CONCURRENT_CALLS, create_empty_query, create_expiry_error};
@@ -12,32 +10,29 @@ use crate::protocol::{ChangesCall, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
 
 impl Coordinator {
-    /// Checks the hashes that `cursor` had at `previous_positions`, and returns those of the shards' current logs.
-    pub(crate) async fn advance_hashes(
+    /// Checks the hashes that `cursor` had at `previous_positions`.
+    pub(crate) async fn check_hashes(
         &self,
         routes: &CollectionRoutes,
         cursor: &FeedCursor,
         previous_positions: &[FeedPosition],
         deadline: Instant,
-    ) -> Result<Vec<FeedHistory>> {
+    ) -> Result<()> {
         let read_indexes = &self.get_all_read_indexes(routes, deadline).await?;
-        let advance_hash = |shard: ShardId| async move {
+        let check_hash = |shard: ShardId| async move {
             let previous = cursor.version_3_hashes.get(shard as usize).copied().unwrap_or_default();
             let index = previous_positions[shard as usize].get_minimum_index().saturating_add(previous.index_offset);
             let minimum_index = read_indexes[shard as usize];
-            let (changes, hash, mut next) = self.fetch_hash(routes, shard, index, minimum_index, deadline).await?;
+            let hash = self.fetch_hash(routes, shard, index, minimum_index, deadline).await?;
             if index > minimum_index || previous.hash.contradicts(hash) {
                 return Err(create_expiry_error(LOST_CURSOR_CAUSE));
             }
-            next.index_offset +=
-                changes.next.get_minimum_index() - cursor.positions[shard as usize].get_minimum_index();
-            Ok(next)
+            Ok(())
         };
-        let mut hashes = Vec::new();
         for shards in Vec::from_iter(routes.shard_map.iter_shards()).chunks(MAX_CONCURRENT_CALLS) {
-            hashes.extend(try_join_all(shards.iter().copied().map(advance_hash)).await?);
+            try_join_all(shards.iter().copied().map(check_hash)).await?;
         }
-        Ok(hashes)
+        Ok(())
     }
 
     /// Checks the hashes of `tokens`, which [`Self::resolve_tokens`] has accepted, and completes the unknown ones.
@@ -52,7 +47,7 @@ impl Coordinator {
             if token.issuer != routes.id || !routes.shard_map.has_shard(token.shard) {
                 return Ok(expected);
             }
-            let (_, hash, _) = self.fetch_hash(routes, token.shard, token.index, token.index, deadline).await?;
+            let hash = self.fetch_hash(routes, token.shard, token.index, token.index, deadline).await?;
             if expected.hash.contradicts(hash) {
                 Err(token.create_loss_error())
             } else {
@@ -66,7 +61,7 @@ impl Coordinator {
         Ok(hashed_tokens)
     }
 
-    /// Returns an empty page after `minimum_index`, the hash of the log through `index`, and that of the page's log.
+    /// Returns the hash of the log through `index`, from a replica that has applied `minimum_index`.
     async fn fetch_hash(
         &self,
         routes: &CollectionRoutes,
@@ -74,11 +69,11 @@ impl Coordinator {
         index: LogIndex,
         minimum_index: LogIndex,
         deadline: Instant,
-    ) -> Result<(ShardChanges, HistoryHash, FeedHistory)> {
+    ) -> Result<HistoryHash> {
         let query = create_empty_query(FeedPosition::after_version(minimum_index));
         let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
         let select = |response| if let Response::ChangesWithHistory(reply) = response { reply } else { None };
         let reply = self.call_any_replica(routes, shard, Request::ChangesWithHistory(call, index), select, deadline);
-        reply.await?.map_err(create_expiry_error)
+        reply.await?.map(|(_, hash, _)| hash).map_err(create_expiry_error)
     }
 }

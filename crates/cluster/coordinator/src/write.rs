@@ -39,7 +39,7 @@ impl Coordinator {
                 return result;
             }
         }
-        routes.check_operation(&operation, self.get_cluster_version())?;
+        routes.check_operation(&operation)?;
         write(routes).await
     }
 

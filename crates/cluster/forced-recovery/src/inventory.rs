@@ -80,8 +80,9 @@ pub(super) async fn create_progress(service: &RecoveryService) -> Progress {
     let state = load_replayed_state(service).await;
     let mut import_indexes = BTreeMap::new();
     for (name, lineage) in &state.lineages {
-        let groups = state.find_live_collection(name).into_iter().flat_map(|collection| collection.iter_groups());
-        import_indexes.extend(groups.map(|(group, _)| group).zip(lineage.import_indexes.iter().copied()));
+        let Some(collection) = state.find_live_collection(name) else { continue };
+        let groups = collection.iter_groups().map(|(group, _)| group);
+        import_indexes.extend(groups.zip(lineage.list_minimum_indexes(&collection.shard_map)));
     }
     let replicas = describe_replicas(service, |handle| ReplicaProgress {
         commit_index: handle.get_commit_index(),

@@ -298,7 +298,7 @@ impl ClusterState {
             }
             RestoreCommand::Publish { id, names, is_forced, import_indexes } => {
                 self.publish_restore(&id, &names, is_forced, index)?;
-                import_indexes.into_iter().for_each(|(id, indexes)| self.raise_import_indexes(id, indexes));
+                import_indexes.into_iter().for_each(|(id, indexes)| self.raise_restore_indexes(id, indexes));
             }
             RestoreCommand::FinishFence(fence_index) => {
                 self.restore_fences.retain(|fence| fence.index != fence_index);
@@ -362,12 +362,12 @@ impl ClusterState {
     }
 
     /// Keeps each shard of the live generation `id` from answering searches below its element of `indexes`.
-    fn raise_import_indexes(&mut self, id: CollectionId, mut indexes: Vec<LogIndex>) {
+    fn raise_restore_indexes(&mut self, id: CollectionId, mut indexes: Vec<LogIndex>) {
         let Some(collection) = self.find_successor(id).filter(|found| found.id == id) else { return };
         indexes.resize(collection.shards.len(), 0);
         let lineage = Arc::make_mut(self.lineages.entry(collection.name.clone()).or_default());
-        indexes.iter_mut().zip(&lineage.import_indexes).for_each(|(new, old)| *new = *old.max(new));
-        lineage.import_indexes = indexes;
+        indexes.iter_mut().zip(&lineage.restore_indexes).for_each(|(new, old)| *new = *old.max(new));
+        lineage.restore_indexes = indexes;
     }
 
     /// Removes each target for which `is_match` holds, given its job's id. Drops the hidden ones with their synonyms.

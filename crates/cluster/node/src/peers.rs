@@ -46,7 +46,7 @@ impl Cluster for Peers {
         let (transport, payload) = (service.multiraft.get_transport(), encode_message(&request));
         let earlier_pin = match request {
             Request::Search(SearchCall { pin, .. }) => pin,
-            Request::Forward(_) | Request::ForwardAfter(..) | Request::ForwardAtVersion(..) => None,
+            Request::ForwardAtVersion(..) => None,
             _ => {
                 let call = transport.call_within(node, lane, COORDINATOR_SERVICE, &payload, times);
                 return Box::pin(
@@ -202,23 +202,18 @@ fn register_coordinator_service(member: &Arc<Member>) {
             target.responder.join_batch();
             service.runtime.tasks.expect_bursts();
         }
-        let is_search = matches!(
-            request,
-            Request::Search(_) | Request::Forward(_) | Request::ForwardAfter(..) | Request::ForwardAtVersion(..)
-        );
+        let is_search = matches!(request, Request::Search(_) | Request::ForwardAtVersion(..));
         let cancellation = OptionFuture::from(is_search.then(|| target.responder.watch_lease(service.runtime.now())));
         member.clone().runtime.spawn(async move {
             let handle_request = async {
                 match request {
-                    Request::ForwardAfter(_, index) | Request::ForwardAtVersion(_, index, _)
-                        if member.catalog.snapshot.load().state.index < index =>
-                    {
+                    Request::ForwardAtVersion(_, index, _) if member.catalog.snapshot.load().state.index < index => {
                         Response::Overloaded
                     }
                     Request::ForwardAtVersion(_, _, version) if member.catalog.get_cluster_version() < version => {
                         Response::Overloaded
                     }
-                    Request::Forward(call) | Request::ForwardAfter(call, _) | Request::ForwardAtVersion(call, ..) => {
+                    Request::ForwardAtVersion(call, ..) => {
                         Box::pin(serve_forwarded_search(&member, &call, deadline)).await
                     }
                     Request::Relay { leader, group, action } => {

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result};
+use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, Result};
 use raftsearch_protocol::services::TEXT_SETTINGS_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
@@ -148,7 +148,7 @@ pub(crate) async fn wait_until_change_holds(
     deadline: Instant,
 ) -> Result<()> {
     let index = index.min(get_change_index(&member.catalog.get_state()));
-    if index == 0 || member.catalog.get_cluster_version() < FormatVersion::V4 {
+    if index == 0 {
         return Ok(());
     }
     let node_lists = Vec::from_iter(collection.iter_live_groups().map(|(_, placement)| &placement.current_nodes));

@@ -22,7 +22,7 @@ use crate::member::Member;
 /// A node that does not answer within this time counts as down.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Why a cluster below [`FormatVersion::OLDEST_SERVED`] refuses a request.
-pub(crate) const UPGRADE_REQUIRED_CAUSE: &str = "the cluster version is below 3, and rises only once every member runs \
+pub(crate) const UPGRADE_REQUIRED_CAUSE: &str = "the cluster version is below 4, and rises only once every member runs \
     this release; `raftsearch upgrade` lists the members to start or drain";
 
 /// Who asks for a higher cluster version.
@@ -69,16 +69,13 @@ impl Member {
         UpgradeStatus { cluster_version, nodes: nodes.collect() }
     }
 
-    /// Raises the cluster to the latest version, or names a node that prevents it. No node can hold a version below
-    /// [`FormatVersion::OLDEST_SERVED`], so that is a step of its own.
+    /// Raises the cluster to the latest version, or names a node that prevents it. Each version from 3 on is a step of its
+    /// own, so a node that runs or holds the previous version still allows that one.
     pub async fn raise_cluster_version(&self, initiator: Initiator, deadline: Instant) -> Result<()> {
-        self.raise_to_version(FormatVersion::OLDEST_SERVED, initiator, deadline).await?;
-        let result = self.raise_to_version(FormatVersion::LATEST, initiator, deadline).await;
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
-            // A node that runs or holds the previous version may still allow that one.
-            self.raise_to_version(FormatVersion::V4, initiator, deadline).await?;
+        for version in [FormatVersion::V3, FormatVersion::V4, FormatVersion::V5] {
+            self.raise_to_version(version, initiator, deadline).await?;
         }
-        result
+        Ok(())
     }
 
     async fn raise_to_version(&self, version: FormatVersion, initiator: Initiator, deadline: Instant) -> Result<()> {

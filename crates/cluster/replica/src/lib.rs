@@ -130,7 +130,7 @@ impl Service {
             Request::Describe { collection, with_digest } => {
                 Box::pin(self.describe_replicas(collection, with_digest)).await
             }
-            // The coordinator answers this request.
+            // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.
             Request::Forward(_)
             | Request::ForwardAfter(..)
             | Request::ForwardAtVersion(..)

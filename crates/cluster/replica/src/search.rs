@@ -7,7 +7,7 @@ use std::time::Duration;
 use raftsearch_admission::search_cost::*;
 use raftsearch_admission::{ExecutionError, SearchPermit, StepKind};
 use raftsearch_context::LocalReplicas;
-use raftsearch_index::{Candidates, IndexError, Query, SearchPlan, View};
+use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
 use raftsearch_model::{FormatVersion, LogIndex, Position, ShardId};
 use raftsearch_protocol::{MinimumIndex, Omission, Pin, PinnedViews, Response, SearchCall, SearchReply, ViewSet};
 use raftsearch_runtime::{Instant, Interruption, should_stop};
@@ -23,7 +23,6 @@ use super::{DroppedError, Origin, Service, describe_execution_error};
 enum SearchError {
     Dropped,
     Execution(ExecutionError),
-    NeedsVersion(FormatVersion),
     /// A replica has failed, and has been reported.
     Index,
 }
@@ -36,9 +35,9 @@ impl Service {
         deadline: Instant,
     ) -> Result<Response, DroppedError> {
         // The caller may have missed the rise, for example if it is no member anymore. A list of tenants ranks nothing.
-        let version = self.catalog.get_cluster_version();
+        let version = self.catalog.get_cluster_version().max(FormatVersion::OLDEST_SERVED);
         let lists_tenants = call.query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
-        if version >= FormatVersion::V4 && call.query.version < version && !lists_tenants {
+        if call.query.version < version && !lists_tenants {
             return Ok(Response::NeedsVersion(version));
         }
         self.multiraft.record_read();
@@ -53,7 +52,7 @@ impl Service {
                 Ok(found) => found,
                 Err(SearchError::Dropped) => return Err(DroppedError),
                 Err(SearchError::Execution(error)) => return Ok(describe_execution_error(error)),
-                Err(SearchError::NeedsVersion(version)) => return Ok(Response::NeedsVersion(version)),
+
                 Err(SearchError::Index) => {
                     let omissions = call.shards.iter().map(|&shard| (shard, Omission::Unavailable));
                     (PinnedViews::default(), omissions.collect(), ShardResults::default())
@@ -188,13 +187,6 @@ fn run_search(
     let mut columns = (Vec::with_capacity(count), (Vec::with_capacity(count), Vec::with_capacity(count)));
     columns.extend(list_searched_shards(call, omissions).filter_map(|shard| Some((shard, views.get_view(shard)?))));
     let (shards, (positions, views)) = columns;
-    // An earlier query cannot name the hidden fields whose chunks it must skip.
-    if call.query.version < FormatVersion::V4
-        && call.query.vector.is_some()
-        && views.iter().any(|view: &&View| view.has_chunk_vectors())
-    {
-        return Err(SearchError::NeedsVersion(FormatVersion::V4));
-    }
     // A node that does not know the collection has no view.
     let Some(combined) = &replicas.combined else { return Ok(Some(ShardResults::default())) };
     let is_admitted = |row_count| estimate_cost(&call.query, row_count) <= max_cost;

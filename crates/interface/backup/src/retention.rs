@@ -140,7 +140,7 @@ impl Repository {
     }
 
     /// Writes a file, unless the repository is read-only, full or slow. Returns whether it did.
-    pub(crate) async fn try_write_file(&self, path: &Path, content: String) -> bool {
+    async fn try_write_file(&self, path: &Path, content: String) -> bool {
         matches!(tokio::time::timeout(OPTIONAL_UPLOAD_TIMEOUT, self.store.put(path, content.into())).await, Ok(Ok(_)))
     }
 

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use raftsearch_model::FormatVersion;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::NodeId;
 
@@ -70,11 +69,6 @@ impl Boot {
     pub fn start_ping(self: &Arc<Self>, state: &mut State, node: NodeId) {
         let Some(address) = state.get_dial_address(node).filter(|address| !address.is_empty()).cloned() else { return };
         let Some(peer) = state.peers.get_mut(&node).filter(|peer| peer.ping_start_time.is_none()) else { return };
-        if state.identity.cluster_version < FormatVersion::V4 {
-            // Version 3 has no ping, so the handshake decides.
-            peer.is_silent = peer.last_error.is_some();
-            return;
-        }
         let (boot, start_time) = (Arc::clone(self), *peer.ping_start_time.insert(self.runtime.now()));
         self.runtime.spawn(async move {
             let is_silent = tokio::select! {

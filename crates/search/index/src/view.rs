@@ -68,11 +68,11 @@ impl View {
         self.outdated_segment_count
     }
 
-    /// Returns whether the view reads a segment below [`FormatVersion::OLDEST_SERVED`]. A search of such a segment can
+    /// Returns whether the view reads a segment below version 3. A search of such a segment can
     /// misread a time, and expose a hidden metadata key under another name.
     pub fn has_unsearchable_segments(&self) -> bool {
         let mut segments = self.snapshots.iter().filter_map(Snapshot::as_segment);
-        segments.any(|segment| segment.format_version < FormatVersion::OLDEST_SERVED)
+        segments.any(|segment| segment.format_version < FormatVersion::V3)
     }
 
     /// Returns whether a build that the log has called for has not finished.

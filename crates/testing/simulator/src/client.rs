@@ -256,8 +256,7 @@ impl<'a> Client<'a> {
     /// Checks the record against every promise, and reports the violations to the cluster.
     pub fn check_history(&self) {
         self.inspect_ranges();
-        let mut history = self.history.borrow_mut();
-        history.upgrade_end = self.cluster.upgrade_end.get();
+        let history = self.history.borrow_mut();
         let verdict = check_history(&history);
         metrics::counter!("simulator_requests_total").increment(history.events.len() as u64);
         metrics::counter!("simulator_ranked_searches_total").increment(verdict.ranked_search_count as u64);

@@ -33,8 +33,8 @@ pub struct Cluster {
     tuning: Tuning,
     /// The version at which the cluster is founded, if it is not the latest.
     pub(crate) held_version: Option<FormatVersion>,
-    /// See [`raftsearch_oracle::History::upgrade_end`].
-    pub(crate) upgrade_end: Cell<Duration>,
+    /// Whether the cluster may still be at the held version.
+    pub(crate) is_upgrading: Cell<bool>,
     /// Whether durable state was lost while an earlier loss may not have been repaired.
     pub(crate) may_have_lost_majority: Cell<bool>,
     /// Each group's configuration at the last loss of a disk before which it had a running replica.
@@ -61,7 +61,7 @@ impl Cluster {
     ) -> Self {
         let generator = RefCell::new(simulation.create_generator());
         let (members, violations, may_have_lost_majority, configurations_before_loss) = Default::default();
-        let upgrade_end = held_version.map_or(Duration::ZERO, |_| Duration::MAX).into();
+        let is_upgrading = held_version.is_some().into();
         let cluster = Self {
             simulation,
             generator,
@@ -70,7 +70,7 @@ impl Cluster {
             zone_count,
             tuning,
             held_version,
-            upgrade_end,
+            is_upgrading,
             may_have_lost_majority,
             configurations_before_loss,
         };

@@ -84,10 +84,7 @@ impl<'a> CollectionChurn<'a> {
         self.repeat_until_done(&key_id, create_key).await?;
         self.repeat_until_done(ALIAS, |node, alias| async move { node.set_alias(&alias, NAME).await }).await?;
         self.check_existence(true).await;
-        // At version 3, a drop discards the idempotency keys.
-        if self.cluster.has_latest_version() {
-            self.check_alias_retry().await;
-        }
+        self.check_alias_retry().await;
         self.repeat_until_done(ALIAS, |node, alias| async move { node.remove_alias(&alias).await }).await?;
         self.repeat_with_timeout(&key_id, REVOCATION_TIMEOUT, |node, id| async move { node.revoke_key(&id).await })
             .await?;

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_model::{
-    CollectionSettings, ErrorCode, FormatVersion, ReindexRequest, Routing, SettingsUpdate, VectorType,
-};
+use raftsearch_model::{CollectionSettings, ErrorCode, ReindexRequest, Routing, SettingsUpdate, VectorType};
 use raftsearch_node::Node;
 
 use crate::Client;
@@ -28,9 +26,7 @@ impl Client<'_> {
         settings.routing = request.routing.unwrap_or(settings.routing);
         if let Some(analyzer) = &request.analyzer {
             settings.analyzer.clone_from(analyzer);
-            let is_upgraded = self.cluster.has_latest_version();
-            let version = self.cluster.held_version.filter(|_| !is_upgraded).unwrap_or(FormatVersion::LATEST);
-            settings.analyzer_version = Analyzer::select_version(version);
+            settings.analyzer_version = Analyzer::CURRENT_VERSION;
         }
         self.history.borrow_mut().reindexes.push(settings);
         self.cluster.wait_until(PROGRESS_TIMEOUT, async || self.send_reindex_request(request).await.map(drop)).await
@@ -87,18 +83,13 @@ impl Client<'_> {
             let request = ReindexRequest {
                 shards: Some(shards),
                 // Every type holds the small integers of the workload exactly.
-                vector_type: cluster.has_latest_version().then_some(VectorType::ALL[shards as usize % 3]),
-                routing: (changes_routing && cluster.has_latest_version())
+                vector_type: Some(VectorType::ALL[shards as usize % 3]),
+                routing: changes_routing
                     .then(|| choose(&mut generator, &[Routing::Hash, Routing::Tenant, Routing::Tenant])),
                 analyzer: (shards as usize == self.list_shards().len() || cluster.sample_event(0.3))
                     .then(|| analyzer.to_owned()),
                 max_documents_per_second: choose(&mut generator, &[None, None, Some(20)]),
             };
-            // A raise of the cluster version during the request would leave the analyzer's version unknown.
-            if request.analyzer.is_some() && !cluster.has_latest_version() {
-                cluster.sleep_millis(10..=200).await;
-                continue;
-            }
             self.begin_reindex(&request).await?;
             if cluster.sample_event(0.3) {
                 cluster.sleep_millis(0..=400).await;

@@ -37,7 +37,7 @@ pub fn run_seed(seed: u64) -> Report {
     run_seed_with(seed, RunOptions::default())
 }
 
-/// Like [`run_seed`], but the cluster begins at version 3, and an operator raises its version during the faults.
+/// Like [`run_seed`], but the cluster begins at version 4, and an operator raises its version during the faults.
 pub fn run_upgrade_seed(seed: u64) -> Report {
     run_seed_with(seed, RunOptions { has_upgrade: true, ..RunOptions::default() })
 }
@@ -70,7 +70,7 @@ pub struct RunOptions {
 /// Like [`run_seed`], with `options`.
 pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
     let RunOptions { has_upgrade, has_reindexes, has_splits, routing, has_chunks } = options;
-    let held_version = has_upgrade.then_some(if has_chunks { FormatVersion::V4 } else { FormatVersion::OLDEST_SERVED });
+    let held_version = has_upgrade.then_some(FormatVersion::OLDEST_SERVED);
     let simulation = Simulation::new(seed);
     let mut scenario =
         Scenario { has_reindexes, has_splits, has_chunks, ..Scenario::sample(&mut simulation.create_generator()) };

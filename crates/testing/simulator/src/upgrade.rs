@@ -1,7 +1,6 @@
 //! Raises the version of a cluster whose nodes hold an earlier one, and checks the result.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use raftsearch_node::Node;
 
@@ -14,13 +13,13 @@ impl Cluster {
     pub async fn finish_upgrade(&self) -> Result<(), String> {
         let request = |node: Node| async move { node.finish_upgrade().await };
         require_success(self.choose_member().call(ADMINISTRATION_TIMEOUT, request).await)?;
-        self.upgrade_end.update(|end| end.min(self.simulation.get_elapsed()));
+        self.is_upgrading.set(false);
         Ok(())
     }
 
     /// Returns whether the cluster is known to have the latest version.
     pub(crate) fn has_latest_version(&self) -> bool {
-        self.upgrade_end.get() != Duration::MAX
+        !self.is_upgrading.get()
     }
 
     /// Waits until every segment has the latest version, and the replicas of each shard hold equal segment files.

@@ -38,8 +38,8 @@ pub struct Cluster {
     pub findings: Mutex<Findings>,
     /// The start of the name of every collection of the round.
     pub name_prefix: String,
-    /// See [`raftsearch_oracle::History::upgrade_end`].
-    pub upgrade_end: Mutex<Duration>,
+    /// Whether the cluster may still be at the previous version.
+    pub is_upgrading: Mutex<bool>,
     seed: u64,
     recovery_timeout: Duration,
     urls: Mutex<Vec<String>>,
@@ -60,7 +60,7 @@ impl Cluster {
         Self {
             http: Http::new(),
             start: Instant::now(),
-            upgrade_end: Mutex::default(),
+            is_upgrading: Mutex::default(),
             findings: Mutex::default(),
             name_prefix: format!("verify-{:08x}", rand::random::<u32>()),
             seed,
@@ -123,7 +123,7 @@ impl Cluster {
 
     /// Returns whether the cluster is known to have the latest version.
     pub fn has_latest_version(&self) -> bool {
-        *self.upgrade_end.lock() != Duration::MAX
+        !*self.is_upgrading.lock()
     }
 
     /// Waits until the cluster has the latest version, or the clients are stopped.

@@ -180,8 +180,7 @@ impl Recorder {
 
     /// Checks the record, and adds the verdict to the cluster's findings.
     pub fn check_record(&self) -> anyhow::Result<()> {
-        let mut history = self.history.lock();
-        history.upgrade_end = *self.cluster.upgrade_end.lock();
+        let history = self.history.lock();
         let verdict = check_history(&history);
         verdict.violations.iter().for_each(|violation| self.cluster.report_violation(violation));
         let mut findings = self.cluster.findings.lock();

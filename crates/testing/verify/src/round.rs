@@ -42,9 +42,7 @@ pub fn run_round(arguments: &Arguments, seed: u64, directory: &Path) -> Result<F
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_COUNT).enable_all().build()?;
     let urls = arguments.urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect::<Vec<_>>();
     let cluster = Arc::new(Cluster::new(urls.clone(), seed, Duration::from_secs(arguments.recovery_timeout)));
-    if arguments.upgrade_from.is_some() {
-        *cluster.upgrade_end.lock() = Duration::MAX;
-    }
+    *cluster.is_upgrading.lock() = arguments.upgrade_from.is_some();
     let mut nemesis = None;
     if urls.is_empty() {
         nemesis = Some(Nemesis::start(arguments, seed, directory, &runtime, &cluster)?);

@@ -87,7 +87,7 @@ async fn find_lost_switch(member: &MemberContext, reindex: &Reindex) -> Option<O
     // The tokens of a shard that does not answer become invalid, since it may be lost for good.
     let deadline = member.runtime.now() + MAX_FREEZE_TIMEOUT;
     let fetch_history = |shard| async move {
-        Some((shard, member.coordinator.fetch_history(&source.routes, shard, 0, false, deadline).await.ok()?.history))
+        Some((shard, member.coordinator.fetch_history(&source.routes, shard, 0, deadline).await.ok()?.history))
     };
     let source_histories =
         join_all(source.routes.shard_map.iter_shards().map(fetch_history)).await.into_iter().flatten().collect();

@@ -11,8 +11,8 @@ use futures::future::try_join_all;
 use raftsearch_index::{Selector, TextScanPage, TextScanQuery};
 use raftsearch_model::limits::{MAX_QUERY_TERMS, MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
-    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, FormatVersion, IncludedChunks,
-    LogIndex, Predicate, Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
+    Consistency, Content, Cursor, Document, DocumentKey, Error, ErrorCode, Filter, IncludedChunks, LogIndex, Predicate,
+    Result, Scalar, SearchRequest, ShardId, TextOptions, UndecidedDocuments,
 };
 use raftsearch_runtime::{Instant, should_stop};
 use raftsearch_textquery::{FieldProbe, TextSelection, Verdict};
@@ -127,9 +127,7 @@ impl<'a> Selection<'a> {
         let Self { routes, request, .. } = self;
         let mut scan = self.scan_filter(filter, Parts::Whole);
         let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector });
-        if self.coordinator.get_cluster_version() >= FormatVersion::V4
-            && !self.coordinator.cluster.has_earlier_release()
-        {
+        if !self.coordinator.cluster.has_earlier_release() {
             scan.request.filter = Some(Filter::Or(Vec::new()));
             scan.text_query = Some(query.clone());
             let span = routes.find_search_span(&scan.request);

@@ -37,7 +37,6 @@ impl Search<'_> {
                 Err(error) => return Err(error),
                 Ok(None) => return self.resources.set_memory(candidate_bytes).map(|()| None),
                 Ok(Some(batch)) => {
-                    self.check_chunk_version(&batch)?;
                     let batch = self.present_hits(batch, free_bytes).await?;
                     let sizes =
                         batch.iter().map(|hit| hit.document.content.get_byte_count() + hit.count_highlight_bytes());

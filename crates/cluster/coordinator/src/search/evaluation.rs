@@ -1,7 +1,7 @@
 //! Derives a search's page, total and facets from its parts, or decides which parts are searched again.
 
 use raftsearch_index::Statistics;
-use raftsearch_model::{FormatVersion, Result, SearchRequest, SearchResponse};
+use raftsearch_model::{Result, SearchRequest, SearchResponse};
 
 use super::fusion::PageEntry;
 use super::identifiers::ExactMatch;
@@ -25,9 +25,8 @@ pub(super) fn evaluate_parts(
     window: usize,
     pager: &mut Pager,
     request: &SearchRequest,
-    version: FormatVersion,
 ) -> Result<Evaluation> {
-    let mut rankings = match ranking::merge_parts(parts, window, version) {
+    let mut rankings = match ranking::merge_parts(parts, window) {
         Merge::Inexact { part_indexes, statistics } => return Ok(Evaluation::Inexact { part_indexes, statistics }),
         Merge::Exact(rankings) => Rankings { exact_matches, ..rankings },
     };
@@ -45,13 +44,9 @@ pub(super) fn evaluate_parts(
         }
         false => pager.select_page(parts, &rankings, window, request),
     };
-    // The counts cover `rank_window` neighbors. Below version 4, they cover as many as the page needed.
-    if version >= FormatVersion::V4 {
-        rankings.vector.truncate(request.rank_window);
-    } else if !request.is_hybrid() {
-        rankings.vector.truncate(request.rank_window.max(request.get_page_end()));
-    }
-    let is_widened = version >= FormatVersion::V4 && request.get_first_window().is_some_and(|first| window > first);
+    // The counts cover `rank_window` neighbors.
+    rankings.vector.truncate(request.rank_window);
+    let is_widened = request.get_first_window().is_some_and(|first| window > first);
     let (total_hits, facets) = match pager.counts.take().filter(|_| is_widened) {
         Some(counts) => counts,
         None => (

@@ -1,13 +1,13 @@
 //! Combines the rankings into one order.
 //!
-//! From version 4, what a ranking adds to a document's score depends only on the document's score in it. So one past
+//! What a ranking adds to a document's score depends only on the document's score in it. So one past
 //! the window that ties with the last hit gets as much as that hit.
 
 use std::ops::Range;
 
 use compact_str::CompactString;
 use raftsearch_index::{HitIdentity, RowAddress};
-use raftsearch_model::{Cursor, FormatVersion, Fusion, FusionWeights, SearchRequest, ShardId};
+use raftsearch_model::{Cursor, Fusion, FusionWeights, SearchRequest, ShardId};
 use raftsearch_runtime::{HashMap, HashSet};
 
 use super::Part;
@@ -115,18 +115,16 @@ pub(super) fn fuse_rankings(
     let mut hits = FusedHits::with_capacity(rankings.keyword.len() + rankings.vector.len());
     let FusionWeights { keyword: keyword_weight, vector: vector_weight } = request.fusion_weights;
     let (mut last_keyword, mut last_vector) = (None, None);
-    for (hit, contribution) in iterate_contributions(&rankings.keyword, keyword_weight, request, rankings.version) {
+    for (hit, contribution) in iterate_contributions(&rankings.keyword, keyword_weight, request) {
         hits.get_or_insert(hit).add_keyword_score(*last_keyword.insert((hit.score, contribution)));
     }
-    for (hit, contribution) in iterate_contributions(&rankings.vector, vector_weight, request, rankings.version) {
+    for (hit, contribution) in iterate_contributions(&rankings.vector, vector_weight, request) {
         hits.get_or_insert(hit).add_vector_score(*last_vector.insert((hit.score, contribution)));
     }
     for found in rankings.exact_matches.iter().filter(|found| found.is_rare) {
         hits.get_or_insert(&Ranked { part_index: found.part_index, candidate: &found.candidate, score: 0.0 });
     }
-    if rankings.version >= FormatVersion::V4 {
-        add_tied_scores(&mut hits, rankings, last_keyword, last_vector);
-    }
+    add_tied_scores(&mut hits, rankings, last_keyword, last_vector);
     promote_exact_matches(&mut hits, rankings.exact_matches, request);
     let mut fused = hits.hits;
     fused.retain(|hit| !is_excluded(hit.ranked.candidate.get_identity()));
@@ -189,13 +187,12 @@ fn iterate_contributions<'r, 'a>(
     ranking: &'r [Ranked<'a>],
     weight: f64,
     request: &'r SearchRequest,
-    version: FormatVersion,
 ) -> impl Iterator<Item = (&'r Ranked<'a>, f64)> {
     // The last hit of the window must count for more than a document outside it.
-    let floor = if version >= FormatVersion::V4 { 1.0 / ranking.len() as f64 } else { 0.0 };
+    let floor = 1.0 / ranking.len() as f64;
     let mut rank = 1;
     ranking.iter().zip(1..).map(move |(hit, position)| {
-        if hit.score != ranking[rank - 1].score || version < FormatVersion::V4 {
+        if hit.score != ranking[rank - 1].score {
             rank = position;
         }
         let (highest, lowest) = (ranking[0].score, ranking[ranking.len() - 1].score);

@@ -54,6 +54,5 @@ pub(super) fn unify_groups<'a>(rankings: &Rankings<'a>, exact_matches: &'a [Exac
         tied_keyword: rankings.tied_keyword.iter().map(replace_document).collect(),
         tied_vector: rankings.tied_vector.iter().map(replace_document).collect(),
         exact_matches,
-        version: rankings.version,
     }
 }

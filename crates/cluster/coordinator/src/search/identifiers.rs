@@ -58,8 +58,7 @@ impl Search<'_> {
         let mut identifiers = self.queries.identifiers.clone();
         identifiers.retain(|identifier| !identifier.requires_rarity || rare_terms.contains(&identifier.term));
         let (step_identifiers, step_rare_terms) = (identifiers.clone(), rare_terms.clone());
-        let version = self.queries.get_version();
-        let bm25 = create_bm25(&self.parts, &statistics, version);
+        let bm25 = create_bm25(&self.parts, &statistics);
         let inspect_parts = move |parts: &mut Vec<Part>, _: &_| {
             let is_complete = |part: &Part| {
                 let candidates = &part.candidates.keyword;
@@ -111,7 +110,7 @@ impl Search<'_> {
             return Ok(None);
         }
         self.parts = parts;
-        let bm25 = create_bm25(&self.parts, &statistics, version);
+        let bm25 = create_bm25(&self.parts, &statistics);
         let collect = move |parts: &mut Vec<Part>, _: &_| {
             Ok(collect_matches(parts, &lookup_parts, &bm25, &identifiers, &rare_terms))
         };

@@ -304,10 +304,10 @@ impl Search<'_> {
                 self.repeat_count += 1;
                 continue;
             };
-            let (window, version) = (self.queries.window, self.queries.get_version());
+            let window = self.queries.window;
             let evaluate = move |parts: &mut Vec<Part>, request: &SearchRequest| {
                 let mut pager = pager.clone();
-                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request, version)?, pager))
+                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request)?, pager))
             };
             let evaluation;
             (evaluation, pager) = self.resources.run_step(&mut self.parts, evaluate).await?;

@@ -3,8 +3,7 @@
 use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{ChunkSelection, DocumentParts};
 use raftsearch_model::{
-    Content, ErrorCode, FormatVersion, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD,
-    Result, SearchRequest, Text,
+    Content, HighlightOptions, Hit, IncludedChunks, JsonTree, Metadata, PLAIN_TEXT_FIELD, Result, SearchRequest, Text,
 };
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{Highlighter, TextQuery};
@@ -17,7 +16,6 @@ impl Search<'_> {
     pub(super) fn select_document_parts(&self) -> DocumentParts {
         let request = self.request;
         match request.include_chunks {
-            _ if self.queries.get_version() < FormatVersion::V4 => DocumentParts::new(request.include_vector, true),
             IncludedChunks::None if request.highlight.is_none() => DocumentParts::new(request.include_vector, false),
             IncludedChunks::None | IncludedChunks::All => DocumentParts::new(request.include_vector, true),
             IncludedChunks::Best(count) => DocumentParts::Selected(Box::new(ChunkSelection {
@@ -32,18 +30,6 @@ impl Search<'_> {
                 hidden_fields: list_unsearched_fields(self.routes, request),
             })),
         }
-    }
-
-    /// Fails the search for a repetition at version 4 if `hits` have chunks that its version could not select.
-    pub(super) fn check_chunk_version(&mut self, hits: &[Hit]) -> Result<()> {
-        if self.queries.get_version() < FormatVersion::V4
-            && self.request.ranks_chunks()
-            && hits.iter().any(|hit| !hit.document.content.chunks.is_empty())
-        {
-            self.required_version = FormatVersion::V4;
-            return Err(self.routes.create_shard_error(ErrorCode::ShardsUnreachable, self.span.get_shards().to_vec()));
-        }
-        Ok(())
     }
 
     /// Fails as soon as the highlights exceed `max_bytes`.

@@ -1,6 +1,6 @@
 //! Gets the peers' votes while this node searches, if it has all shards of the search.
 
-use raftsearch_model::{Consistency, DocumentKey, FormatVersion, NodeId, resolve_hit_id};
+use raftsearch_model::{Consistency, DocumentKey, NodeId, resolve_hit_id};
 use smallvec::SmallVec;
 
 use super::Search;
@@ -14,10 +14,7 @@ impl Search<'_> {
     pub(super) fn join_probes(&mut self) {
         let Self { coordinator, routes, deadline, .. } = *self;
         let shards = self.span.get_shards();
-        if self.request.consistency != Consistency::Validated
-            || shards.len() > MAX_PROBED_SHARDS
-            || coordinator.get_cluster_version() < FormatVersion::V4
-        {
+        if self.request.consistency != Consistency::Validated || shards.len() > MAX_PROBED_SHARDS {
             return;
         }
         let now = coordinator.runtime.now();

@@ -35,8 +35,8 @@ fn needs_summary(request: &SearchRequest) -> bool {
 }
 
 /// Returns whether the ranking with the fusion weight `weight` adds no documents.
-fn is_ranking_disabled(request: &SearchRequest, weight: f64, version: FormatVersion) -> bool {
-    weight == 0.0 && request.is_hybrid() && version >= FormatVersion::V4
+fn is_ranking_disabled(request: &SearchRequest, weight: f64) -> bool {
+    weight == 0.0 && request.is_hybrid()
 }
 
 /// Returns the text fields whose chunks a search neither matches nor returns as best ones: the hidden fields, and those of
@@ -71,7 +71,7 @@ pub(super) fn parse_text(
         filters = Some(Box::new(CompiledFilters::new(compiler, request)?));
     }
     let Some(text) = &request.text else { return Ok(ParsedText { filters, ..ParsedText::default() }) };
-    let has_no_matches = is_ranking_disabled(request, request.fusion_weights.keyword, version);
+    let has_no_matches = is_ranking_disabled(request, request.fusion_weights.keyword);
     let needs_parsing = has_no_matches
         || needs_summary(request)
         || request.highlight.is_some()
@@ -135,7 +135,7 @@ impl QueryBuilder {
         version: FormatVersion,
     ) -> Result<Self> {
         check_sort(request, version)?;
-        let vector = vector.filter(|_| !is_ranking_disabled(request, request.fusion_weights.vector, version));
+        let vector = vector.filter(|_| !is_ranking_disabled(request, request.fusion_weights.vector));
         let page_end = request.get_page_end();
         let is_sorted = request.is_sorted();
         let window = match request.get_first_window() {
@@ -160,8 +160,7 @@ impl QueryBuilder {
                 tenants: None,
             });
         let language = request.language.as_deref().map(|tag| routes.analyzer.select_search_language(tag));
-        let hidden_fields =
-            list_unsearched_fields(routes, request).into_iter().filter(|_| version >= FormatVersion::V4);
+        let hidden_fields = list_unsearched_fields(routes, request).into_iter();
         // The rarity of an identifier follows from the keyword statistics.
         let needs_keyword_query = !is_sorted || request.sorts_by_score() || !identifiers.is_empty();
         let mut query = Query {

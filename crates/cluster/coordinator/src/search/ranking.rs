@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 
 use raftsearch_index::{Bm25, Candidate, KeywordCandidate, Statistics};
-use raftsearch_model::FormatVersion;
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_runtime::should_stop;
 
@@ -39,8 +38,6 @@ pub(super) struct Rankings<'a> {
     pub tied_keyword: Vec<Ranked<'a>>,
     pub tied_vector: Vec<Ranked<'a>>,
     pub exact_matches: &'a [ExactMatch],
-    /// The version by whose rules they are fused.
-    pub version: FormatVersion,
 }
 
 pub(super) enum Merge<'a> {
@@ -53,22 +50,21 @@ pub(super) enum Merge<'a> {
 }
 
 /// Returns the scorer of the keyword candidates of `parts`, under the cluster-wide `statistics`.
-pub(super) fn create_bm25(parts: &[Part], statistics: &Statistics, version: FormatVersion) -> Bm25 {
+pub(super) fn create_bm25(parts: &[Part], statistics: &Statistics) -> Bm25 {
     let frequency_unit = parts.first().map_or(1, |part| part.query.get_frequency_unit());
-    Bm25::new(statistics).with_frequency_unit(frequency_unit, version)
+    Bm25::new(statistics).with_frequency_unit(frequency_unit)
 }
 
-pub(super) fn merge_parts(parts: &[Part], window: usize, version: FormatVersion) -> Merge<'_> {
+pub(super) fn merge_parts(parts: &[Part], window: usize) -> Merge<'_> {
     let mut statistics = Statistics::default();
     parts.iter().for_each(|part| statistics.add(&part.candidates.statistics));
-    let bm25 = create_bm25(parts, &statistics, version);
+    let bm25 = create_bm25(parts, &statistics);
     let mut rankings = Rankings {
         keyword: Vec::with_capacity(window),
         vector: Vec::with_capacity(window),
         tied_keyword: Vec::new(),
         tied_vector: Vec::new(),
         exact_matches: &[],
-        version,
     };
     let has_time = |found: &&KeywordCandidate| !should_stop(50 + 2 * found.term_frequencies.len());
     for (part_index, part) in

@@ -51,7 +51,7 @@ impl Node {
             // A metadata index also exceeds the generations of the other collections that the name has stood for.
             let generation = context.advance_metadata_index().await?;
             let token = member.coordinator.begin_copy(&entry.routes, tenant, generation, deadline).await?;
-            Ok(CopyResponse { copy_generation: generation, copy_token: token.map(|token| token.to_string()) })
+            Ok(CopyResponse { copy_generation: generation, copy_token: Some(token.to_string()) })
         };
         context.run_on_collection(collection, |_| false, begin_copy).await
     }

@@ -132,7 +132,6 @@ impl Context<'_> {
                     return Ok(None);
                 }
                 entry.routes.settings.check_search(&request.selection)?;
-                request.selection.check_text_features(member.catalog.get_cluster_version())?;
                 let routes = &entry.routes;
                 let records = MetadataRecords { context: *self, routes, selection: &request.selection, pin_id };
                 let deletion =

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
-    CollectionId, Consistency, Document, DocumentKey, Error, ErrorCode, FormatVersion, Operation, Result,
-    SearchRequest, SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
+    CollectionId, Consistency, Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest,
+    SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
 };
 use raftsearch_shard::WriteOrigin;
 
@@ -39,7 +39,7 @@ impl Node {
             let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
             let result = member.coordinator.write(&routes, operation.clone(), key, deadline).await;
             result.map_err(|error| {
-                check_operation(collection, &routes, operation, member.catalog.get_cluster_version())
+                check_operation(collection, &routes, operation)
                     .err()
                     .filter(|it| it.code == error.code)
                     .unwrap_or(error)
@@ -94,7 +94,7 @@ impl Node {
             let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
             let due_numbers = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let check = |operation: &Operation| {
-                check_operation(collection, &entry.routes, operation, member.catalog.get_cluster_version())
+                check_operation(collection, &entry.routes, operation)
                     .inspect_err(|_| has_local_refusal.store(true, Relaxed))
             };
             let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
@@ -168,6 +168,9 @@ impl Node {
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
+        if request.may_have_text_conditions() && member.may_have_missed_version() {
+            Box::pin(context.confirm_cluster_version()).await?;
+        }
         context.wait_for_text_settings(&request).await?;
         let mut permit = context.admit_request(collection, &request.tenant).await?;
         let request = &request;
@@ -178,7 +181,6 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
-            request.check_text_features(member.catalog.get_cluster_version())?;
             let response = member.coordinator.search(&entry.routes, request, deadline).await?;
             Ok(SearchResponse {
                 unchecked_shards: entry.routes.get_translator().list_unchecked_shards(request),
@@ -198,8 +200,8 @@ impl Node {
 }
 
 /// Checks `operation` against the settings of `routes`, which have the name or alias `name`.
-fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation, version: FormatVersion) -> Result<()> {
-    routes.check_operation(operation, version).map_err(|error| match name == routes.name {
+fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation) -> Result<()> {
+    routes.check_operation(operation).map_err(|error| match name == routes.name {
         true => error,
         false => Error::new(error.code, error.message + Error::ALIAS_REJECTION_SUFFIX),
     })

@@ -71,9 +71,6 @@ impl Node {
         if !context.member.serves_clients() {
             Box::pin(context.check_cluster_version()).await?;
         }
-        if matches!(access, Access::Read) && context.member.may_have_missed_version() {
-            Box::pin(context.confirm_cluster_version()).await?;
-        }
         context.check_metadata_undisputed()
     }
 
@@ -108,7 +105,7 @@ impl<'a> Context<'a> {
         self.member.serves_clients().then_some(()).ok_or_else(create_error)
     }
 
-    /// Learns whether the cluster version has risen. It decides how a search is ranked, so no read may guess it.
+    /// Learns whether the cluster version has risen. It decides what a text condition matches, so no search may guess it.
     async fn confirm_cluster_version(&self) -> Result<()> {
         let cause = format!("{NO_METADATA_CAUSE} to learn whether the cluster version has risen");
         let is_synced = self.member.join_catalog_sync(self.deadline).await;

@@ -1,6 +1,6 @@
 //! Keeps a request with a text or a vector from using outdated synonyms or field weights.
 
-use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest, SearchResponse};
+use raftsearch_model::{Consistency, Error, ErrorCode, LogIndex, Result, SearchRequest, SearchResponse};
 
 use super::{Context, NO_METADATA_CAUSE, create_unavailable_error};
 use crate::text_settings::{RequiredShards, fetch_required_index, get_change_index, wait_until_change_holds};
@@ -54,8 +54,7 @@ impl Context<'_> {
     /// Waits until the catalog has every returned change of the synonyms or field weights of the collection `name` that
     /// `request` depends on.
     pub(super) async fn confirm_text_settings(&self, name: &str, request: &SearchRequest) -> Result<()> {
-        let has_service = self.member.catalog.get_cluster_version() >= FormatVersion::V4;
-        let Some(required_shards) = find_required_shards(request).filter(|_| has_service) else { return Ok(()) };
+        let Some(required_shards) = find_required_shards(request) else { return Ok(()) };
         let Self { member, deadline, .. } = *self;
         let fetch = Box::pin(fetch_required_index(member, name, required_shards, deadline));
         let Ok(index) = member.runtime.timeout_at(deadline, fetch).await else {

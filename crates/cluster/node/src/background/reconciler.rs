@@ -273,7 +273,7 @@ fn follow_replicas(member: &Member, state: &ClusterState, entry: &CollectionEntr
         views: ArcSwap::default(),
         combined: Some(entry.combined.clone()),
         is_importing: is_restoring || generation.is_closed && generation.lineage.ancestors.is_empty(),
-        import_indexes: generation.lineage.import_indexes.clone(),
+        import_indexes: generation.lineage.list_minimum_indexes(&collection.shard_map),
         metering_sequence: Default::default(),
     }));
     if entry.replicas.load().by_shard.iter().flatten().any(|replica| replica.handle.is_cold()) {

@@ -73,7 +73,7 @@ fn recovery_messages_keep_their_bytes() {
         version: FormatVersion::V3,
         first_groups: (443, 444),
         founding_settings: [(445, Arc::new(create_collection("a", Metric::Dot).1.settings.clone()))].into(),
-        lineages: [("a".into(), Arc::new(Lineage { ancestors: Vec::new(), import_indexes: vec![446] }))].into(),
+        lineages: [("a".into(), Arc::new(Lineage { import_indexes: vec![446], ..Lineage::default() }))].into(),
         destroyed_groups: [GroupId(447)].into(),
         record: record.clone(),
         removed_groups: None,

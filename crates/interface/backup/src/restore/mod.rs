@@ -93,16 +93,15 @@ pub async fn restore_backup(
     progress: Progress<'_>,
 ) -> Result<RestoreResult> {
     let jobs = list_jobs(client).await?;
-    let plan = Plan::create(client, repository, options, jobs.as_deref().unwrap_or_default()).await?;
+    let plan = Plan::create(client, repository, options, &jobs).await?;
     let restore = Restore { client, repository, options, plan: &plan, progress };
-    let run = async { if jobs.is_some() { restore.run_attempts().await } else { restore.run_without_job().await } };
-    let mut collections = repository.run_with_lease(&plan.backup_id, run).await?;
+    let mut collections = repository.run_with_lease(&plan.backup_id, restore.run_attempts()).await?;
     let alias_targets = list_aliases(client).await?.unwrap_or_default();
     for (name, outcome) in &mut collections {
         let Ok(restored) = outcome else { continue };
         let aliases = plan.collections[name].aliases.iter();
         restored.omitted_aliases = aliases.filter(|alias| alias_targets.get(*alias) != Some(name)).cloned().collect();
-        if (options.may_merge || jobs.is_none())
+        if options.may_merge
             && let Err(error) = restore.finish_version_3_restore(name).await
         {
             *outcome = Err(error);
@@ -111,10 +110,12 @@ pub async fn restore_backup(
     Ok(RestoreResult { backup_id: plan.backup_id.clone(), collections, dropped_names: plan.dropped_names.clone() })
 }
 
-/// Returns the restore jobs that are neither finished nor ending, or `None` below cluster version 4.
-async fn list_jobs(client: &Client) -> Result<Option<Vec<RestoreJobStatus>>> {
+/// Returns the restore jobs that are neither finished nor ending.
+async fn list_jobs(client: &Client) -> Result<Vec<RestoreJobStatus>> {
     let jobs = call_if_supported(client, async |node| node.list_restores().await).await?;
-    Ok(jobs.map(|jobs| jobs.into_iter().filter(|job| !job.is_ending).collect()))
+    let jobs =
+        jobs.context("a restore needs cluster version 4; upgrade the cluster, or use the command of its release")?;
+    Ok(jobs.into_iter().filter(|job| !job.is_ending).collect())
 }
 
 type Outcomes = BTreeMap<String, Result<RestoredCollection>>;
@@ -137,8 +138,8 @@ impl Restore<'_> {
                 replaces,
                 ..self.plan.create_request(self.client, self.repository, self.options).await?
             };
-            let jobs = if attempt_count > 0 { list_jobs(self.client).await? } else { None };
-            if let Some(job) = jobs.iter().flatten().find(|job| Some(&job.id) == request.replaces.as_ref()) {
+            let jobs = if attempt_count > 0 { list_jobs(self.client).await? } else { Vec::new() };
+            if let Some(job) = jobs.iter().find(|job| Some(&job.id) == request.replaces.as_ref()) {
                 // An operator may have dropped or accepted a collection during the last attempt.
                 request.collections.retain(|name, _| job.list_unfinished_names().contains(&name));
             }

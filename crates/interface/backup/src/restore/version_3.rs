@@ -1,17 +1,16 @@
-//! Restores at cluster version 3, which has no jobs, and ends the restores that were left unfinished there.
+//! Ends the restores that were left unfinished at cluster version 3, which had no jobs.
 //!
-//! Such a restore creates visible collections, each with a [`RestoreStatus`] that names the backup.
+//! Such a restore created visible collections, each with a [`RestoreStatus`] that names the backup.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::path::Path;
 use raftsearch_client::Client;
-use raftsearch_client::model::{CollectionRequest, RestoreRequest, RestoreStatus};
+use raftsearch_client::model::RestoreStatus;
 
-use super::{Outcomes, Restore, RestoreOptions};
-use crate::repository::compute_checksum;
-use crate::{Manifest, Repository, find_collection, list_aliases};
+use super::{Restore, RestoreOptions};
+use crate::{Manifest, Repository, find_collection};
 
 /// The directory of the records of restores at version 3. A record contains its backup's id, and is empty once cleared.
 const RECORDS: &str = "unfinished-restores";
@@ -69,71 +68,12 @@ async fn find_unfinished_status(client: &Client, name: &str) -> Result<Option<Re
 }
 
 impl Restore<'_> {
-    /// Records a merge in the repository while it runs, because version 3 cannot mark a collection that exists.
-    pub(super) async fn run_without_job(&self) -> Result<Outcomes> {
-        let request = self.plan.create_request(self.client, self.repository, self.options).await?;
-        if !request.may_merge {
-            return self.write_visible_collections(&request).await;
-        }
-        let selection = serde_json::to_vec(&(&request.selection, self.options.get_target_name()))?;
-        let path = Path::from_iter([RECORDS, &compute_checksum(&selection)]);
-        // The release of version 3 requires these fields.
-        let name = request.collections.keys().next();
-        let record = serde_json::json!({"backup": request.backup, "name": name, "had_documents": true});
-        if !self.repository.try_write_file(&path, record.to_string()).await {
-            self.check_unrecorded_merge(&request).await?;
-        }
-        let outcomes = self.write_visible_collections(&request).await?;
-        if outcomes.values().all(Result::is_ok) {
-            self.repository.try_write_file(&path, String::new()).await;
-        }
-        Ok(outcomes)
-    }
-
-    /// Fails if the command may be repeating the merge of another backup, which could not be recorded either.
-    async fn check_unrecorded_merge(&self, request: &RestoreRequest) -> Result<()> {
-        if self.options.backup.is_some() || self.repository.list_backups().await?.len() == 1 {
-            return Ok(());
-        }
-        for name in request.collections.keys() {
-            let collection = find_collection(self.client, name).await?;
-            ensure!(
-                collection.is_none_or(|collection| collection.restore.is_some_and(|status| !status.is_finished)),
-                "neither the location, which accepts no write, nor a cluster of version 3 records whether a merge into \
-                 \"{name}\" is unfinished; select a backup with --backup, such as the newest, {}",
-                request.backup
-            );
-        }
-        Ok(())
-    }
-
-    async fn write_visible_collections(&self, request: &RestoreRequest) -> Result<Outcomes> {
-        let client = self.client;
-        for (name, target) in &request.collections {
-            let restore = Some(request.selection.create_status(&request.backup, target.source));
-            if find_collection(client, name).await?.is_none() {
-                client.create_collection(name, &CollectionRequest { restore, ..target.settings.clone() }).await?;
-            }
-        }
-        let result = self.write_collections(request, &str::to_owned).await;
-        let outcomes =
-            result.with_context(|| format!("repeat the command with --merge --backup {}", request.backup))?;
-        let Some(alias_targets) = list_aliases(client).await? else { return Ok(outcomes) };
-        let names = client.list_collections().await?;
-        for (name, target) in request.collections.iter().filter(|(name, _)| outcomes[*name].is_ok()) {
-            for alias in target.aliases.iter().filter(|it| !names.contains(it) && !alias_targets.contains_key(*it)) {
-                client.set_alias(alias, name).await.with_context(|| format!("cannot restore alias \"{alias}\""))?;
-            }
-        }
-        Ok(outcomes)
-    }
-
     /// Ends the unfinished restore of version 3 of the collection `name`, if this restore has written all its tenants.
     pub(super) async fn finish_version_3_restore(&self, name: &str) -> Result<()> {
         let Some(status) = find_unfinished_status(self.client, name).await? else { return Ok(()) };
         let selection = self.options.create_selection();
         // The status may be that of another command's job.
-        let jobs = super::list_jobs(self.client).await?.unwrap_or_default();
+        let jobs = super::list_jobs(self.client).await?;
         if jobs.iter().flat_map(|job| job.list_unfinished_names()).all(|other| other != name)
             && (selection.tenant.is_none() || selection.tenant == status.tenant)
             && selection.excluded_digests.iter().all(|digest| status.excluded_digests.contains(digest))

@@ -18,8 +18,10 @@ fn concurrent_and_repeated_appends_each_apply_once() {
     nodes[0].put("/documents/1", json!({"text": {"subject": "refund"}, "vector": [1, 0]})).expect_success();
     let append_comments = |first: usize| {
         for number in (first..100).step_by(4) {
-            let patch =
-                json!({"append": {"comments": format!("c{number}")}, "vector": [1, number], "add": {"n": number}});
+            let chunks = json!([{"id": "last", "vector": [1, number]}]);
+            let patch = json!({
+                "append": {"comments": format!("c{number}")}, "remove_vector": true, "put_chunks": chunks, "add": {"n": number},
+            });
             let [original, retry] = [number, number + 1].map(|node| {
                 nodes[node % 3]
                     .send_with_key(Method::PATCH, "/documents/1", &number.to_string(), &patch)
@@ -34,7 +36,7 @@ fn concurrent_and_repeated_appends_each_apply_once() {
     let comments = document["text"]["comments"].as_str().unwrap().lines();
     let mut numbers: Vec<u64> = comments.map(|comment| comment[1..].parse().unwrap()).collect();
     assert_eq!(document["metadata"]["n"], json!(numbers));
-    assert_eq!(document["vector"][1].as_f64(), Some(numbers[99] as f64));
+    assert_eq!(document["chunks"][0]["vector"][1].as_f64(), Some(numbers[99] as f64));
     numbers.sort_unstable();
     assert!(numbers.into_iter().eq(0..100));
     let search = json!({"text": "c57", "filter": {"n": 99}, "consistency": "linearizable"});

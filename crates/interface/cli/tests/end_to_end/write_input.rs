@@ -29,7 +29,9 @@ fn a_patch_merges_text_fields_and_null_removes_one() {
 
     collection.patch("/documents/plain", json!({"text": {"comments": "fixed"}})).expect_invalid("would erase");
     collection.patch("/documents/embedded", json!({"text": {"body": null}})).expect_invalid("`vector`");
-    collection.patch("/documents/embedded", json!({"text": {"body": null}, "vector": [2, 1]})).expect_success();
+    let version = &collection.get("/documents/embedded").expect_success()["version"];
+    let path = format!("/documents/embedded?if_version={version}");
+    collection.patch(&path, json!({"text": {"body": null}, "vector": [2, 1]})).expect_success();
     assert_eq!([get_text("plain"), get_text("embedded")], [json!("scanner"), json!({"subject": "toner"})]);
 
     let many_fields = Value::from_iter((0..63).map(|number| (number.to_string(), "a")));

@@ -1,6 +1,5 @@
 //! The BM25 formula.
 
-use raftsearch_model::FormatVersion;
 use smallvec::SmallVec;
 
 use super::Statistics;
@@ -17,9 +16,8 @@ pub(super) const EXACT_MATCH_FREQUENCY: u32 = u32::MAX;
 pub struct Bm25 {
     idfs: SmallVec<[f64; 8]>,
     average_length: f64,
-    /// What [`Bm25::score`] divides a term frequency by, and `K1` in the unit of the quotient.
+    /// What [`Bm25::score`] divides a term frequency by.
     divisor: f64,
-    saturation: f64,
 }
 
 impl Bm25 {
@@ -35,16 +33,13 @@ impl Bm25 {
             idfs: statistics.document_frequencies.iter().map(compute_idf).collect(),
             average_length: if has_tokens { statistics.total_length as f64 / document_count } else { 1.0 },
             divisor: 1.0,
-            saturation: K1,
         }
     }
 
     /// Makes a term frequency of `unit` stand for one occurrence, so that weighted frequencies stay integers.
-    pub fn with_frequency_unit(self, unit: u32, version: FormatVersion) -> Self {
-        let frequency_unit = f64::from(unit);
-        // The division is exact for whole occurrences, so from version 4 the unit does not change their score.
-        let divisor = if version >= FormatVersion::V4 { frequency_unit } else { 1.0 };
-        Self { divisor, saturation: K1 * (frequency_unit / divisor), ..self }
+    pub fn with_frequency_unit(self, unit: u32) -> Self {
+        // The division is exact for whole occurrences, so the unit does not change their score.
+        Self { divisor: f64::from(unit), ..self }
     }
 
     /// Returns the score of a document of `length` tokens. Terms are summed in query order.
@@ -80,6 +75,6 @@ impl Bm25 {
 
     #[inline]
     fn compute_divided_norm(&self, length: f64) -> f64 {
-        self.saturation * (1.0 - B + B * length / self.average_length)
+        K1 * (1.0 - B + B * length / self.average_length)
     }
 }

@@ -25,7 +25,7 @@ use std::sync::LazyLock;
 
 use raftsearch_blockfile::{ReadScope, prefetch_slice};
 use raftsearch_columns::DocumentFilter;
-use raftsearch_model::{Filter, FormatVersion};
+use raftsearch_model::Filter;
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
@@ -187,15 +187,14 @@ impl<'a> SearchPlan<'a> {
         if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
             let visible_lengths = matches.and_then(|matches| matches.patterns.as_ref()?.get_visible_length());
             let LengthSum { token_count, empty_row_count } = visible_lengths.unwrap_or(scopes.lengths);
-            let uncounted_rows = if query.version >= FormatVersion::V4 { empty_row_count } else { 0 };
             candidates.statistics = Statistics {
-                document_count: scopes.document_count.saturating_sub(uncounted_rows),
+                document_count: scopes.document_count.saturating_sub(empty_row_count),
                 total_length: token_count,
                 document_frequencies: lists.count_documents(&scopes),
             };
             let joined_statistics = join.filter(|_| statistics.is_none()).map(|join| join(&candidates.statistics));
             let statistics = statistics.as_ref().or(joined_statistics.as_ref()).unwrap_or(&candidates.statistics);
-            let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit(), query.version);
+            let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit());
             let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.masks) };
             let patterns = matches.and_then(|matches| matches.patterns.as_ref()).filter(|reader| !reader.is_plain());
             if let Some(matches) = matches.filter(|_| query.sorts_by_keyword_score()) {

@@ -51,10 +51,7 @@ impl Query {
 
     /// Returns whether the rankings are fused with the documents past their limits that tie with their last hits.
     pub fn fuses_ties(&self) -> bool {
-        self.keyword.is_some()
-            && self.vector.is_some()
-            && !self.sorts_by_keyword_score()
-            && self.version >= FormatVersion::V4
+        self.keyword.is_some() && self.vector.is_some() && !self.sorts_by_keyword_score()
     }
 
     /// Iterates over the text conditions of the filter and of the boosts.

@@ -48,9 +48,6 @@ pub struct History {
     pub boundaries: BTreeMap<usize, Vec<RoutingKey>>,
     /// By the number of earlier reindexes and the parent, the children of each split. See [`Self::record_split`].
     pub splits: BTreeMap<usize, BTreeMap<raftsearch_model::ShardId, splits::Children>>,
-    /// When the cluster version was known to be the latest: zero without an upgrade, and [`Duration::MAX`] during one.
-    /// A request that began earlier may get the response of the previous version.
-    pub upgrade_end: Duration,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
 }
@@ -63,7 +60,6 @@ impl History {
             reindexes: Vec::new(),
             boundaries: BTreeMap::new(),
             splits: BTreeMap::new(),
-            upgrade_end: Duration::ZERO,
             events: Vec::new(),
         }
     }

@@ -177,20 +177,7 @@ pub(super) fn check_answers(
         let timelines = timelines_by_tenant.get(search.request.tenant.as_str()).map_or(&[][..], Vec::as_slice);
         let settings = history.get_settings(search.positions.iter().flatten().next().copied().unwrap_or(0));
         let oracle = Oracle::new(settings).expect("the settings of a collection name a known analyzer");
-        let mut ranking = check_ranking(&oracle, search, timelines, &mut explanations);
-        let may_use_previous_version = history.events[search.event].start < history.upgrade_end;
-        if !matches!(ranking, Ranking::Right) && may_use_previous_version {
-            match check_ranking(
-                &oracle.with_version(raftsearch_model::FormatVersion::V3),
-                search,
-                timelines,
-                &mut explanations,
-            ) {
-                Ranking::Wrong(_) => {}
-                earlier_ranking => ranking = earlier_ranking,
-            }
-        }
-        match ranking {
+        match check_ranking(&oracle, search, timelines, &mut explanations) {
             Ranking::Right => verdict.ranked_search_count += 1,
             Ranking::Undecided => verdict.undecided_events.push(search.event),
             Ranking::Wrong(message) => {

@@ -18,7 +18,7 @@ const WRITE_COUNT: u64 = 20;
 #[test]
 fn a_search_that_began_before_the_upgrade_ranks_the_visible_chunks() {
     let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
+        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
     };
     run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
         let [writer, reader] = create_collection(harness).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_model::{
     Change, ChangesRequest, Consistency, Content, ErrorCode, ExpectedVersion, FeedStart, FormatVersion, Operation,
-    ReindexRequest, Text, WriteOptions,
+    ReindexRequest, Result, SearchRequest, Syntax, Text, WriteOptions,
 };
 use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_runtime::Pool;
@@ -18,7 +18,7 @@ use crate::harness::*;
 const TIMEOUT: Duration = Duration::from_secs(40);
 
 fn create_held_cluster(simulation: Simulation) -> Cluster {
-    Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
+    Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
 }
 
 fn run_held_scenario(scenario: impl AsyncFn(&Harness)) {
@@ -40,14 +40,19 @@ async fn upgrade_without(harness: &Harness<'_>, leader: &SimulatedNode, stale: &
     futures::join!(upgrade, cut_link).0.unwrap().unwrap();
 }
 
-/// Only version 3 counts a document without text in the statistics of BM25.
-async fn write_tickets_that_score_by_version(harness: &Harness<'_>, member: &SimulatedNode) {
-    let put_without_text = Operation {
-        change: Change::Put(Content { vector: Some(vec![1.0; 2].into()), ..Content::default() }),
-        ..create_delete(1)
-    };
-    harness.commit(member, [create_put(0, "open"), put_without_text]).await;
+/// Writes a ticket that [`count_notes`] finds only from version 5.
+async fn write_ticket_with_note(harness: &Harness<'_>, member: &SimulatedNode) {
+    let text = Some(Text::Fields(vec![("note".into(), "open".into())]));
+    let put = Operation { change: Change::Put(Content { text, ..Content::default() }), ..create_delete(1) };
+    harness.commit(member, [create_put(0, "open"), put]).await;
     harness.converge().await;
+}
+
+/// Counts the hits of `note:*`. The history's oracle has no such syntax, so the search is not recorded.
+async fn count_notes(member: &SimulatedNode, consistency: Consistency) -> Option<Result<usize>> {
+    let mut request = SearchRequest { text: Some("note:*".into()), ..create_search(consistency) };
+    request.text_options.syntax = Syntax::Query;
+    member.call(TIMEOUT, async |node: Node| Ok(node.search("main", request).await?.hits.len())).await
 }
 
 #[test]
@@ -120,7 +125,7 @@ fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
             let token = harness.commit(&leader, [create_put(0, "open")]).await;
             upgrade_without(harness, &leader, &stale).await;
             let result = stale.call(TIMEOUT, |node| delete(node, Some(ExpectedVersion::Token(token)))).await;
-            assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::NoQuorum);
+            result.unwrap().unwrap();
             harness.cluster.simulation.get_network().heal();
         });
     }
@@ -130,21 +135,21 @@ fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
 fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
     let create_cluster = |simulation| {
         let tuning = Tuning { slot_mode: SlotMode::Always, ..Tuning::create_for_simulation() };
-        Cluster::with_held_version(simulation, 3, 0, tuning, Some(FormatVersion::V3))
+        Cluster::with_held_version(simulation, 3, 0, tuning, Some(FormatVersion::V4))
     };
     run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
         let [leader, entry, stale] = harness.list_metadata_roles();
-        write_tickets_that_score_by_version(harness, &leader).await;
+        write_ticket_with_note(harness, &leader).await;
         upgrade_without(harness, &leader, &stale).await;
         harness.sleep_millis(100).await;
-        let mut scores = Vec::new();
+        let mut hit_counts = Vec::new();
         for _ in 0..30 {
-            scores.push(harness.find_hits(&entry, create_search(Consistency::Local)).await[0].score);
+            hit_counts.push(count_notes(&entry, Consistency::Local).await.unwrap().unwrap());
             harness.sleep_millis(1).await;
         }
         let versions = [&entry, &stale].map(|member| member.get_node().unwrap().get_cluster_version().unwrap());
-        assert_eq!(versions, [FormatVersion::LATEST, FormatVersion::V3]);
-        assert!(scores.iter().all(|&score| score == scores[0]), "{scores:?}");
+        assert_eq!(versions, [FormatVersion::LATEST, FormatVersion::V4]);
+        assert_eq!(hit_counts, [1; 30]);
         harness.cluster.simulation.get_network().heal();
     });
 }
@@ -153,29 +158,28 @@ fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
 fn a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
     run_held_scenario(async |harness| {
         let [leader, _, stale] = harness.list_metadata_roles();
-        write_tickets_that_score_by_version(harness, &leader).await;
-        let get_score = async |member| harness.find_hits(member, create_search(Consistency::Local)).await[0].score;
-        let previous_score = get_score(&stale).await;
+        write_ticket_with_note(harness, &leader).await;
+        let count_hits = async |member| count_notes(member, Consistency::Local).await.unwrap().unwrap();
+        assert_eq!(count_hits(&stale).await, 0);
         upgrade_without(harness, &leader, &stale).await;
-        let search = |node: Node| async move { node.search("main", create_search(Consistency::Local)).await };
-        let error = stale.call(TIMEOUT, search).await.unwrap().unwrap_err();
+        let error = count_notes(&stale, Consistency::Local).await.unwrap().unwrap_err();
         assert_eq!(error.code, ErrorCode::NoQuorum);
         assert!(error.message.contains("whether the cluster version has risen"), "{error:?}");
+        // Any other search has the same result at both versions.
+        assert_eq!(list_ids(&harness.find_hits(&stale, create_search(Consistency::Local)).await), [0]);
         harness.cluster.simulation.get_network().heal();
-        let score = get_score(&stale).await;
-        assert_ne!(score, previous_score);
-        assert_eq!(score, get_score(&leader).await);
+        assert_eq!([count_hits(&stale).await, count_hits(&leader).await], [1, 1]);
     });
 }
 
 #[test]
 fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
     let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 4, 0, Tuning::create_for_simulation(), Some(FormatVersion::V3))
+        Cluster::with_held_version(simulation, 4, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
     };
     run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
         let (cluster, [member, drained]) = (harness.cluster, [1, 4].map(|node| harness.cluster.get_member(node)));
-        write_tickets_that_score_by_version(harness, &member).await;
+        write_ticket_with_note(harness, &member).await;
         // The node stores its metadata, so that it can search right after its restart.
         harness.sleep_millis(2000).await;
         drained.host.kill();
@@ -190,7 +194,6 @@ fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_versio
             cluster.wait_until(TIMEOUT, upgrade).await.unwrap();
         };
         cluster.keep_stopped(&drained, drain_and_upgrade).await;
-        let search = |node: Node| async move { node.search("main", create_search(Consistency::Validated)).await };
         // The node exits once the metadata group has committed the refusal of its registration.
         let set_log_latency = |latency| {
             (1..4).for_each(|node| cluster.get_member(node).host.set_pool_latency(Pool::Log, latency..=latency));
@@ -199,11 +202,11 @@ fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_versio
         drained.start();
         let searches = join_all((0..300).map(async |index| {
             cluster.simulation.sleep(index * Duration::from_millis(1)).await;
-            drained.call(TIMEOUT, search).await
+            count_notes(&drained, Consistency::Validated).await
         }));
-        let scores = Vec::from_iter(searches.await.into_iter().flatten().flatten().map(|it| it.hits[0].score));
+        let hit_counts = Vec::from_iter(searches.await.into_iter().flatten().flatten());
         set_log_latency(Duration::ZERO);
-        let expected_score = member.call(TIMEOUT, search).await.unwrap().unwrap().hits[0].score;
-        assert!(scores.iter().all(|&score| score == expected_score), "{scores:?}");
+        assert_eq!(count_notes(&member, Consistency::Validated).await.unwrap().unwrap(), 1);
+        assert!(hit_counts.iter().all(|&count| count == 1), "{hit_counts:?}");
     });
 }

@@ -40,7 +40,7 @@ impl Nemesis<'_> {
         self.write_log("raising the cluster version");
         let (url, request) = (self.nodes.get_url(self.members[0]), Request::new(Method::POST, UPGRADE_PATH, ""));
         self.wait_until(async |nemesis| nemesis.cluster.http.call::<UpgradeStatus>(&url, &request).await.map(drop))?;
-        *self.cluster.upgrade_end.lock() = self.cluster.start.elapsed();
+        *self.cluster.is_upgrading.lock() = false;
         self.record_step("raised cluster version", "");
         self.check_rollback_is_refused(old_binary)?;
         self.run_stage()?;

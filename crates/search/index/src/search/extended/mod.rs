@@ -63,8 +63,7 @@ impl<'a> Matches<'a> {
         analyzer: Analyzer,
         lists: &mut TermLists<'a>,
     ) -> Result<Self> {
-        let mut patterns =
-            extension.text.as_ref().map(|text| PatternReader::new(scopes, text, analyzer, query.version));
+        let mut patterns = extension.text.as_ref().map(|text| PatternReader::new(scopes, text, analyzer));
         let (mut eligible_masks, mut masks, mut scope_lists) = (Vec::new(), Vec::new(), Vec::new());
         let has_matches = selects_rows(query, extension.text.as_ref());
         for (scope, range) in scopes.scopes.iter().zip(lists.group_by_scope(scopes)) {

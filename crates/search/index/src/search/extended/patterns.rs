@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
@@ -45,14 +44,14 @@ pub(in crate::search) struct PatternReader<'a> {
 }
 
 impl<'a> PatternReader<'a> {
-    pub(super) fn new(scopes: &'a Scopes<'a>, text: &'a TextQuery, analyzer: Analyzer, version: FormatVersion) -> Self {
+    pub(super) fn new(scopes: &'a Scopes<'a>, text: &'a TextQuery, analyzer: Analyzer) -> Self {
         let (derived, occurrences) = scopes.scopes.iter().map(|_| Default::default()).unzip();
         let weights = compute_weight_range(text);
         Self {
             text,
             weights,
             derived,
-            pattern_pairs: if version >= FormatVersion::V4 { text.pair_expanded_patterns() } else { Vec::new() },
+            pattern_pairs: text.pair_expanded_patterns(),
             scopes,
             analyzer,
             visible_lengths: None,

@@ -1,6 +1,5 @@
 //! Evaluates a filter's condition on the text with the posting lists.
 
-use raftsearch_model::FormatVersion;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::{TermPattern, TextQuery};
 
@@ -33,7 +32,7 @@ pub(in crate::search) fn retain_text_matches(
     };
     let term_hashes = Vec::from_iter(text.patterns.iter().map(|pattern| hash_term(&pattern.term)));
     let lists = &TermLists::find(scopes, &term_hashes)?;
-    let patterns = &mut PatternReader::new(scopes, &text, analyzer, FormatVersion::LATEST);
+    let patterns = &mut PatternReader::new(scopes, &text, analyzer);
     for ((scope, range), mask) in scopes.scopes.iter().zip(lists.group_by_scope(scopes)).zip(masks) {
         if should_stop(200 + mask.len() * 4 + (range.len() + term_hashes.len()) * 20) || !has_rows(mask) {
             continue;
