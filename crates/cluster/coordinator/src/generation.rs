@@ -30,11 +30,14 @@ pub struct Generation {
     pub lineage: Arc<Lineage>,
     /// The replaced generations that still remember their idempotency keys, oldest first.
     pub retired_routes: Vec<Arc<CollectionRoutes>>,
+    /// The children of the splits that have not ended, which may not have been derived yet.
+    pub new_children: Vec<ShardId>,
 }
 
 impl PartialEq for Generation {
     fn eq(&self, other: &Self) -> bool {
         (self.is_closed, self.is_retired, &self.lineage) == (other.is_closed, other.is_retired, &other.lineage)
+            && self.new_children == other.new_children
             && self.retired_routes.iter().map(Arc::as_ptr).eq(other.retired_routes.iter().map(Arc::as_ptr))
     }
 }

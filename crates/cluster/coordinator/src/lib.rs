@@ -10,6 +10,7 @@
 mod attempts;
 mod bulk;
 mod changes;
+mod children;
 mod cover;
 mod deleted_versions;
 mod deletion;
@@ -41,6 +42,7 @@ use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant, Runtime, WorkBudget};
 
+pub use children::EXPECTED_DERIVATION_TIME;
 pub use deletion::{DeletionProgress, DeletionRecords};
 pub use generation::{Generation, is_fenced};
 pub use leader::{GroupRoute, LeaderFailure};
@@ -171,6 +173,11 @@ impl Coordinator {
     /// Returns the cluster version, which never falls. It costs one atomic load.
     pub fn get_cluster_version(&self) -> FormatVersion {
         self.cluster.get_version()
+    }
+
+    /// See [`Cluster::has_earlier_release`].
+    pub fn has_earlier_release(&self) -> bool {
+        self.cluster.has_earlier_release()
     }
 
     /// Returns whether `node` is alive and has no recent late or failed call.

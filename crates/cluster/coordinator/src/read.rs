@@ -55,6 +55,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<(Document, LogIndex)> {
         let shard = routes.shard_map.find_shard(key);
+        self.wait_for_children(routes, &[shard], deadline).await?;
         match self.call_leader_across_pause(routes.get_group(shard), LeaderAction::Get(key.clone()), deadline).await {
             Ok(reply) => Ok((*reply.document.ok_or_else(|| create_absence_error(key))?, reply.index)),
             Err(LeaderFailure::Dropped) => Err(routes.create_dropped_error()),

@@ -13,6 +13,7 @@ use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use crate::attempts::PendingWrites;
+use crate::children::ChildStart;
 use crate::cover::CoverCache;
 use crate::generation::Generation;
 use crate::leader::GroupRoute;
@@ -37,6 +38,7 @@ pub(crate) struct ShardRoute {
     pub pending_writes: PendingWrites,
     /// A read index and the last entry through it, so that polling the feed of an idle shard needs no further call.
     pub last_entry: Mutex<Option<(LogIndex, Position)>>,
+    pub start: ChildStart,
 }
 
 /// A coordinator's state for one collection. It numbers the writes, so a process creates it once for each collection.
@@ -77,6 +79,7 @@ impl CollectionRoutes {
                     group: GroupRoute::new(group),
                     pending_writes: PendingWrites::default(),
                     last_entry: Mutex::default(),
+                    start: ChildStart::default(),
                 })
             })
             .collect();

@@ -98,19 +98,21 @@ impl Coordinator {
     /// remain, so that entry also removes their documents.
     pub async fn drop_shards(&self, routes: &CollectionRoutes, is_retained: bool, deadline: Instant) -> Result<()> {
         let entry = if is_retained { Command::DropDocuments } else { Command::Drop }.encode();
-        let calls = routes
-            .shards
-            .iter()
-            .map(|route| self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline));
-        let is_open = |result: &Result<_, _>| !matches!(result, Ok(_) | Err(LeaderFailure::Dropped));
-        let results = join_all(calls).await;
-        let open_shards: Vec<_> =
-            (0..).zip(&results).filter(|(_, result)| is_open(result)).map(|(shard, _)| shard).collect();
-        if open_shards.is_empty() {
-            Ok(())
-        } else {
-            Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, open_shards))
+        let shards = 0..routes.shards.len() as ShardId;
+        let (live_shards, parents): (Vec<_>, Vec<_>) = shards.partition(|&shard| routes.shard_map.has_shard(shard));
+        // A dropped parent derives no children, so they come first.
+        for shards in [live_shards, parents] {
+            let calls = shards.into_iter().map(async |shard| {
+                let action = LeaderAction::Propose(entry.clone());
+                let result = self.call_leader(routes.get_group(shard), action, deadline).await;
+                (!matches!(result, Ok(_) | Err(LeaderFailure::Dropped))).then_some(shard)
+            });
+            let open_shards = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+            if !open_shards.is_empty() {
+                return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, open_shards));
+            }
         }
+        Ok(())
     }
 
     /// Commits one entry and returns the results in its output. A bulk entry waits for an overloaded leader for up to
@@ -126,6 +128,9 @@ impl Coordinator {
     ) -> Result<Vec<Result<WriteResult>>> {
         if routes.generation.is_closed {
             return Err(routes.create_dropped_error());
+        }
+        if let Err(error) = self.wait_for_children(routes, &[shard], deadline).await {
+            return Err(Error::new(error.code, error.message + "; the write was not applied"));
         }
         let route = &routes.shards[shard as usize];
         let pending = route.pending_writes.begin_write(&self.attempt_sequence);

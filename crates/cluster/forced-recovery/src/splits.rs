@@ -89,8 +89,15 @@ pub(super) fn restore_splits(
                 check_omitted_children(&missing, &name)?;
                 break;
             };
-            let command =
-                Command::Split(SplitCommand::Finish { collection: id, first_shard, first_group, cut, epoch, split_id });
+            let command = Command::Split(SplitCommand::Finish {
+                collection: id,
+                first_shard,
+                first_group,
+                cut,
+                epoch,
+                split_id,
+                index: None,
+            });
             if state.apply_command(state.index, command.clone())? != Outcome::Done {
                 check_omitted_children(&missing, &name)?;
                 break;

@@ -8,6 +8,7 @@ use raftsearch_model::{
     get_epoch,
 };
 use raftsearch_multiraft::GroupId;
+use raftsearch_routing::ShardMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterState, Collection, Outcome};
@@ -23,6 +24,12 @@ pub struct Split {
     pub first_group: u64,
     /// Whether the shard map has the children.
     pub is_routed: bool,
+}
+
+impl Split {
+    fn has_child(&self, group: GroupId) -> bool {
+        (self.first_group..self.first_group + 2).contains(&group.0)
+    }
 }
 
 /// A step of a split.
@@ -51,6 +58,9 @@ pub enum SplitCommand {
         /// The id in the children's descriptors, from version 5 on.
         #[serde(default, skip_serializing_if = "SplitId::is_absent")]
         split_id: SplitId,
+        /// The log index of the split, which is that of the children's first configuration, from version 5 on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        index: Option<LogIndex>,
     },
     /// Ends the split of the parent with this group, which has removed its documents.
     Release(GroupId),
@@ -61,12 +71,18 @@ pub enum SplitCommand {
 
 impl Collection {
     /// Returns the collection after a [`SplitCommand::Finish`] with these values, unless they do not fit its shard map.
-    pub fn split_at(&self, cut: RoutingKey, first_group: u64, split_id: SplitId, epoch: u64) -> Option<Self> {
+    pub fn split_at(
+        &self,
+        cut: RoutingKey,
+        first_group: u64,
+        split_id: SplitId,
+        configuration_index: LogIndex,
+    ) -> Option<Self> {
         let shard_map = self.shard_map.split_at(cut, first_group, split_id).ok()?;
         let mut placement = self.shards[shard_map.get_parent(self.shards.len() as ShardId)? as usize].clone();
         // Initial members would found empty groups.
         placement.initial_members.clear();
-        placement.configuration_index = epoch << EPOCH_SHIFT;
+        placement.configuration_index = configuration_index;
         placement.target.version += 1;
         let mut collection = Self { shard_map: Arc::new(shard_map), ..self.clone() };
         collection.shards.extend([placement.clone(), placement]);
@@ -82,7 +98,15 @@ impl ClusterState {
     }
 
     pub(crate) fn is_reserved_for_split(&self, group: GroupId) -> bool {
-        self.splits.values().any(|split| (split.first_group..split.first_group + 2).contains(&group.0))
+        self.splits.values().any(|split| split.has_child(group))
+    }
+
+    /// Returns the group of the shard that has been split into `group`, or is about to be.
+    pub fn find_parent_group(&self, group: GroupId) -> Option<GroupId> {
+        let begun = self.splits.iter().find(|(_, split)| split.has_child(group)).map(|(&parent, _)| parent);
+        let mut maps = self.collections.values().map(|collection| &collection.shard_map);
+        let find_parent = |map: &Arc<ShardMap>| Some(map.get_group(map.get_parent(map.find_group_shard(group.0)?)?));
+        begun.or_else(|| maps.find_map(find_parent)).map(GroupId)
     }
 
     /// Fails if the live `shard` of `collection` cannot be split. Otherwise returns what the split has to wait for, if anything.
@@ -120,8 +144,9 @@ impl ClusterState {
     pub(crate) fn apply_split_command(&mut self, index: LogIndex, command: SplitCommand) -> Outcome {
         let result = match command {
             SplitCommand::Begin { collection, parent } => self.begin_split(collection, parent, index),
-            SplitCommand::Finish { collection, first_shard, first_group, cut, epoch, split_id } => {
-                self.finish_split(collection, first_shard, first_group, cut, split_id, epoch)
+            SplitCommand::Finish { collection, first_shard, first_group, cut, epoch, split_id, index } => {
+                let configuration_index = index.filter(|_| !split_id.is_absent()).unwrap_or(epoch << EPOCH_SHIFT);
+                self.finish_split(collection, first_shard, first_group, cut, split_id, configuration_index)
             }
             SplitCommand::Restart(group) => self.restart_split(group, index),
             SplitCommand::Release(group) => {
@@ -166,11 +191,12 @@ impl ClusterState {
         first_group: u64,
         cut: RoutingKey,
         split_id: SplitId,
-        epoch: u64,
+        configuration_index: LogIndex,
     ) -> Option<()> {
         let old = self.find_live_generation(id).filter(|it| it.shards.len() == first_shard as usize)?;
-        let new =
-            old.split_at(cut, first_group, split_id, epoch).filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
+        let new = old
+            .split_at(cut, first_group, split_id, configuration_index)
+            .filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
         let (parent, settings) = (new.shard_map.get_parent(first_shard)?, Arc::new(old.settings.clone()));
         self.founding_settings.entry(id).or_insert(settings);
         if let Some(lineage) = self.lineages.get_mut(&new.name).map(Arc::make_mut)

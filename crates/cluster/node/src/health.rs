@@ -46,6 +46,8 @@ pub(crate) struct HealthSnapshot {
     reports: BTreeMap<NodeId, NodeReport>,
     /// It has the same nodes as `reports`.
     problems: BTreeMap<NodeId, NodeProblems>,
+    /// The group of the parent of each child that a split has just created.
+    parent_groups: BTreeMap<u64, u64>,
 }
 
 pub(crate) fn register_service(member: &Arc<Member>) {
@@ -121,7 +123,10 @@ impl HealthSnapshot {
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
-        Self { start_time, state, is_synced, upgrade_cause: find_upgrade_cause(member), reports, problems }
+        let (snapshot, upgrade_cause) = (member.catalog.snapshot.load(), find_upgrade_cause(member));
+        let parent_groups =
+            snapshot.entries.values().flat_map(|it| it.routes.iter_starting_groups(start_time)).collect();
+        Self { start_time, state, is_synced, upgrade_cause, reports, problems, parent_groups }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -136,6 +141,8 @@ impl HealthSnapshot {
             let Some(configuration) = self.find_configuration(group.id) else {
                 return Some(if self.iter_replicas(group.id).any(|replica| replica.is_halted) {
                     HealthCode::Halted
+                } else if self.parent_groups.get(&group.id.0).is_some_and(|&it| self.has_ready_leader(GroupId(it))) {
+                    HealthCode::ReducedRedundancy
                 } else {
                     HealthCode::NoLeader
                 });

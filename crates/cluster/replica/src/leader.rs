@@ -30,6 +30,8 @@ impl Service {
         let Some(handle) = self.multiraft.get_replica(group) else {
             return if self.catalog.snapshot.load().state.is_group_dropped(group) {
                 Err(DroppedError)
+            } else if self.is_being_derived(group) {
+                Ok(Response::Leader(Err(Refusal::NotLeader(None))))
             } else {
                 Ok(Response::Leader(Err(Refusal::NoQuorum)))
             };
@@ -66,6 +68,16 @@ impl Service {
         };
         let result = self.runtime.timeout_at(deadline, response).await.unwrap_or(Ok(Err(Refusal::Unknown)));
         result.map(Response::Leader)
+    }
+
+    /// Returns whether `group` is a child whose parent has a local replica and a majority, and so will derive it.
+    fn is_being_derived(&self, group: GroupId) -> bool {
+        let state = self.catalog.get_state();
+        let parent = state.find_parent_group(group).and_then(|parent| self.multiraft.get_replica(parent));
+        parent.is_some_and(|handle| {
+            let split = get_shard_reader(&handle).and_then(ShardReader::get_split);
+            !handle.lacks_majority() && split.is_none_or(|record| !record.is_released)
+        })
     }
 
     fn may_be_split(&self, handle: &ReplicaHandle) -> bool {

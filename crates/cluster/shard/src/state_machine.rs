@@ -178,6 +178,11 @@ impl ShardReader {
         Ok(checksums)
     }
 
+    /// Returns the hash of the applied entries. Only replicas that agree on it can compare their results.
+    pub fn get_input_hash(&self) -> u64 {
+        self.running_hash.lock().last.input_hash
+    }
+
     /// Returns whether the replica differs from another and no majority confirms it, so that it must not serve.
     pub fn is_disputed(&self) -> bool {
         self.is_disputed.load(Ordering::Relaxed)
@@ -678,7 +683,9 @@ impl StateMachine for ShardStateMachine {
         let (version, entry) = Entry::parse(data).with_context(|| {
             format!("entry {log_index} has an unknown format (version and kind {:?})", data.get(..2))
         })?;
-        if version > self.format_version {
+        // Each node derives the children from its own checkpoint, which may be at any index from the split on.
+        let is_split = self.reindex.fence == Fence::Retired && self.awaits_release();
+        if version > self.format_version && !(is_split && version >= FormatVersion::V5) {
             self.switch_format(version, log_index)?;
         }
         // No entry changes a document of a frozen shard, so the history that a reindex inherits is final.
@@ -758,7 +765,7 @@ impl StateMachine for ShardStateMachine {
         };
         self.index.finish_entry(log_index);
         let content_hash = std::mem::take(&mut self.content_hash);
-        if self.format_version >= FormatVersion::V2 {
+        if self.format_version >= FormatVersion::V2 && !(is_split && self.format_version >= FormatVersion::V5) {
             self.reader.running_hash.lock().record_entry(log_index, data, &output, content_hash);
         }
         Ok(output)
@@ -858,6 +865,10 @@ impl StateMachine for ShardStateMachine {
             Backlog::High | Backlog::DiskFull => Pressure::RefuseProposals,
             Backlog::Full => Pressure::PauseApply,
         }
+    }
+
+    fn get_derivation_index(&self) -> Option<LogIndex> {
+        self.reader.get_split().map(|record| record.index)
     }
 
     fn get_checkpoint_request(&self) -> Option<Arc<AtomicBool>> {

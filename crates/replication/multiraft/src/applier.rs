@@ -153,7 +153,7 @@ impl Applier {
                     if checkpoint.state.is_some() {
                         self.handle.is_cleanup_requested.store(true, Release);
                     }
-                    self.announce_applied();
+                    self.announce_applied(&machine);
                     self.shared.subscribers.notify(&[self.handle.get_group()], false);
                     return Ok(Some(machine));
                 }
@@ -218,7 +218,7 @@ impl Applier {
                 machine.set_only_replica(self.configuration.is_only_replica(self.shared.node));
             }
         }
-        self.announce_applied();
+        self.announce_applied(&machine);
         for (sender, result) in self.handle.update_tail(|tail| tail.remove_published(outputs)) {
             let _ = sender.send(result);
         }
@@ -254,7 +254,10 @@ impl Applier {
         ((self.shared.runtime.now() - wait_start) / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
     }
 
-    fn announce_applied(&self) {
+    fn announce_applied(&self, machine: &Machine) {
+        if let Some(index) = machine.get_derivation_index() {
+            self.handle.derivation_index.store(index, Release);
+        }
         let previous_index = self.handle.applied_index.swap(self.applied.index, AcqRel);
 
         self.handle.progress.notify(usize::MAX);

@@ -60,6 +60,8 @@ pub struct ReplicaHandle {
     pub(crate) leader: AtomicU64,
     pub(crate) commit_index: AtomicU64,
     pub(crate) applied_index: AtomicU64,
+    /// [`crate::StateMachine::get_derivation_index`], or `ABSENT`. It is set before `applied_index` covers it.
+    pub(crate) derivation_index: AtomicU64,
     /// The last term and vote that were durable.
     pub(crate) durable_vote: Mutex<(u64, ReplicaId)>,
     /// The applied index from which the replica counts as caught up.
@@ -110,6 +112,7 @@ impl ReplicaHandle {
             leader: AtomicU64::new(ABSENT),
             commit_index: AtomicU64::new(checkpoint.index),
             applied_index: AtomicU64::new(0),
+            derivation_index: AtomicU64::new(ABSENT),
             durable_vote: Mutex::default(),
             ready_index: AtomicU64::new(ABSENT),
             durable_configuration_index: AtomicU64::new(0),

@@ -108,6 +108,11 @@ pub trait StateMachine: Send {
         Pressure::Normal
     }
 
+    /// Returns the log index at which other groups are derived from this one, once that entry is applied.
+    fn get_derivation_index(&self) -> Option<LogIndex> {
+        None
+    }
+
     /// Returns a flag by which the state machine asks for a checkpoint, possibly at the index of the last one. It clears
     /// the flag in [`StateMachine::begin_checkpoint`]. This is called once, after opening.
     fn get_checkpoint_request(&self) -> Option<Arc<AtomicBool>> {

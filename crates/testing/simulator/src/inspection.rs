@@ -174,6 +174,20 @@ impl Cluster {
         }
     }
 
+    /// Reports the replicas that are at one log index with unequal input hashes, which ends their check for divergence.
+    pub(crate) fn check_input_hashes(&self) {
+        let mut hashes = BTreeMap::new();
+        for replica in self.list_members().iter().flat_map(|member| self.list_replicas(member)) {
+            let Some(reader) = replica.get_reader().and_then(|it| it.downcast_ref::<ShardReader>()) else { continue };
+            if replica.is_ready() && replica.get_applied_index() == replica.get_last_term_and_index().1 {
+                let (group, index, hash) = (replica.get_group(), replica.get_applied_index(), reader.get_input_hash());
+                if hashes.insert((group, index), hash).is_some_and(|other_hash| other_hash != hash) {
+                    self.report_violation("hash", format!("group {group} has unequal input hashes at index {index}"));
+                }
+            }
+        }
+    }
+
     /// Fails if a node still holds a replica that its group has removed.
     pub(crate) fn check_removed_replicas(&self) -> Result<(), String> {
         let configurations = self.find_newest_configurations();

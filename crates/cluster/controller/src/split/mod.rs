@@ -9,14 +9,15 @@ mod routing;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_metadata::{Command as MetadataCommand, Split, SplitCommand};
-use raftsearch_model::get_epoch;
+use raftsearch_model::{LogIndex, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_replica::Service;
 use raftsearch_shard::{ShardDescriptor, SplitRecord};
@@ -26,12 +27,8 @@ use self::fence::commit_split;
 use self::release::release_parent;
 use self::routing::route_to_children;
 
-/// The time between two steps while requests may be waiting for the children.
-const SWITCH_INTERVAL: Duration = Duration::from_millis(2);
-/// The time between any other two steps.
+/// The longest time between two steps.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
-/// After this time, the children are routed to even without leaders, so that repairs and forced recoveries reach them.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs one task for each local replica whose split has begun and not ended. `signal` reports a split that the local
 /// metadata may lack.
@@ -69,8 +66,7 @@ fn find_parent(member: &MemberContext, group: GroupId) -> Option<(LocalReplica, 
 }
 
 async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
-    let (runtime, mut election_deadline) = (&member.runtime, None);
-    let start = runtime.now();
+    let (runtime, mut derivation_time) = (&member.runtime, member.runtime.now());
     while let Some((replica, split)) = find_parent(member, group) {
         let state = member.catalog.get_state();
         let collection = state.find_generation(replica.reader.get_descriptor().collection);
@@ -79,10 +75,14 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
             split.is_none_or(|it| GroupId(it.first_group) == record.plan.children[0].0)
                 && collection.is_none_or(|it| !record.contradicts(&it.shard_map))
         };
-        let record = replica.reader.get_split().filter(|record| is_current(record) && !replica.reader.is_disputed());
-        if let Some(record) = record.as_ref().filter(|record| !record.is_released) {
+        let record = replica.reader.get_split();
+        let split_index = record.as_ref().map(|record| record.index);
+        let record = record.filter(|record| is_current(record) && !replica.reader.is_disputed());
+        if let Some(record) = record.as_ref().filter(|record| !record.is_released && runtime.now() >= derivation_time) {
+            derivation_time = runtime.now() + STEP_INTERVAL;
             let derivations = record.list_derivations(group).map(|it| member.multiraft.derive_group(it));
-            runtime.timeout_at(runtime.now() + STEP_INTERVAL, join_all(derivations)).await.ok();
+            // The first poll starts them, and no step waits for their end.
+            join_all(derivations).now_or_never();
         }
         let is_leader = replica.handle.is_leader();
         match (split, record) {
@@ -95,13 +95,11 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
             (Some(split), Some(record))
                 if !split.is_routed && get_epoch(record.index) < get_epoch(replica.handle.get_applied_index()) =>
             {
-                election_deadline = None;
                 let command = MetadataCommand::Split(SplitCommand::Restart(GroupId(split.first_group)));
                 member.propose_command(command, runtime.now() + PROPOSAL_TIMEOUT).await.ok();
             }
             (Some(split), Some(record)) if !split.is_routed => {
-                let deadline = *election_deadline.get_or_insert(runtime.now() + ELECTION_TIMEOUT);
-                route_to_children(member, split, &record, deadline).await;
+                _ = route_to_children(member, &replica, split, &record).await
             }
             (Some(split), None) if is_leader => _ = commit_split(member, service, &replica, split).await,
             (None, _) if is_leader && !replica.reader.is_disputed() => {
@@ -109,9 +107,28 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
             }
             _ => {}
         }
-        let is_switching = split.is_some_and(|it| !it.is_routed)
-            && runtime.now() < election_deadline.unwrap_or(start + ELECTION_TIMEOUT);
-        runtime.sleep(if is_switching { SWITCH_INTERVAL } else { STEP_INTERVAL }).await;
+        // Requests wait from the `Split` entry on, so the next step follows that entry at once.
+        let is_changed = async {
+            select(
+                pin!(wait_for_split_entry(&replica, split_index)),
+                pin!(member.catalog.wait_until_applied(state.index + 1)),
+            )
+            .await;
+        };
+        runtime.timeout_at(runtime.now() + STEP_INTERVAL, is_changed).await.ok();
+    }
+}
+
+/// Waits until `replica` has applied a split other than that at `known_index`.
+async fn wait_for_split_entry(replica: &LocalReplica, known_index: Option<LogIndex>) {
+    loop {
+        let applied_index = replica.handle.get_applied_index();
+        if replica.reader.get_split().map(|record| record.index) != known_index {
+            return;
+        }
+        if replica.handle.wait_until_applied(applied_index + 1).await.is_err() {
+            return std::future::pending().await;
+        }
     }
 }
 

@@ -1,25 +1,28 @@
 //! Puts the children of a committed split into the shard map.
 
-use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
+use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_metadata::{Command as MetadataCommand, Split, SplitCommand};
 use raftsearch_model::get_epoch;
 use raftsearch_multiraft::GroupId;
-use raftsearch_runtime::Instant;
 use raftsearch_shard::{ShardDescriptor, SplitPlan, SplitRecord};
 
-/// Puts the children into the shard map once their local replicas are open and have leaders, or at `election_deadline`.
+/// Puts the children into the shard map.
 pub(super) async fn route_to_children(
     member: &MemberContext,
+    replica: &LocalReplica,
     split: Split,
     record: &SplitRecord,
-    election_deadline: Instant,
 ) -> Option<()> {
     let SplitRecord { index, plan: SplitPlan { cut, children, .. }, .. } = record;
     let is_serving = |(group, _): &(GroupId, _)| {
         member.multiraft.get_replica(*group).is_some_and(|it| it.get_applied_index() > *index)
     };
-    let now = member.runtime.now();
-    (now >= election_deadline || children.iter().all(is_serving)).then_some(())?;
+    // Release 0.4.0 does not wait for children, and drops their parent with them.
+    let must_wait = member.coordinator.has_earlier_release()
+        && !replica.handle.lacks_majority()
+        && !children.iter().all(is_serving);
+    // A forced recovery halts the replica, and then applies its uncommitted entries too.
+    (!must_wait && !replica.handle.is_halted()).then_some(())?;
     let (GroupId(first_group), first_shard) = (children[0].0, ShardDescriptor::decode(&children[0].1).ok()?.shard);
     let command = SplitCommand::Finish {
         collection: split.collection,
@@ -28,6 +31,11 @@ pub(super) async fn route_to_children(
         cut: *cut,
         epoch: get_epoch(*index),
         split_id: record.plan.get_split_id(),
+        index: Some(*index).filter(|_| !record.plan.get_split_id().is_absent()),
     };
-    member.propose_command(MetadataCommand::Split(command), now + PROPOSAL_TIMEOUT).await.ok().map(drop)
+    member
+        .propose_command(MetadataCommand::Split(command), member.runtime.now() + PROPOSAL_TIMEOUT)
+        .await
+        .ok()
+        .map(drop)
 }

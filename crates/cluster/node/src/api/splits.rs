@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use raftsearch_context::CollectionEntry;
-use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_coordinator::{CollectionRoutes, EXPECTED_DERIVATION_TIME};
 use raftsearch_metadata::{ClusterState, Command, SplitCommand};
 use raftsearch_model::{CollectionId, Error, ErrorCode, ExpectedVersion, Operation, Result, ShardId, Token};
 use raftsearch_routing::{ShardMap, StaleRoute};
@@ -25,6 +25,11 @@ impl Node {
             let state = member.catalog.get_state();
             let shard_map = find_shard_map(&state, id).ok_or_else(|| create_not_found_error(name))?;
             if let Some(children) = shard_map.find_children(shard) {
+                if let Some(routes) = member.catalog.snapshot.load_full().find_by_id(id).map(|entry| &entry.routes) {
+                    // The split is final, and later requests wait for slower children themselves.
+                    let deadline = deadline.min(member.runtime.now() + EXPECTED_DERIVATION_TIME);
+                    member.coordinator.wait_for_children(routes, &children, deadline).await.ok();
+                }
                 return Ok(children);
             }
             if member.runtime.now() >= deadline {

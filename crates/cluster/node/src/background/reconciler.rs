@@ -9,7 +9,7 @@ use raftsearch_context::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot,
 use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
 use raftsearch_forced_recovery::REPLAY_POLL_INTERVAL;
 use raftsearch_index::CombinedIndex;
-use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
+use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Split, Topology};
 use raftsearch_model::{FormatVersion, NodeId, get_epoch};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
@@ -167,6 +167,7 @@ fn describe_generation(
     }
     let retired = state.iter_retired_generations(name).filter_map(|retired| entries.get(&retired.first_group));
     let retired_routes = retired.map(|entry| entry.routes.clone()).collect();
+    let find_children = |split: &Split| collection.shard_map.find_children(split.parent);
     Generation {
         is_earlier_alias_target: false,
         is_closed,
@@ -174,6 +175,7 @@ fn describe_generation(
         began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,
         lineage: state.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
+        new_children: state.iter_splits(collection.id).filter_map(find_children).flatten().collect(),
     }
 }
 
@@ -199,6 +201,7 @@ fn update_entry(
     };
     let mut routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
     routes.generation = generation;
+    routes.record_new_children(member.runtime.now());
     let combined = match old_entry {
         Some(old) if old.routes.shard_map == *shard_map => old.combined.clone(),
         // A combined index caches the shard of each row.

@@ -16,10 +16,7 @@ use super::{Context, Group};
 use crate::log_writer::BatchNumber;
 use crate::record::WalRecord;
 use crate::wire::{Body, Envelope, Position};
-use crate::{GroupMember, ReplicaId};
-
-/// The least time between two of [`RollbackGuard::complete_log_samples`]. A derivation begins well within it.
-const SAMPLE_INTERVAL_TICKS: u64 = 100;
+use crate::{GroupMember, ReplicaHandle, ReplicaId};
 
 /// Shows that a replica has had every committed entry during this process. See [`Group::find_log_proof`].
 pub(crate) struct LogProof {
@@ -31,7 +28,8 @@ pub(crate) struct LogProof {
 pub(super) struct RollbackGuard {
     /// The last tick at which this replica had every committed entry.
     complete_log_tick: Option<u64>,
-    /// Two earlier values of `complete_log_tick`, the newer one first, each with the last index of the log at that tick.
+    /// Two values of `complete_log_tick`, each with the last index of the log at that tick. The first replaces the second
+    /// once that log is applied and has no entry at which a group is derived.
     complete_log_samples: [Option<(u64, LogIndex)>; 2],
     /// The voters that have granted a pre-vote for the next term, with the `running_voters` of their last grants.
     granting_voters: BTreeMap<ReplicaId, Vec<ReplicaId>>,
@@ -44,10 +42,12 @@ pub(super) struct RollbackGuard {
 }
 
 impl RollbackGuard {
-    pub fn record_complete_log(&mut self, tick: u64, last_index: LogIndex) {
+    pub fn record_complete_log(&mut self, tick: u64, last_index: LogIndex, handle: &ReplicaHandle) {
         self.complete_log_tick = Some(tick);
         let [newest, _] = self.complete_log_samples;
-        if newest.is_none_or(|(sample_tick, _)| tick >= sample_tick + SAMPLE_INTERVAL_TICKS) {
+        let precedes_derivation =
+            |index: LogIndex| index <= handle.get_applied_index() && index < handle.derivation_index.load(Relaxed);
+        if newest.is_none_or(|(_, index)| precedes_derivation(index)) {
             self.complete_log_samples = [Some((tick, last_index)), newest];
         }
     }

@@ -69,7 +69,7 @@ impl Group {
 
     /// Confirms the empty log of a new group if the disks of the other voters have checked this process.
     pub fn confirm_initial_log(&mut self, context: &Context) {
-        self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index());
+        self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index(), &self.handle);
         let has_checked =
             |voter: &GroupMember| voter.replica == self.raft.id || context.peers.known_disks.contains(&voter.disk);
         if self.configuration.voters.iter().all(has_checked) {
