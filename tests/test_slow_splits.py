@@ -49,6 +49,17 @@ def test_pair_repairs_an_emptied_node_after_a_slow_split():
         assert poll_until(lambda: count_documents(cluster, collection, surviving_node) == 1000, 15)
 
 
+def test_splitting_shard_serves_without_a_metadata_majority():
+    with Cluster() as cluster:
+        collection = create_filled_collection(cluster, replicas=1)
+        cluster.wait_until_green()
+        [node] = get_replica_states(cluster, collection)
+        with stall_split(cluster, collection, [node]):
+            for other_node in set(cluster.nodes) - {node}:
+                cluster.signal_node(other_node, signal.SIGSTOP)
+        assert poll_until(lambda: count_documents(cluster, collection, node) == 1000, 10)
+
+
 def test_splitting_shard_without_a_majority_refuses_a_write_at_once():
     with Cluster(5) as cluster:
         collection = create_filled_collection(cluster)

@@ -13,8 +13,10 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 | `Begin` | Metadata | The API, or the leader of a shard above `max_shard_documents` | Reserves two groups, and stops the parent's moves |
 | `Split` | Parent, at index S | Its leader | Records the cut, both descriptors and the founding voters. Retires the parent, whose documents then stay unchanged |
 | Derivation | None | Each founding disk | Checkpoints the parent, hard-links the files into each child's incoming directory, and installs them as a snapshot at S |
-| `Finish` | Metadata | Any replica whose children have applied an entry, or after 5 s | Puts the children into the shard map |
+| `Finish` | Metadata | Any replica that has applied S | Puts the children into the shard map |
 | `Release` | Parent, then metadata | Its leader, once all replicas of both children are ready | Empties the parent. Purges, reindexes and splits of the children wait for it |
+
+From version 5, a `Decide` precedes `Split`. [The handover](split-handover.md) has the steps from there until the children serve.
 
 ## Decisions
 
@@ -23,10 +25,10 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 - **The cut is chosen at `Split`, not at `Begin`.** The leader has the documents, so no new peer message is needed. It samples 4,096 keys, and cuts between tenants if that leaves a quarter on each side.
 - **Tokens need no index S.** Children inherit the `History`, so a parent's position is valid in them as it is. Translation only replaces the shard id. Feed cursors do the same.
 - **Children inherit the idempotency table.** Asking the parent first would add a call to every keyed write. Bulk fingerprints cover the parent's lines, but results are also recorded by line number, which suffices.
-- **A split parent answers `Dropped`, as a retired shard does.** The request waits for the new map. A distinct answer would need no metadata majority, and remains to be built. `drop_shards` is safe, because a retired shard still commits a drop.
+- **A split parent answers `Dropped`, as a retired shard does.** The request then takes a newer map, from the metadata or from the collection's nodes.
 - **Children keep the parent's replica ids.** These contain the recovery epoch, so children from before a forced recovery of the parent are superseded.
-- **`Finish` has a timeout.** Safety needs only S to be committed. Children without a majority must be in the map, or no repair or forced recovery would reach them.
-- **One unrouted split per collection.** Ids are array indexes, and groups ascend with them.
+- **`Finish` does not wait for the children.** Safety needs only S to be committed. Children without a majority must be in the map, or no repair or forced recovery would reach them.
+- **One unrouted split per collection, at version 4.** Ids are array indexes, and groups ascend with them.
 - **`settings.shards` counts the live shards.** `founding_settings` keeps the count for descriptors and for the combined index.
 - **Splits have no timer.** They run on changes of the metadata, and on the step that already updates the load meters. A run without splits thus keeps its simulator schedule.
 - **A keyed split records its generation**, not its children, whose ids are unknown until `Finish`. A retry reads them from that generation's map, which the lineage keeps.
@@ -102,7 +104,7 @@ Verification:
 
 Paths that refuse:
 
-6. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority. A read whose deadline passes then names the metadata group, whatever delays the split.
+6. At version 4, the range needs the metadata majority between `Split` and a node's learning of `Finish`.
 7. A forced recovery uses an ancestor's documents only on request. See [its rule](../bugs/rule-recovery-of-splits.md).
 8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A collection has at most `MAX_SHARDS` ids.
 

@@ -34,8 +34,8 @@ pub enum InvalidShardMap {
     /// A shard's parent is not an earlier shard that has all of its keys.
     #[error("shard {0} does not lie in its parent")]
     Parent(ShardId),
-    /// A group id is not above that of the previous shard.
-    #[error("the group ids of the shards do not ascend")]
+    /// A group id repeats. Before the first split that has an id, it may not be below that of the previous shard either.
+    #[error("the group ids of the shards repeat or do not ascend")]
     Groups,
 }
 
@@ -54,6 +54,9 @@ pub struct ShardMap {
     /// By shard, its index in `sorted_ranges` if it is live.
     #[serde(skip)]
     pub(crate) ranks: Vec<Option<u32>>,
+    /// All shards, by ascending group. Concurrent splits get their groups in another order than their ids.
+    #[serde(skip)]
+    shards_by_group: Vec<ShardId>,
 }
 
 impl<'de> Deserialize<'de> for ShardMap {
@@ -77,7 +80,11 @@ impl Default for ShardMap {
 impl ShardMap {
     /// Creates the map whose shard ids are the indexes of `entries`.
     pub fn new(layout: KeyLayout, entries: Vec<ShardEntry>) -> Result<Self, InvalidShardMap> {
-        if !entries.is_sorted_by(|left, right| left.group < right.group) {
+        let mut shards_by_group = Vec::from_iter(0..entries.len() as ShardId);
+        shards_by_group.sort_unstable_by_key(|&shard| entries[shard as usize].group);
+        let ordered_groups = entries.iter().take_while(|entry| entry.split_id.is_absent()).map(|entry| entry.group);
+        let sorted_groups = shards_by_group.iter().map(|&shard| entries[shard as usize].group);
+        if !ordered_groups.is_sorted() || !sorted_groups.is_sorted_by(|left, right| left < right) {
             return Err(InvalidShardMap::Groups);
         }
         let mut is_live = vec![true; entries.len()];
@@ -101,7 +108,7 @@ impl ShardMap {
         if layout == KeyLayout::Hash(0) || next_key != layout.get_full_range().last.0.checked_add(1) {
             return Err(InvalidShardMap::Ranges);
         }
-        Ok(Self { layout, entries, live_shards, sorted_ranges, ranks })
+        Ok(Self { layout, entries, live_shards, sorted_ranges, ranks, shards_by_group })
     }
 
     /// Creates a map without parents, whose groups are numbered from 0.
@@ -154,6 +161,7 @@ impl ShardMap {
     /// Gives the shards of a new generation consecutive groups.
     pub fn with_first_group(mut self, first_group: u64) -> Self {
         self.entries.iter_mut().zip(first_group..).for_each(|(entry, group)| entry.group = group);
+        self.shards_by_group.sort_unstable();
         self
     }
 
@@ -208,20 +216,21 @@ impl ShardMap {
         self.entries[shard as usize].group
     }
 
-    /// Returns the group of every shard id, in ascending order.
+    /// Returns the group of every shard id, by ascending id.
     pub fn iter_groups(&self) -> impl Iterator<Item = u64> {
         self.entries.iter().map(|entry| entry.group)
     }
 
     /// Returns the smallest range that has all groups.
     pub fn get_group_bounds(&self) -> Range<u64> {
-        self.entries[0].group..self.entries[self.entries.len() - 1].group + 1
+        self.get_group(self.shards_by_group[0])..self.get_group(self.shards_by_group[self.entries.len() - 1]) + 1
     }
 
     /// Returns the shard whose Raft group is `group`.
     pub fn find_group_shard(&self, group: u64) -> Option<ShardId> {
         self.get_group_bounds().contains(&group).then_some(())?;
-        self.entries.binary_search_by_key(&group, |entry| entry.group).ok().map(|shard| shard as ShardId)
+        let rank = self.shards_by_group.binary_search_by_key(&group, |&shard| self.get_group(shard)).ok()?;
+        Some(self.shards_by_group[rank])
     }
 
     /// Returns the live shard that stores the document with `key`.

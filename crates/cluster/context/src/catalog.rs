@@ -15,6 +15,8 @@ use raftsearch_model::{CollectionId, FormatVersion, LogIndex, ShardId};
 use raftsearch_multiraft::{GroupMember, ReplicaHandle};
 use raftsearch_shard::{DescriptorExtension, ShardDescriptor, ShardReader};
 
+use crate::EarlyRoutes;
+
 /// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
 pub fn create_descriptor(state: &ClusterState, collection: &Collection, shard: ShardId) -> Bytes {
     // Only a descriptor of version 4 has the range that the child of a split needs.
@@ -153,8 +155,12 @@ impl CollectionEntry {
 /// The metadata at one log index, with the entries of its collections.
 #[derive(Default)]
 pub struct Snapshot {
-    /// The metadata.
+    /// The metadata, with the node's [`EarlyRoutes`].
     pub state: Arc<ClusterState>,
+    /// The metadata as its log has it. Whatever changes the cluster or deletes data depends on this one.
+    pub committed_state: Arc<ClusterState>,
+    /// The version of the [`EarlyRoutes`] in `state`.
+    pub early_route_version: u64,
     /// The entries by their first group.
     pub entries: BTreeMap<u64, Arc<CollectionEntry>>,
 }
@@ -178,6 +184,8 @@ pub struct Catalog {
     pub snapshot: ArcSwap<Snapshot>,
     /// Notified when `snapshot` is replaced.
     pub replaced: Event,
+    /// What the reconciler adds to the shard maps.
+    pub early_routes: EarlyRoutes,
     /// Notified when the local replicas of a collection include a cold one.
     pub cold_replica_found: Event,
     /// The combined indexes of removed generations that still have files.
@@ -200,6 +208,11 @@ impl Catalog {
     /// Returns the metadata of the current snapshot.
     pub fn get_state(&self) -> Arc<ClusterState> {
         self.snapshot.load().state.clone()
+    }
+
+    /// Returns the current [`Snapshot::committed_state`].
+    pub fn get_committed_state(&self) -> Arc<ClusterState> {
+        self.snapshot.load().committed_state.clone()
     }
 
     /// Returns the collection called `name`, unless it is being dropped.
@@ -238,9 +251,18 @@ impl Catalog {
 
     /// Waits until the snapshot covers the metadata's entry at `index`.
     pub async fn wait_until_applied(&self, index: LogIndex) {
+        self.wait_for_snapshot(|snapshot| snapshot.state.index >= index).await
+    }
+
+    /// Waits until the snapshot covers `version` of the early routes.
+    pub(crate) async fn wait_for_early_routes(&self, version: u64) {
+        self.wait_for_snapshot(|snapshot| snapshot.early_route_version >= version).await
+    }
+
+    async fn wait_for_snapshot(&self, is_expected: impl Fn(&Snapshot) -> bool) {
         loop {
             let replacement = self.replaced.listen();
-            if self.snapshot.load().state.index >= index {
+            if is_expected(&self.snapshot.load()) {
                 return;
             }
             replacement.await;

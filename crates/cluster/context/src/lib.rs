@@ -2,6 +2,7 @@
 
 mod catalog;
 mod config;
+mod early_routes;
 mod health;
 mod loads;
 mod metadata_client;
@@ -19,6 +20,7 @@ use raftsearch_runtime::Runtime;
 
 pub use crate::catalog::*;
 pub use crate::config::{NodeConfig, Tuning};
+pub use crate::early_routes::{EarlyRoutes, create_split_route};
 pub use crate::read_index::{create_document_probe, fetch_read_index};
 
 /// How long a background task waits for one proposal.

@@ -28,7 +28,7 @@ pub(super) async fn control_cluster(member: &MemberContext, history: &Mutex<Load
             down_since.clear();
             continue;
         };
-        let state = member.catalog.get_state();
+        let state = member.catalog.get_committed_state();
         let configuration = handle.get_configuration();
         let mut liveness = observe_liveness(member, &state, &configuration, &mut down_since);
         let inputs = (state.index, configuration.index, history.lock().get_survey_count(), liveness.clone());

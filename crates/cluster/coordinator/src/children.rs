@@ -1,18 +1,22 @@
-//! Makes requests wait for the children of a split, which are in the shard map before they have been derived.
+//! Finds the children of a split, and makes requests wait for them, since they are routed to before they have been derived.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use raftsearch_model::{Error, ErrorCode, Result, ShardId};
 use raftsearch_runtime::Instant;
 
-use crate::protocol::LeaderAction;
+use crate::protocol::{LeaderAction, Request, Response, SplitRoute};
 use crate::{CollectionRoutes, Coordinator, GroupRoute};
 
 /// A child that has no leader after this time is reported as having none. It affects no route and no wait of a request.
 pub const EXPECTED_DERIVATION_TIME: Duration = Duration::from_secs(5);
+/// How long a question about splits waits for the slowest node.
+const SPLIT_QUERY_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What a coordinator knows about the start of a child.
 #[derive(Default)]
@@ -45,6 +49,27 @@ impl CollectionRoutes {
 }
 
 impl Coordinator {
+    /// Asks the nodes of `routes` for its new children and all later ones. Each split comes with the epoch of its node's metadata.
+    pub async fn fetch_split_routes(&self, routes: &CollectionRoutes, deadline: Instant) -> Vec<(u64, SplitRoute)> {
+        let round = Box::pin(async {
+            let min_shard =
+                routes.generation.new_children.iter().copied().fold(routes.shards.len() as ShardId, ShardId::min);
+            let placements = routes.shard_map.iter_shards().map(|shard| routes.get_group(shard).get_placement());
+            let nodes = BTreeSet::from_iter(placements.flat_map(|placement| placement.nodes.clone()));
+            let deadline = deadline.min(self.runtime.now() + SPLIT_QUERY_TIMEOUT);
+            let calls = nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)).map(async |node| {
+                let request = Request::ListSplits { collection: routes.first_group, min_shard };
+                match self.supervise_call(node, request, deadline, || false).await {
+                    Ok(Response::Splits(epoch, splits)) => splits.into_iter().map(|split| (epoch, split)).collect(),
+                    _ => Vec::new(),
+                }
+            });
+            Ok::<_, Infallible>(join_all(calls).await.concat())
+        });
+        let Ok(splits) = routes.split_rounds.join_round(&self.runtime, deadline, round, |_| true).await;
+        splits
+    }
+
     /// Waits until each new child among the ascending `shards` has served or lacks a majority. It fails only at `deadline`.
     pub async fn wait_for_children(
         &self,

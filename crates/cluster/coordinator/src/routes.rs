@@ -18,6 +18,7 @@ use crate::cover::CoverCache;
 use crate::generation::Generation;
 use crate::leader::GroupRoute;
 use crate::probes::ProbeQueue;
+use crate::protocol::SplitRoute;
 use crate::shared_rounds::SharedRounds;
 use crate::shares::Shares;
 use crate::synonyms::CollectionSynonyms;
@@ -63,6 +64,8 @@ pub struct CollectionRoutes {
     pub(crate) probes: ProbeQueue,
     /// The rounds that ask for the read indexes of all shards.
     pub(crate) read_index_rounds: SharedRounds<Vec<Option<LogIndex>>>,
+    /// The rounds of [`crate::Coordinator::fetch_split_routes`].
+    pub(crate) split_rounds: SharedRounds<Vec<(u64, SplitRoute)>>,
     pub(crate) last_feed_read: Mutex<Option<Instant>>,
     /// It is set once every shard is known to record its deletions.
     pub(crate) feed_support: std::sync::OnceLock<()>,
@@ -97,6 +100,7 @@ impl CollectionRoutes {
             shares: Shares::default(),
             probes: ProbeQueue::default(),
             read_index_rounds: SharedRounds::default(),
+            split_rounds: SharedRounds::default(),
             last_feed_read: Mutex::default(),
             feed_support: Default::default(),
         })

@@ -55,7 +55,8 @@ impl Planner<'_> {
         let parent_group = GroupId(collection.shard_map.get_group(parent));
         let splits = self.inventories.keys().filter_map(|&node| self.find_split(collection, shard, node));
         // The nodes may have reported their progress before the split, and their metadata after it.
-        let is_splitting = !self.is_metadata_outdated && self.state.splits.contains_key(&parent_group.0);
+        let split = self.state.splits.get(&parent_group.0);
+        let is_splitting = split.is_some_and(|it| !self.is_metadata_outdated || it.decision.is_some());
         let replicas =
             self.inventories.values().filter_map(|it| it.replicas.get(&parent_group)).filter(|_| is_splitting);
         let founding_epoch = collection.shards[shard as usize].get_epoch();
@@ -63,6 +64,23 @@ impl Planner<'_> {
         let mut founders =
             splits.map(|split| &split.plan.configuration).chain(configurations.max_by_key(|it| it.index));
         founders.next().is_some_and(|it| it.has_quorum(|voter| self.can_derive(collection, shard, voter)))
+    }
+
+    /// Returns the node with the newest replica of the parent of `shard`, if the parent may never have committed its split.
+    fn find_unsplit_parent_node(&self, collection: &Collection, shard: ShardId) -> Option<NodeId> {
+        let parent = collection.shard_map.get_parent(shard)?;
+        let (group, placement) = (GroupId(collection.shard_map.get_group(parent)), &collection.shards[parent as usize]);
+        self.state.splits.get(&group.0)?.decision?;
+        match self.plan_group(group, Some((collection, parent, placement)), false).ok()? {
+            Some(step) => matches!(step.call, Call::Recover { .. }).then_some(step.description.node),
+            None => {
+                let replicas = self.inventories.iter().filter_map(|(&node, it)| Some((node, it.replicas.get(&group)?)));
+                let intact_replicas = replicas.filter(|(_, replica)| !replica.is_damaged);
+                intact_replicas
+                    .max_by_key(|(_, it)| (get_epoch(it.last_index), it.last_term, it.last_index))
+                    .map(|it| it.0)
+            }
+        }
     }
 
     /// Returns false if `node` has no replica of `group`, or one that is retired and empty.
@@ -89,7 +107,7 @@ impl Planner<'_> {
     }
 
     /// Returns the step that gives the live `shard`, which has no replica to keep, the documents of a holder. A founder that has
-    /// yet to derive the shard counts as a lagging replica. Any other holder can be of any age, so only the operator may choose
+    /// yet to derive the shard counts as a lagging replica, and so does a parent whose split is not finished. Any other holder can be of any age, so only the operator may choose
     /// it, for lack of a founder. It fails unless every holder may be given up.
     pub(super) fn plan_revival(
         &self,
@@ -99,10 +117,18 @@ impl Planner<'_> {
     ) -> Result<Option<Step>> {
         let group = GroupId(collection.shard_map.get_group(shard));
         let holders = self.list_holders(collection, shard);
-        let find_split_index = |holder: &Holder| {
+        let find_founder_index = |holder: &Holder| {
             let split = self.find_split(collection, shard, holder.node)?;
             let voter = split.plan.configuration.voters.iter().find(|voter| voter.node == holder.node)?;
             self.can_derive(collection, shard, voter).then_some(split.index)
+        };
+        let has_founder = holders.iter().any(|holder| holder.is_usable && find_founder_index(holder).is_some());
+        let parent_node = self.find_unsplit_parent_node(collection, shard).filter(|_| !has_founder);
+        let find_split_index = |holder: &Holder| {
+            let is_parent =
+                parent_node == Some(holder.node) && self.state.find_parent_group(group) == Some(holder.group);
+            let progress = self.find_progress(holder.node, holder.group).filter(|_| is_parent);
+            find_founder_index(holder).or(progress.map(|progress| progress.commit_index))
         };
         let mut sources = holders.iter().filter(|holder| holder.is_usable);
         let is_chosen = |holder: &Holder| self.request.source_node == Some(holder.node);

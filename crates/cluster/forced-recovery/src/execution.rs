@@ -115,7 +115,7 @@ async fn store_plan(service: &RecoveryService, plan: &Plan, deadline: Instant) -
 /// nodes have them.
 async fn wait_for_epoch_reports(service: &RecoveryService, groups: &[GroupRecovery], deadline: Instant) {
     while service.member.runtime.now() < deadline {
-        let state = service.member.catalog.get_state();
+        let state = service.member.catalog.get_committed_state();
         let find_epoch = |group: &GroupRecovery| {
             let collection = state.collections.get(group.collection.as_ref()?)?;
             Some(collection.shards.get(group.shard? as usize)?.get_epoch())

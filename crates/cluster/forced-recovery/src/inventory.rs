@@ -19,7 +19,7 @@ pub const REPLAY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// those, and it does not follow a halted replica.
 pub(super) async fn load_replayed_state(service: &RecoveryService) -> Arc<ClusterState> {
     loop {
-        let mut states = vec![service.member.catalog.get_state(), service.member.initial_state.clone()];
+        let mut states = vec![service.member.catalog.get_committed_state(), service.member.initial_state.clone()];
         if let Some(handle) =
             service.member.multiraft.get_replica(GroupId::METADATA).filter(|handle| !handle.is_damaged())
         {

@@ -14,7 +14,7 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Returns whether `group` is a split shard with a descendant whose nodes are all unreachable. A removed replica of `group` may
 /// then have the last copy of that range, because the members of `group` delete their documents after the split.
 pub(crate) fn has_unreachable_descendant(member: &MemberContext, group: GroupId) -> bool {
-    let state = member.catalog.get_state();
+    let state = member.catalog.get_committed_state();
     state.collections.values().filter(|collection| !collection.is_dropping).any(|collection| {
         let shard_map = &collection.shard_map;
         let ancestor = shard_map.find_group_shard(group.0).filter(|&shard| !shard_map.has_shard(shard));

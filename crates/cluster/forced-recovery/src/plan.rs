@@ -375,7 +375,7 @@ impl Planner<'_> {
 
     /// Fails if `group` depends on damaged or removed replicas, or is the metadata group and has none. With
     /// `excludes_dropped`, a retired or dropped replica counts as lost.
-    fn plan_group(
+    pub(super) fn plan_group(
         &self,
         group: GroupId,
         shard: Option<(&Collection, ShardId, &ShardPlacement)>,

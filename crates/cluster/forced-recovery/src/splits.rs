@@ -62,7 +62,7 @@ fn list_children(group: GroupId, replica: &ReplicaProgress) -> Vec<Child> {
     own.into_iter().chain(ancestors).chain(children).collect()
 }
 
-/// Routes `state` to every child of which a running node has a replica, and returns the commands that do so. If
+/// Routes `state` to every child that it has decided or of which a running node has a replica, and returns the commands that do so. If
 /// `is_outdated`, a recovery may have lost changes of `state`, so the children's ancestors and descendants count too. It fails
 /// if a child does not fit, because the recovery would then delete its documents.
 pub(super) fn restore_splits(
@@ -77,12 +77,23 @@ pub(super) fn restore_splits(
     });
     children.sort_by_key(|child| child.first_shard);
     let mut commands = Vec::new();
-    for id in BTreeSet::from_iter(children.iter().map(|child| child.collection)) {
+    let decided_ids = state.splits.values().filter(|split| split.decision.is_some()).map(|split| split.collection);
+    for id in BTreeSet::from_iter(children.iter().map(|child| child.collection).chain(decided_ids)) {
         while let Some(collection) = state.find_live_generation(id) {
             let (first_shard, name) = (collection.shards.len() as ShardId, collection.name.clone());
             let is_missing = |child: &Child| child.collection == id && child.first_shard >= first_shard;
             let missing = Vec::from_iter(children.iter().copied().filter(is_missing));
             let split = select_split(&missing, first_shard);
+            // The children of a decision may have served on the lost nodes.
+            if split.is_none() && state.find_decided_route(id).is_some() {
+                let command = Command::Split(SplitCommand::Route(id));
+                if state.apply_command(state.index, command.clone())? != Outcome::Done {
+                    check_omitted_children(&missing, &name)?;
+                    break;
+                }
+                commands.push(command);
+                continue;
+            }
             let Some(Child { first_group, cut, split_id, epoch, .. }) =
                 split.or_else(|| guess_split(state, collection, &missing, &children, progresses))
             else {

@@ -112,6 +112,7 @@ impl ClusterState {
             self.founding_settings.remove(&id);
         }
         self.read_feeds.remove(&id);
+        self.remove_obsolete_splits();
         self.last_drop_index = index;
     }
 }

@@ -10,6 +10,10 @@ use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcom
 impl ClusterState {
     /// Applies the entry at `index`. An error changes nothing but the record of its request.
     pub fn apply_command(&mut self, index: LogIndex, command: Command) -> Result<Outcome> {
+        // The final entries, lookups and fences that follow these commands must reach every shard that may have served.
+        if matches!(command, Command::BeginDrop(_) | Command::SetAlias { .. } | Command::Restore(_)) {
+            self.route_decided_splits();
+        }
         match command {
             // Its proposer had not heard of the recovery. A request's own command gets here after the check for duplicates.
             _ if self.version >= FormatVersion::V5
@@ -248,8 +252,11 @@ impl ClusterState {
     }
 
     fn record_report(&mut self, report: ConfigurationReport) {
+        // The child of a split begins with its own index, and with the nodes that its parent has last reported.
+        let is_correctable = self.version >= FormatVersion::V5;
         if let Some(placement) = self.find_placement_mut(report.group)
-            && report.index > placement.configuration_index
+            && (report.index > placement.configuration_index
+                || (is_correctable && report.index == placement.configuration_index))
         {
             (placement.configuration_index, placement.current_nodes) = (report.index, report.nodes);
         }

@@ -32,6 +32,7 @@ mod restore;
 mod restore_fences;
 mod settings;
 mod split;
+mod split_routes;
 mod state;
 mod state_machine;
 mod synonyms;
@@ -52,6 +53,7 @@ pub use requests::{CollectionDescription, RequestCommand, RequestId, RequestReco
 pub use restore::{RestoreCommand, RestoreJob, RestoreTarget, create_invalidation_error, plan_restore};
 pub use restore_fences::RestoreFence;
 pub use split::{Split, SplitCommand};
+pub use split_routes::{SplitDecision, SplitRoute};
 pub use state::{ClusterState, Collection, NodeRecord, ShardPlacement};
 pub use state_machine::{MetadataReader, MetadataStateMachine, encode_descriptor};
 pub use synonyms::{SynonymChange, SynonymStore};

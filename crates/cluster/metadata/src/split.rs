@@ -11,10 +11,10 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_routing::ShardMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterState, Collection, Outcome};
+use crate::{ClusterState, Collection, Outcome, SplitDecision, SplitRoute};
 
 /// A split from its start until its parent is released.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
     /// The generation.
     pub collection: CollectionId,
@@ -24,6 +24,12 @@ pub struct Split {
     pub first_group: u64,
     /// Whether the shard map has the children.
     pub is_routed: bool,
+    /// It is present from [`SplitCommand::Decide`] to [`SplitCommand::Finish`], while the parent may still have to commit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decision: Option<SplitDecision>,
+    /// The log index of the split, which is that of the children's first configuration, if it is known. It needs version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<LogIndex>,
 }
 
 impl Split {
@@ -58,15 +64,25 @@ pub enum SplitCommand {
         /// The id in the children's descriptors, from version 5 on.
         #[serde(default, skip_serializing_if = "SplitId::is_absent")]
         split_id: SplitId,
-        /// The log index of the split, which is that of the children's first configuration, from version 5 on.
+        /// See [`Split::index`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         index: Option<LogIndex>,
     },
     /// Ends the split of the parent with this group, which has removed its documents.
     Release(GroupId),
-    /// Gives other groups to the unrouted split whose lower child has this group. Its children, which no request has reached,
+    /// Gives other groups to the undecided split whose lower child has this group. Its children, which no request has reached,
     /// are dropped.
     Restart(GroupId),
+    /// Lets the parent commit its split, whose children get the next two ids. It needs version 5.
+    Decide {
+        /// The group of the lower child.
+        first_group: u64,
+        /// What the parent commits.
+        decision: SplitDecision,
+    },
+    /// Routes to the children of the decided split of this generation, which its parent may not have committed. It needs
+    /// version 5.
+    Route(CollectionId),
 }
 
 impl Collection {
@@ -120,7 +136,9 @@ impl ClusterState {
         if range.first == range.last {
             return Err(Error::invalid_request(format!("`shard` {shard} has only one routing key")));
         }
-        if shard_map.get_id_limit() + 2 > MAX_SHARDS {
+        let begun_count =
+            self.iter_splits(*id).filter(|it| !it.is_routed && it.parent != shard && self.needs_decision(it)).count();
+        if shard_map.get_id_limit() + 2 * (begun_count + 1) > MAX_SHARDS {
             let message = format!(
                 "collection \"{name}\" has used its {MAX_SHARDS} shard numbers; a reindex renumbers the shards"
             );
@@ -133,8 +151,11 @@ impl ClusterState {
             let message = format!("collection \"{name}\" has a {job} in progress; split `shard` {shard} after its end");
             return Err(Error::new(ErrorCode::AlreadyExists, message));
         }
-        // Children get their ids when they are routed to, so a collection has only one split before that step.
-        let is_blocking = |split: &Split| !split.is_routed || shard_map.get_parent(shard) == Some(split.parent);
+        // Without a decision, children get their ids when they are routed to, so no other split may precede that step.
+        let is_blocking = |split: &Split| {
+            (!split.is_routed && (split.parent == shard || !self.needs_decision(split)))
+                || shard_map.get_parent(shard) == Some(split.parent)
+        };
         Ok(match self.iter_splits(*id).any(is_blocking) {
             true => Some("an earlier split"),
             false => collection.shards[shard as usize].is_moving().then_some("the move of a replica"),
@@ -145,9 +166,12 @@ impl ClusterState {
         let result = match command {
             SplitCommand::Begin { collection, parent } => self.begin_split(collection, parent, index),
             SplitCommand::Finish { collection, first_shard, first_group, cut, epoch, split_id, index } => {
-                let configuration_index = index.filter(|_| !split_id.is_absent()).unwrap_or(epoch << EPOCH_SHIFT);
-                self.finish_split(collection, first_shard, first_group, cut, split_id, configuration_index)
+                let (decision, index) =
+                    (SplitDecision { cut, split_id, epoch }, index.filter(|_| !split_id.is_absent()));
+                self.finish_split(SplitRoute { collection, first_shard, first_group, decision, index })
             }
+            SplitCommand::Decide { first_group, decision } => self.decide_split(first_group, decision),
+            SplitCommand::Route(collection) => self.route_decided_split(collection),
             SplitCommand::Restart(group) => self.restart_split(group, index),
             SplitCommand::Release(group) => {
                 self.splits.extract_if(group.0..=group.0, |_, it| it.is_routed).next().map(drop)
@@ -165,12 +189,12 @@ impl ClusterState {
         let collection = self.find_live_generation(id).filter(|it| self.check_split(it, parent) == Ok(None))?;
         let group = collection.shard_map.get_group(parent);
         let first_group = self.reserve_child_groups(index);
-        self.splits.insert(group, Split { collection: id, parent, first_group, is_routed: false });
+        self.splits.insert(group, Split { collection: id, parent, first_group, ..Split::default() });
         Some(())
     }
 
     fn restart_split(&mut self, old_group: GroupId, index: LogIndex) -> Option<()> {
-        self.splits.values().find(|it| it.first_group == old_group.0 && !it.is_routed)?;
+        self.splits.values().find(|it| it.first_group == old_group.0 && !it.is_routed && it.decision.is_none())?;
         let first_group = self.reserve_child_groups(index);
         self.splits.values_mut().find(|it| it.first_group == old_group.0)?.first_group = first_group;
         self.last_drop_index = index;
@@ -184,36 +208,13 @@ impl ClusterState {
         first_group
     }
 
-    fn finish_split(
-        &mut self,
-        id: CollectionId,
-        first_shard: ShardId,
-        first_group: u64,
-        cut: RoutingKey,
-        split_id: SplitId,
-        configuration_index: LogIndex,
-    ) -> Option<()> {
-        let old = self.find_live_generation(id).filter(|it| it.shards.len() == first_shard as usize)?;
-        let new = old
-            .split_at(cut, first_group, split_id, configuration_index)
-            .filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
-        let (parent, settings) = (new.shard_map.get_parent(first_shard)?, Arc::new(old.settings.clone()));
-        self.founding_settings.entry(id).or_insert(settings);
-        if let Some(lineage) = self.lineages.get_mut(&new.name).map(Arc::make_mut)
-            && let Some(&import_index) = lineage.import_indexes.get(parent as usize)
-        {
-            lineage.import_indexes.extend([import_index; 2]);
-        }
-        self.splits
-            .insert(new.shard_map.get_group(parent), Split { collection: id, parent, first_group, is_routed: true });
-        self.collections.insert(new.name.clone(), Arc::new(new));
-        Some(())
-    }
-
-    /// Ends the splits of the generations that have been dropped or replaced.
+    /// Ends the splits of the generations that have been dropped or replaced. A drop needs the children of a decided one.
     pub(crate) fn remove_obsolete_splits(&mut self) {
         let mut splits = std::mem::take(&mut self.splits);
-        splits.retain(|_, split| self.find_live_generation(split.collection).is_some());
+        splits.retain(|_, split| {
+            self.find_live_generation(split.collection).is_some()
+                || (split.decision.is_some() && self.find_generation(split.collection).is_some_and(|it| it.is_dropping))
+        });
         self.splits = splits;
     }
 }
@@ -226,8 +227,10 @@ mod tests {
     fn restart_drops_the_children_of_an_unrouted_split_only() {
         let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
         state.next_group = 14;
-        state.splits.insert(1, Split { collection: 9, parent: 0, first_group: 10, is_routed: false });
-        state.splits.insert(2, Split { collection: 9, parent: 1, first_group: 12, is_routed: true });
+        state.splits.insert(1, Split { collection: 9, parent: 0, first_group: 10, ..Split::default() });
+        state
+            .splits
+            .insert(2, Split { collection: 9, parent: 1, first_group: 12, is_routed: true, ..Split::default() });
         let outcomes = [10, 10, 12].map(|group| state.apply_split_command(5, SplitCommand::Restart(GroupId(group))));
         assert_eq!(outcomes, [Outcome::Done, Outcome::Outdated, Outcome::Outdated]);
         assert_eq!(state.splits[&1].first_group, 14);

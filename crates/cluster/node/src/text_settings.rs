@@ -79,6 +79,12 @@ pub(crate) async fn fetch_required_index(
 ) -> LogIndex {
     let attempt = || async move {
         let Round::Replies(replies) = run_round(member).await else { return Some(0) };
+        // The children of a split confirm their first configuration only if the catalog has its index.
+        let entry = member.catalog.find_by_name(name)?;
+        if member.catalog.get_state().iter_splits(entry.routes.id).any(|it| it.decision.is_some() && it.index.is_none())
+        {
+            member.follow_remote_splits(&entry.routes, deadline).await;
+        }
         let snapshot = member.catalog.snapshot.load_full();
         let (collection, entry) = (snapshot.state.find_live_collection(name)?, snapshot.find_entry(name)?);
         let (mut configurations, mut nodes) = (Vec::new(), BTreeSet::new());

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, DocumentParts, Query, RowAddress, TextScanPage, TextScanQuery};
+pub use raftsearch_metadata::SplitRoute;
 use raftsearch_model::{
     ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
     FormatVersion, HistoryHash, Hit, LeadershipId, LogIndex, NodeId, Position, SearchRequest, SearchResponse,
@@ -88,6 +89,13 @@ pub enum Request {
     Probe(ProbeCall),
     /// Performs [`LeaderAction::ReadIndex`] on each of these groups. It needs version 4.
     ReadIndexes(Vec<u64>),
+    /// Lists the decided splits of a collection that the node knows of. It needs version 5.
+    ListSplits {
+        /// The collection's first group.
+        collection: u64,
+        /// The splits whose children have lower ids are left out.
+        min_shard: ShardId,
+    },
 }
 
 /// The arguments of [`Request::TextScan`].
@@ -148,6 +156,8 @@ pub enum Response {
     /// A response to [`Request::Search`]: the node's catalog or data shows that the cluster has reached this version, which
     /// is later than the query's. It needs version 4.
     NeedsVersion(FormatVersion),
+    /// The response to [`Request::ListSplits`], with the recovery epoch of the node's metadata.
+    Splits(u64, Vec<SplitRoute>),
 }
 
 impl Response {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use raftsearch_context::LocalReplica;
 use raftsearch_coordinator::protocol::{ReplicaReport, Response};
-use raftsearch_model::ShardId;
+use raftsearch_model::{ShardId, get_epoch};
 use raftsearch_runtime::Pool;
 
 use super::{DroppedError, Service};
@@ -62,6 +62,19 @@ impl Service {
             report.is_ready &= !replica.handle.is_damaged();
         }
         Ok(Some(report))
+    }
+
+    /// Answers from the catalog and from the local parents, whose splits reach the catalog a moment later.
+    pub(super) fn list_splits(&self, collection: u64, min_shard: ShardId) -> Response {
+        let (snapshot, mut splits) = (self.catalog.snapshot.load(), Vec::new());
+        if let Some(entry) = snapshot.entries.get(&collection) {
+            splits = snapshot.state.list_split_routes(entry.routes.id, min_shard);
+            let replicas = entry.replicas.load();
+            let applied_splits =
+                replicas.by_shard.iter().flatten().filter_map(|it| it.find_early_route(&snapshot.committed_state));
+            splits.extend(applied_splits.filter(|split| split.first_shard >= min_shard));
+        }
+        Response::Splits(get_epoch(snapshot.state.index), splits)
     }
 
     fn is_split_in_catalog(&self, replica: &LocalReplica) -> bool {

@@ -130,6 +130,7 @@ impl Service {
             Request::Describe { collection, with_digest } => {
                 Box::pin(self.describe_replicas(collection, with_digest)).await
             }
+            Request::ListSplits { collection, min_shard } => Ok(self.list_splits(collection, min_shard)),
             // The coordinator answers this request.
             Request::Forward(_)
             | Request::ForwardAfter(..)

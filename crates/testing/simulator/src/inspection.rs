@@ -17,7 +17,7 @@ use crate::{Cluster, SimulatedNode};
 /// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
 const SETTLING_POLL_COUNT: usize = 50;
 
-fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
+pub(crate) fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
     Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state())
 }
 

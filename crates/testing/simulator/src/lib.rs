@@ -31,6 +31,7 @@ mod restoring;
 mod run;
 mod scenario;
 mod sequences;
+mod split_steps;
 mod splitting;
 mod upgrade;
 mod votes;
@@ -48,6 +49,7 @@ pub use run::{
     Report, RunOptions, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed, run_upgrade_seed,
 };
 pub use scenario::Scenario;
+pub use split_steps::SplitStep;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq)]

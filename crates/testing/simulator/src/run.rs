@@ -186,8 +186,14 @@ async fn run_workload(
             Ok(())
         }
     };
-    let (_, churn_result, fault_result, (), reindex_result) =
-        futures::join!(clients, run_churn, injector.run_until(end), run_upgrade, run_reindexes);
+    let (_, churn_result, fault_result, (), (), reindex_result) = futures::join!(
+        clients,
+        run_churn,
+        injector.run_until(end),
+        injector.aim_at_splits(end),
+        run_upgrade,
+        run_reindexes
+    );
     workload.client.cancel_probability.set(0.0);
     tracing::info!("the faults have stopped");
     fault_result.and(churn_result).and(reindex_result)?;

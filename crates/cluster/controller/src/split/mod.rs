@@ -16,7 +16,7 @@ use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
-use raftsearch_metadata::{Command as MetadataCommand, Split, SplitCommand};
+use raftsearch_metadata::{Split, SplitCommand};
 use raftsearch_model::{LogIndex, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_replica::Service;
@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 
 use self::fence::commit_split;
 use self::release::release_parent;
-use self::routing::route_to_children;
+use self::routing::{propose_step, report_split};
 
 /// The longest time between two steps.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -61,14 +61,16 @@ pub(super) fn list_parents(member: &MemberContext) -> impl Iterator<Item = Group
 /// Returns the local replica of `group` and the metadata's record of its split, if either has an unfinished one.
 fn find_parent(member: &MemberContext, group: GroupId) -> Option<(LocalReplica, Option<Split>)> {
     let replica = LocalReplica::new(member.multiraft.get_replica(group)?).filter(|it| !it.reader.has_drop_entry())?;
-    let split = member.catalog.snapshot.load().state.splits.get(&group.0).copied();
+    let split = member.catalog.snapshot.load().committed_state.splits.get(&group.0).copied();
     (split.is_some() || replica.reader.get_split().is_some_and(|it| !it.is_released)).then_some((replica, split))
 }
 
 async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
     let (runtime, mut derivation_time) = (&member.runtime, member.runtime.now());
     while let Some((replica, split)) = find_parent(member, group) {
-        let state = member.catalog.get_state();
+        let state = member.catalog.get_committed_state();
+        // `find_parent` may have read an earlier state.
+        let split = split.and(state.splits.get(&group.0).copied());
         let collection = state.find_generation(replica.reader.get_descriptor().collection);
         // A record with other children is that of a split which a forced recovery has lost or restarted.
         let is_current = |record: &SplitRecord| {
@@ -84,22 +86,27 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
             // The first poll starts them, and no step waits for their end.
             join_all(derivations).now_or_never();
         }
-        let is_leader = replica.handle.is_leader();
+        let ShardDescriptor { collection: id, shard, .. } = *replica.reader.get_descriptor();
+        let is_in_map = state.find_live_generation(id).is_some_and(|it| it.shard_map.has_shard(shard));
+        if let Some(route) = replica.find_early_route(&state).filter(|_| is_in_map) {
+            member.catalog.early_routes.add_route(get_epoch(state.index), route);
+        }
+        let (is_leader, epoch) = (replica.handle.is_leader(), get_epoch(replica.handle.get_applied_index()));
         match (split, record) {
             // The recovery decides which children exist, and whether they need the parent's documents.
             _ if state.is_recovering() => {}
+            (Some(split), Some(record)) if !split.is_routed || split.decision.is_some() => {
+                _ = report_split(member, &state, &replica, split, &record).await
+            }
+            (Some(split @ Split { decision: Some(decision), .. }), None) if is_leader && decision.epoch == epoch => {
+                _ = commit_split(member, service, &replica, split).await
+            }
+            // A forced recovery of the parent has missed the decision. A split in its epoch would supersede the children.
+            (Some(split), None) if is_leader && split.decision.is_some() && !split.is_routed => {
+                _ = propose_step(member, SplitCommand::Route(split.collection)).await
+            }
             (Some(split), _) if split.is_routed && is_leader => {
                 _ = release_parent(member, service, &replica, split).await
-            }
-            // A forced recovery of the parent has followed the entry, so the children's founding voters are lost.
-            (Some(split), Some(record))
-                if !split.is_routed && get_epoch(record.index) < get_epoch(replica.handle.get_applied_index()) =>
-            {
-                let command = MetadataCommand::Split(SplitCommand::Restart(GroupId(split.first_group)));
-                member.propose_command(command, runtime.now() + PROPOSAL_TIMEOUT).await.ok();
-            }
-            (Some(split), Some(record)) if !split.is_routed => {
-                _ = route_to_children(member, &replica, split, &record).await
             }
             (Some(split), None) if is_leader => _ = commit_split(member, service, &replica, split).await,
             (None, _) if is_leader && !replica.reader.is_disputed() => {
@@ -138,14 +145,13 @@ async fn repeat_lost_step(member: &MemberContext, service: &Service, replica: &L
     let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
     member.sync_catalog(deadline).await.then_some(())?;
     let (state, &ShardDescriptor { collection, shard: parent, .. }) =
-        (member.catalog.get_state(), replica.reader.get_descriptor());
+        (member.catalog.get_committed_state(), replica.reader.get_descriptor());
     let generation = state.find_live_generation(collection)?;
     if let Some([first_shard, _]) = generation.shard_map.find_children(parent) {
-        let split =
-            Split { collection, parent, first_group: generation.shard_map.get_group(first_shard), is_routed: true };
+        let first_group = generation.shard_map.get_group(first_shard);
+        let split = Split { collection, parent, first_group, is_routed: true, ..Split::default() };
         return release_parent(member, service, replica, split).await;
     }
     state.check_split(generation, parent).is_ok_and(|it| it.is_none()).then_some(())?;
-    let command = MetadataCommand::Split(SplitCommand::Begin { collection, parent });
-    member.propose_command(command, deadline).await.ok().map(drop)
+    propose_step(member, SplitCommand::Begin { collection, parent }).await
 }

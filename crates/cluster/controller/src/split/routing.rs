@@ -1,41 +1,48 @@
-//! Puts the children of a committed split into the shard map.
+//! Puts the children of a split into the shard map.
 
-use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
-use raftsearch_metadata::{Command as MetadataCommand, Split, SplitCommand};
+use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT, create_split_route};
+use raftsearch_metadata::{ClusterState, Command as MetadataCommand, Split, SplitCommand};
 use raftsearch_model::get_epoch;
 use raftsearch_multiraft::GroupId;
-use raftsearch_shard::{ShardDescriptor, SplitPlan, SplitRecord};
+use raftsearch_shard::SplitRecord;
 
-/// Puts the children into the shard map.
-pub(super) async fn route_to_children(
-    member: &MemberContext,
-    replica: &LocalReplica,
-    split: Split,
-    record: &SplitRecord,
-) -> Option<()> {
-    let SplitRecord { index, plan: SplitPlan { cut, children, .. }, .. } = record;
-    let is_serving = |(group, _): &(GroupId, _)| {
-        member.multiraft.get_replica(*group).is_some_and(|it| it.get_applied_index() > *index)
-    };
-    // Release 0.4.0 does not wait for children, and drops their parent with them.
-    let must_wait = member.coordinator.has_earlier_release()
-        && !replica.handle.lacks_majority()
-        && !children.iter().all(is_serving);
-    // A forced recovery halts the replica, and then applies its uncommitted entries too.
-    (!must_wait && !replica.handle.is_halted()).then_some(())?;
-    let (GroupId(first_group), first_shard) = (children[0].0, ShardDescriptor::decode(&children[0].1).ok()?.shard);
-    let command = SplitCommand::Finish {
-        collection: split.collection,
-        first_shard,
-        first_group,
-        cut: *cut,
-        epoch: get_epoch(*index),
-        split_id: record.plan.get_split_id(),
-        index: Some(*index).filter(|_| !record.plan.get_split_id().is_absent()),
-    };
+/// Makes one attempt to commit `command` in the metadata.
+pub(super) async fn propose_step(member: &MemberContext, command: SplitCommand) -> Option<()> {
     member
         .propose_command(MetadataCommand::Split(command), member.runtime.now() + PROPOSAL_TIMEOUT)
         .await
         .ok()
         .map(drop)
+}
+
+/// Reports to the metadata that the parent has committed `record`. Restarts an undecided split whose children cannot serve.
+pub(super) async fn report_split(
+    member: &MemberContext,
+    state: &ClusterState,
+    replica: &LocalReplica,
+    split: Split,
+    record: &SplitRecord,
+) -> Option<()> {
+    // A forced recovery halts the replica, and then applies its uncommitted entries too.
+    let route = create_split_route(record).filter(|_| !replica.handle.is_halted())?;
+    if split.decision.is_none() {
+        // After a forced recovery of the parent, the founding voters are lost. After one of the metadata, which has lost the
+        // decision, another split may have the children's ids.
+        let id_limit = state.find_generation(split.collection)?.shards.len();
+        if route.decision.epoch < get_epoch(replica.handle.get_applied_index())
+            || (route.first_shard as usize) < id_limit
+            || state.find_decided_route(split.collection).is_some()
+        {
+            return propose_step(member, SplitCommand::Restart(GroupId(split.first_group))).await;
+        }
+    }
+    let is_serving = |(group, _): &(GroupId, _)| {
+        member.multiraft.get_replica(*group).is_some_and(|it| it.get_applied_index() > record.index)
+    };
+    // Release 0.4.0 does not wait for children, and drops their parent with them.
+    let must_wait = member.coordinator.has_earlier_release()
+        && !replica.handle.lacks_majority()
+        && !record.plan.children.iter().all(is_serving);
+    (!must_wait).then_some(())?;
+    propose_step(member, route.create_finish_command()).await
 }

@@ -27,9 +27,9 @@ use std::time::Duration;
 
 use raftsearch_admission::{Access, Permit};
 use raftsearch_context::CollectionEntry;
-use raftsearch_coordinator::is_fenced;
+use raftsearch_coordinator::{CollectionRoutes, is_fenced};
 use raftsearch_metadata::{ClusterState, Phase};
-use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, LogIndex, Result};
+use raftsearch_model::{DocumentKey, Error, ErrorCode, LogIndex, Result};
 use raftsearch_runtime::Instant;
 
 pub use self::progress::RequestProgress;
@@ -180,7 +180,7 @@ impl<'a> Context<'a> {
             if is_fenced(&result) {
                 entry = match Box::pin(self.wait_for_split(name, &entry.routes)).await? {
                     Some(entry) => entry,
-                    None => Box::pin(self.wait_for_successor(name, id)).await?,
+                    None => Box::pin(self.wait_for_successor(name, &entry.routes)).await?,
                 };
                 continue;
             }
@@ -211,9 +211,9 @@ impl<'a> Context<'a> {
         result.is_err_and(|error| error.code == ErrorCode::NotFound)
     }
 
-    /// Returns the entry on which to repeat a request that the shards of `fenced_id` have refused.
-    async fn wait_for_successor(&self, name: &str, fenced_id: CollectionId) -> Result<Arc<CollectionEntry>> {
-        let Self { member, deadline, .. } = *self;
+    /// Returns the entry on which to repeat a request that the shards of `fenced_routes` have refused.
+    async fn wait_for_successor(&self, name: &str, fenced_routes: &CollectionRoutes) -> Result<Arc<CollectionEntry>> {
+        let (Self { member, deadline, .. }, fenced_id) = (*self, fenced_routes.id);
         let is_switching = |state: &ClusterState| {
             let mut reindexes = state.reindexes.values();
             reindexes
@@ -233,6 +233,10 @@ impl<'a> Context<'a> {
             is_waiting = true;
         }
         if !self.try_sync_catalog().await {
+            member.follow_remote_splits(fenced_routes, deadline).await;
+            if let Some(entry) = self.find_split_entry(name, fenced_routes) {
+                return Ok(entry);
+            }
             let state = member.catalog.get_state();
             // A call that the request's deadline has ended shows nothing about the metadata group.
             let is_late = member.runtime.now() >= deadline;

@@ -22,7 +22,7 @@ impl Node {
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let id = context.begin_split(name, shard).await?;
         loop {
-            let state = member.catalog.get_state();
+            let state = member.catalog.get_committed_state();
             let shard_map = find_shard_map(&state, id).ok_or_else(|| create_not_found_error(name))?;
             if let Some(children) = shard_map.find_children(shard) {
                 if let Some(routes) = member.catalog.snapshot.load_full().find_by_id(id).map(|entry| &entry.routes) {
@@ -95,9 +95,14 @@ impl Context<'_> {
         }
     }
 
-    /// Like [`Self::check_shard_map`], with current metadata.
+    /// Like [`Self::check_shard_map`], with every child that may have served before the call.
     pub(super) async fn confirm_shard_map(&self, routes: &CollectionRoutes) -> Result<()> {
-        self.sync_catalog().await?;
+        if !self.try_sync_catalog().await {
+            self.member.follow_remote_splits(routes, self.deadline).await;
+            self.check_shard_map(routes)?;
+            self.sync_catalog().await?;
+        }
+        self.member.follow_decided_split(routes.id, self.deadline).await;
         self.check_shard_map(routes)
     }
 
@@ -118,20 +123,25 @@ impl Context<'_> {
         let Self { member, deadline, .. } = *self;
         let retry_time = deadline.min(member.runtime.now() + SWITCH_RETRY_INTERVAL);
         loop {
-            let snapshot = member.catalog.snapshot.load_full();
-            // An alias is resolved again only with current metadata.
-            if let Some(entry) = snapshot.find_entry(name).filter(|entry| entry.routes.id == fenced_routes.id)
-                && entry.routes.shard_map != fenced_routes.shard_map
-            {
-                return Ok(Some(entry));
+            let state = member.catalog.get_state();
+            // The catalog has a later split only after it has routed the one that has refused the request.
+            if self.find_split_entry(name, fenced_routes).is_none() {
+                member.follow_decided_split(fenced_routes.id, deadline).await;
             }
-            let (split, now) =
-                (snapshot.state.iter_splits(fenced_routes.id).find(|it| !it.is_routed), member.runtime.now());
-            match split {
-                Some(_) if now < retry_time => member.wait_for_metadata_change(snapshot.state.index, retry_time).await,
-                _ => return Ok(None),
+            let entry = self.find_split_entry(name, fenced_routes);
+            let is_undecided = state.iter_splits(fenced_routes.id).any(|it| !it.is_routed && it.decision.is_none());
+            if entry.is_some() || !is_undecided || member.runtime.now() >= retry_time {
+                return Ok(entry);
             }
+            member.wait_for_metadata_change(state.index, retry_time).await;
         }
+    }
+
+    /// Returns the entry of the collection `name`, if it has a split that `routes` lack. An alias is resolved again only with
+    /// current metadata.
+    pub(super) fn find_split_entry(&self, name: &str, routes: &CollectionRoutes) -> Option<Arc<CollectionEntry>> {
+        let entry = self.member.catalog.find_by_name(name)?;
+        (entry.routes.id == routes.id && entry.routes.shard_map != routes.shard_map).then_some(entry)
     }
 
     /// Waits until no shard of the generation `id` keeps documents for the children of a split.

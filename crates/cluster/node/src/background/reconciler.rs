@@ -25,8 +25,11 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
         let is_caught_up = handle.as_ref().is_some_and(|handle| handle.is_ready() && handle.get_leader().is_some());
         // A replica that is rebuilt starts at an older index, which the catalog never returns to.
         let is_newer = |state: &Arc<ClusterState>| state.index > member.catalog.get_state().index;
+        let (route_version, route_change) = member.catalog.early_routes.watch_version();
         if let Some(state) = reader.map(MetadataReader::get_state).filter(is_newer) {
             publish_state(member, state);
+        } else if member.catalog.snapshot.load().early_route_version < route_version {
+            publish_state(member, member.catalog.get_committed_state());
         }
         let snapshot = member.catalog.snapshot.load_full();
         follow_groups(member, &snapshot, &changed_groups);
@@ -54,11 +57,13 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
             biased;
             changes = subscription.wait_for_changes() => changes.groups,
             () = next_state => BTreeSet::new(),
+            () = route_change => BTreeSet::new(),
         };
     }
 }
 
-fn publish_state(member: &Member, state: Arc<ClusterState>) {
+fn publish_state(member: &Member, committed_state: Arc<ClusterState>) {
+    let (early_route_version, state) = member.catalog.early_routes.extend_state(&committed_state);
     let previous = member.catalog.snapshot.load_full();
     member.catalog.raise_cluster_version(state.version);
     let have_nodes_changed = state.nodes != previous.state.nodes;
@@ -92,7 +97,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     for (_, entry) in previous.entries.iter().filter(|(first_group, _)| !entries.contains_key(first_group)) {
         member.catalog.close_combined_index(entry);
     }
-    let snapshot = Arc::new(Snapshot { state, entries });
+    let snapshot = Arc::new(Snapshot { state, committed_state, early_route_version, entries });
     member.catalog.snapshot.store(snapshot.clone());
     member.catalog.replaced.notify(usize::MAX);
     if snapshot.state.last_drop_index != previous.state.last_drop_index {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_metadata::{Command, ConfigurationReport};
+use raftsearch_model::FormatVersion;
 use raftsearch_model::LogIndex;
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::HashMap;
@@ -50,15 +51,20 @@ fn collect_reports(member: &MemberContext) -> Vec<ConfigurationReport> {
         for ((group, placement), replica) in collection.iter_groups().zip(entry.replicas.load().by_shard.iter()) {
             let Some(replica) = replica.as_ref().filter(|replica| replica.handle.is_leader()) else { continue };
             let configuration = replica.handle.get_configuration();
+            let nodes: BTreeSet<_> = configuration.iter_members().map(|member| member.node).collect();
+            // The child of a split begins with the nodes that its parent has last reported, which may not be its founders.
+            let has_other_founders = configuration.index == placement.configuration_index
+                && snapshot.state.version >= FormatVersion::V5
+                && nodes != BTreeSet::from_iter(placement.current_nodes.iter().copied());
             // A learner's node can leave the cluster before the report arrives.
-            if placement.current_nodes.iter().all(|node| snapshot.state.nodes.contains_key(node)) {
+            if !has_other_founders && placement.current_nodes.iter().all(|node| snapshot.state.nodes.contains_key(node))
+            {
                 replica.handle.mark_configuration_reported(placement.configuration_index);
             }
             // A report lets a drained node exit.
-            if configuration.index > placement.configuration_index
+            if (configuration.index > placement.configuration_index || has_other_founders)
                 && replica.handle.is_configuration_durable(&configuration)
             {
-                let nodes: BTreeSet<_> = configuration.iter_members().map(|member| member.node).collect();
                 reports.push(ConfigurationReport { group, index: configuration.index, nodes: Vec::from_iter(nodes) });
             }
         }

@@ -4,6 +4,7 @@ mod disk;
 mod membership;
 mod network;
 mod process;
+mod splits;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

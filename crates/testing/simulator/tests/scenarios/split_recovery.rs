@@ -14,7 +14,7 @@ use raftsearch_model::{
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
-use raftsearch_simulator::{Cluster, SimulatedNode};
+use raftsearch_simulator::{Cluster, SimulatedNode, SplitStep};
 
 use crate::forced_recovery::recover_groups;
 use crate::harness::*;
@@ -165,6 +165,45 @@ fn parent_whose_split_is_only_in_its_log_keeps_its_documents() {
             assert_eq!(list_shards(&survivors[0]).await.len(), 4);
             let groups = BTreeSet::from_iter(report.groups.iter().map(|group| (&group.collection, group.shard)));
             assert_eq!(groups.len(), report.groups.len(), "a group is reported twice: {report:?}");
+        };
+        harness.lose_other_nodes(&survivors, scenario).await;
+    });
+}
+
+#[test]
+fn one_recovery_keeps_the_documents_of_a_parent_that_loses_its_majority_at_any_step() {
+    for (step, survivor) in SplitStep::ALL.into_iter().flat_map(|step| [1, 2, 3].map(|node| (step, node))) {
+        run_scenario(0..1, (1, 3), async |harness| {
+            harness.create_tenant_collection(1, 3).await;
+            let survivors = [harness.cluster.get_member(survivor)];
+            harness.begin_split_until(&survivors[0], 0, step).await;
+            let scenario = async |lost_nodes: &[NodeId]| {
+                let report = recover_groups(&survivors[0], lost_nodes, true).await.unwrap();
+                assert_eq!(report.skipped, [""; 0], "{step:?}");
+                assert_eq!(harness.list_tenants(&survivors[0], 0..TENANT_COUNT, "open").await.len(), TENANT_COUNT);
+            };
+            harness.lose_other_nodes(&survivors, scenario).await;
+        });
+    }
+}
+
+#[test]
+fn children_of_a_recovered_parent_replace_its_lost_nodes() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..3, create_cluster, (1, 3), async |harness| {
+        harness.create_tenant_collection(1, 3).await;
+        let (mut survivors, shard) =
+            (harness.cluster.list_members(), list_shards(&harness.cluster.get_member(1)).await.remove(0));
+        survivors.retain(|member| shard.replicas[..2].iter().all(|replica| replica.node != member.id));
+        harness.begin_split_until(&survivors[0], 0, SplitStep::Begun).await;
+        let scenario = async |lost_nodes: &[NodeId]| {
+            recover_groups(&survivors[0], lost_nodes, true).await.unwrap();
+            let check_replicas = async || {
+                let shards = list_shards(&survivors[0]).await;
+                let is_repaired = shards.iter().all(|shard| survivors.iter().all(|it| has_replica(shard, it.id)));
+                is_repaired.then_some(()).ok_or(format!("{shards:?}"))
+            };
+            harness.cluster.wait_until(TIMEOUT, check_replicas).await.unwrap();
         };
         harness.lose_other_nodes(&survivors, scenario).await;
     });

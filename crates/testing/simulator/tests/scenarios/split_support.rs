@@ -8,7 +8,7 @@ use raftsearch_model::{
     CollectionRequest, Consistency, DocumentKey, Operation, Result, Routing, SearchRequest, ShardId, ShardStatus, Token,
 };
 use raftsearch_node::Node;
-use raftsearch_simulator::SimulatedNode;
+use raftsearch_simulator::{SimulatedNode, SplitStep};
 
 use crate::harness::*;
 
@@ -66,6 +66,19 @@ impl Harness<'_> {
         self.sleep_millis(3_000).await;
         self.converge().await;
         tokens
+    }
+
+    /// Requests the split of `shard` through `member`, and returns as soon as it has reached `step`.
+    pub async fn begin_split_until(&self, member: &SimulatedNode, shard: ShardId, step: SplitStep) {
+        let request = async {
+            member.call(TIMEOUT, async move |node| node.split_shard(NAME, shard).await).await;
+            self.sleep_millis(TIMEOUT.as_millis() as u64).await;
+        };
+        tokio::select! {
+            biased;
+            _ = self.cluster.wait_for_split_step(step) => {}
+            () = request => panic!("the split of shard {shard} has not reached {step:?}"),
+        }
     }
 
     /// Returns those of the tenants `ids` whose ticket has `text`.
