@@ -4,8 +4,19 @@
 
 **How it showed.** One node's disk hung, and the other two served. One of those restarted, and 4 of 6 shards had no leader for all 40 s tried.
 
-**Cause,** from reading. After a restart, the rollback guard awaits the answer of every running voter, without a timeout. That answer needs the voter's disk, although its last term and index are in memory.
+**Cause.** After a restart, the rollback guard awaits the answer of every running voter, without a timeout. That answer needs the voter's disk, although its last term and index are in memory.
 
-**Open:** no fix has been tried yet.
+**Fix.** A candidate asks each awaited voter where its log ends, and stops waiting for one whose log is no newer than its own (`log_reports.rs` of `multiraft`). The voter answers from memory, on a connection of its own,
+without a handshake. Each message has at most 20 groups, and so fits a TCP segment of 536 bytes.
 
-**Test.** `test_majority_serves_after_a_restart_beside_a_hung_disk`, an expected failure.
+- A report counts only for a majority whose processes already ran when it was requested. A voter that restarts later may have lost entries that the reporter received afterward.
+- A voter that grants a pre-vote also asks, and no longer names a voter whose log is older. That covers a candidate which does not reach the faulty node at all.
+- The election of term 0 now waits too. [Earlier attempts](rule-vote.md) had not shown a loss there, because a watermark exposed the rollback first. A hung disk sends no watermark. Only a voter that has not started its replicas is passed over
+  at term 0, as before, since a long start-up would otherwise stop every creation.
+
+**Tests.** `test_majority_serves_after_a_restart_beside_a_hung_disk`, and `faulty_voters.rs` of `multiraft`. That also shows that a newer log still blocks, also at term 0. The tests of rolled-back disks are unchanged.
+
+**Cost.** It needs cluster version 5. A new shard's first election waits up to 1.5 s for a voter that has just been paused or cut off.
+
+**Limits.** The election still waits for a voter whose log is newer, even if only by entries that were never committed, since those equal entries that a rolled-back voter has acknowledged. It also waits for one that cannot be dialed, or,
+with TLS, whose links drop a TLS handshake.

@@ -60,5 +60,7 @@ attempts, a watermark exposed the rollback first, and so it did in the eight run
 That is no chance. A majority at term 0 includes a rolled-back voter of the first election. The node that kept the write has stored that voter's later watermark in the batch with
 its first entry, if either of the two led.
 
+From version 5, [term 0 waits too](election-waits-for-hung-disk.md).
+
 Still only from reading: a replica that is created again counts as complete, also at later terms. That could matter if its only lost state is the acknowledgement of a group's first
 writes, and another voter of the first election has stored no entry.

@@ -13,6 +13,7 @@ use raftsearch_wal::Wal;
 use crate::directory::OpenDirectory;
 use crate::history::Watermark;
 use crate::identity_file::IdentityFiles;
+use crate::query::QueryHandler;
 use crate::state::State;
 use crate::{DiskId, IdentityConfig};
 
@@ -32,6 +33,7 @@ pub(crate) struct Boot {
     /// Notified after every change of `state` that [`Self::wait_until`] may wait for.
     pub changed: Event,
     pub listeners: Mutex<Vec<PeerListener>>,
+    pub query_handler: Mutex<Option<QueryHandler>>,
     pub is_disk_full: AtomicBool,
     /// `None` once the boot has stopped, so that no late job overwrites the next boot's identity.
     files: Mutex<Option<IdentityFiles>>,
@@ -62,6 +64,7 @@ impl Boot {
             config,
             changed: Event::new(),
             listeners: Mutex::default(),
+            query_handler: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             files: Mutex::new(Some(files)),
             saved_revision: AtomicU64::new(0),

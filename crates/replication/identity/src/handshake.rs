@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 use crate::boot::Boot;
 use crate::handshake_message::{ClusterStatus, HandshakeMessage};
 use crate::history::Watermark;
+use crate::query::is_query;
 use crate::state::{NextStep, PeerState};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -228,6 +229,9 @@ impl Boot {
     /// Returns the response to `request`, which is empty if this node cannot greet. An error is a refusal, whose reason
     /// every release logs.
     async fn answer_message(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
+        if is_query(&request) {
+            return self.answer_query(request).await;
+        }
         let Some(message) = HandshakeMessage::decode(&request) else { return Ok(Bytes::new()) };
         self.check_sender(&message, None)?;
         if let Err(reason) = self.process_message(&message, None).await {

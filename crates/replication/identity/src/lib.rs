@@ -50,6 +50,7 @@ mod log;
 mod node_identity;
 mod ping;
 mod probes;
+mod query;
 mod space;
 mod startup;
 mod state;

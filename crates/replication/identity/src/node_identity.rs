@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use raftsearch_model::FormatVersion;
 use raftsearch_runtime::Pool;
@@ -66,6 +68,20 @@ impl NodeIdentity {
             self.boot.start_ping(&mut state, peer);
         }
         may_be_running
+    }
+
+    /// Calls the query handler of the process at the address of `peer`, if that runs on `disk_id`. The two processes need
+    /// not have verified each other. The response is empty while the peer has no handler. It needs cluster version 5.
+    pub async fn query_peer(&self, peer: NodeId, disk_id: DiskId, payload: &[u8], timeout: Duration) -> Option<Bytes> {
+        self.boot.query_peer(peer, disk_id, payload, timeout).await
+    }
+
+    /// Sets the handler of [`Self::query_peer`]. Its future runs on the I/O thread.
+    pub fn register_query_handler(
+        &self,
+        handler: impl Fn(Bytes) -> BoxFuture<'static, Result<Bytes, String>> + Send + Sync + 'static,
+    ) {
+        *self.boot.query_handler.lock() = Some(Arc::new(handler));
     }
 
     /// Returns whether the process that created `watermark` is the one that last greeted as `peer`.

@@ -27,6 +27,7 @@ mod failure_detector;
 mod group;
 mod handle;
 mod log;
+mod log_reports;
 mod log_writer;
 mod membership;
 mod multi_raft;

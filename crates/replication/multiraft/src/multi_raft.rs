@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{ALL_REPLICAS, Recreation, RecreationStage};
 use crate::driver::{Command, Driver, Inbox, NodeProblems};
+use crate::log_reports::register_log_report_service;
 use crate::replay::replay_log;
 use crate::shared::{ByteBudget, Registry, Shared};
 use crate::snapshot::register_snapshot_service;
@@ -94,6 +95,7 @@ impl Startup {
         let mut driver = Driver::new(shared.clone(), registry.clone(), &identity);
         driver.restore(restored).await?;
         register_snapshot_service(shared.clone(), identity.get_transport());
+        register_log_report_service(&identity, shared.commands.clone());
         forward_peer_traffic(&identity, &shared.commands);
         identity.get_transport().spawn_on_io_thread(driver.run(inbox));
         let scratch_group = GroupId(u64::MAX - (shared.runtime.random.generate_u64() >> 32));

@@ -10,6 +10,7 @@ use raftsearch_model::{LogIndex, NodeId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::log::LogEntry;
+use crate::log_reports::{LogQuery, LogReport};
 use crate::record::StoredCheckpoint;
 use crate::shared::Reservation;
 use crate::snapshot::{Fetch, Snapshot};
@@ -55,6 +56,12 @@ pub(crate) enum Command {
     },
     PeerConnected(NodeId),
     PeerDisconnected(NodeId),
+    ReportLogs(Vec<LogQuery>, oneshot::Sender<Vec<LogReport>>),
+    /// The answers to the queries of `tick`.
+    ReceiveLogReports {
+        tick: u64,
+        reports: Vec<(LogQuery, LogReport)>,
+    },
     CreateGroup {
         group: GroupId,
         descriptor: Bytes,

@@ -13,6 +13,7 @@ use super::disk_monitor::DiskMonitor;
 use super::wal_limits::WalLimits;
 use crate::GroupId;
 use crate::group::{CompactionLimits, Context, Group, QUIESCENCE_DELAY_TICKS};
+use crate::log_reports::send_log_queries;
 use crate::log_writer::BatchNumber;
 use crate::shared::Shared;
 use crate::wire::ReportedHealth;
@@ -132,6 +133,7 @@ impl Driver {
         }
         self.registry.is_network_congested.store(self.context.peers.is_network_congested, Relaxed);
         self.update_all_groups(Group::tick);
+        send_log_queries(&mut self.context);
         let writer = &self.context.writer;
         let durable_waiters = self.maintenance.sync_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
         durable_waiters.for_each(|(_, sender)| _ = sender.send(()));

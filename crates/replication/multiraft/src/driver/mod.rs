@@ -38,11 +38,12 @@ pub use self::problems::NodeProblems;
 pub(crate) use self::recreation::{Recreation, RecreationStage};
 use self::shared_round::SharedRound;
 use crate::group::{Action, Context, Group, GroupMetrics, is_superseded_by};
+use crate::log_reports::{LogQuery, LogReport};
 use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
 use crate::shared::{Registry, Shared};
 use crate::snapshot::Snapshot;
-use crate::wire::{Body, Envelope, FrameHeader};
+use crate::wire::{Body, Envelope, FrameHeader, Position};
 use crate::{GroupId, GroupMember, ProposeError};
 
 /// The commands of one iteration. The limit keeps a flood from delaying ticks and finished WAL batches.
@@ -101,6 +102,7 @@ impl Driver {
             transfer_budget: 0,
             wal_read_count: 0,
             groups_awaiting_wal_read: BTreeSet::new(),
+            log_queries: Default::default(),
             actions: Vec::new(),
             changed_groups: Vec::new(),
             metrics: GroupMetrics::register(),
@@ -244,6 +246,17 @@ impl Driver {
                 self.context.peers.mark_disconnected(node);
                 self.update_all_groups(|group, _| group.handle_disconnection(node));
             }
+            Command::ReportLogs(queries, sender) => {
+                let _ = sender.send(queries.into_iter().map(|query| self.report_log(query)).collect());
+            }
+            Command::ReceiveLogReports { tick, reports } => {
+                for (query, report) in reports {
+                    self.update_group(query.group, |group, context| {
+                        group.record_log_report(context, query.replica, tick, report);
+                        false
+                    });
+                }
+            }
             Command::CreateGroup { group, descriptor, configuration } => {
                 self.create_group(group, descriptor, configuration);
             }
@@ -309,6 +322,13 @@ impl Driver {
                 self.shutdown.get_or_insert(Shutdown { deadline, _waiters: Vec::new() })._waiters.push(sender);
                 self.next_tick_time = self.context.now;
             }
+        }
+    }
+
+    fn report_log(&self, query: LogQuery) -> LogReport {
+        match self.groups.get(&query.group) {
+            Some(group) if !is_superseded_by(group.get_replica_id(), query.replica) => group.report_log(query.replica),
+            _ => LogReport::LastEntry(Position::default()),
         }
     }
 

@@ -57,6 +57,11 @@ impl Election {
     pub fn has_campaigned(&self) -> bool {
         self.attempt_count > 0
     }
+
+    /// Returns whether several pre-votes have failed since the replica last knew a leader.
+    pub fn has_backed_off(&self) -> bool {
+        self.attempt_count >= ATTEMPTS_PER_BACKOFF_STEP
+    }
 }
 
 impl Group {
@@ -153,7 +158,7 @@ impl Group {
     }
 
     /// Rounds a delayed campaign up to a grid, so that the campaigns of many groups share frames and WAL batches.
-    fn schedule_campaign(&mut self, context: &mut Context, delay: Duration) {
+    pub(super) fn schedule_campaign(&mut self, context: &mut Context, delay: Duration) {
         let grid_ns = if delay.is_zero() { 0 } else { context.shared.tuning.campaign_interval.as_nanos() as u64 / 4 };
         let time_ns = (context.now + delay).as_nanos().next_multiple_of(grid_ns.max(1));
         self.election.campaign_time = Some(Instant::from_nanos(time_ns));

@@ -84,6 +84,7 @@ impl Group {
                     // The leader itself campaigns, so it has stepped down.
                     self.raft.leader_id = raft::INVALID_ID;
                 }
+                self.rollback_guard.record_candidate_log(sender.replica, last);
                 self.step(envelope);
                 self.campaign_if_log_is_newer(context, last);
             }
@@ -92,7 +93,7 @@ impl Group {
                     self.step(envelope);
                 }
             }
-            Body::ReplicaAbsent => self.rollback_guard.record_absent_voter(sender.replica),
+            Body::ReplicaAbsent => self.record_absent_voter(context, sender.replica),
             Body::VoteResponse { is_granted: true, .. } => {
                 self.resume_campaign(envelope.term);
                 self.step(envelope);
@@ -145,7 +146,7 @@ impl Group {
                     }
                 }
                 &mut Body::VoteResponse { is_pre_vote: true, is_granted: true, commit } => {
-                    envelope.body = self.create_pre_vote_grant(context, recipient.replica, commit);
+                    envelope.body = self.create_pre_vote_grant(context, &recipient, commit);
                 }
                 Body::AppendAccepted { .. } => batch = self.durability.entry_batch,
                 Body::ReadProbe { .. } if !self.configuration.is_voter(recipient.replica) => continue,

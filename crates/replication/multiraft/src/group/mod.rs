@@ -43,6 +43,7 @@ pub(crate) use self::supersession::is_superseded_by;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
 use crate::log::ReplicaLog;
+use crate::log_reports::LogQueries;
 use crate::log_writer::LogWriter;
 use crate::peers::Peers;
 use crate::record::ReplicaRecord;
@@ -94,6 +95,7 @@ pub(crate) struct Context {
     pub wal_read_count: usize,
     /// The groups that are processed again when such a read finishes.
     pub groups_awaiting_wal_read: BTreeSet<GroupId>,
+    pub log_queries: LogQueries,
     pub actions: Vec<(GroupId, Action)>,
     /// The groups to report to subscribers.
     pub changed_groups: Vec<GroupId>,
@@ -290,6 +292,7 @@ impl Group {
             self.tick_leader(context);
         } else {
             self.tick_follower(context);
+            self.query_awaited_logs(context);
         }
         if self.handle.is_damaged() {
             self.request_repair(context);

@@ -3,16 +3,20 @@
 //! A restarted voter may have been rolled back while a crash made its peers forget the watermark that would show it. Its
 //! vote could then elect a leader that lacks committed entries. Such a majority therefore waits, without a timeout, for
 //! every other voter whose process answers a small message of any of its members, so that the newest log among them wins.
+//! The wait for a voter ends when it grants the pre-vote, or [reports](crate::log_reports) a log that is no newer than the
+//! candidate's.
 //!
 //! A voter counts as restarted unless its process already ran when this replica last had every committed entry. A closed
 //! connection is no restart: the process keeps its log and its watermarks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use raftsearch_model::{FormatVersion, LogIndex, NodeId};
 
-use super::{Context, Group};
+use super::{Context, Group, is_superseded_by};
+use crate::log_reports::{LogReport, has_log_reports};
 use crate::log_writer::BatchNumber;
 use crate::record::WalRecord;
 use crate::wire::{Body, Envelope, Position};
@@ -35,8 +39,10 @@ pub(super) struct RollbackGuard {
     complete_log_samples: [Option<(u64, LogIndex)>; 2],
     /// The voters that have granted a pre-vote for the next term, with the `running_voters` of their last grants.
     granting_voters: BTreeMap<ReplicaId, Vec<ReplicaId>>,
-    /// The voters whose nodes have answered that they have no replica, and so no log to wait for.
-    absent_voters: BTreeSet<ReplicaId>,
+    /// The last report of each voter, with the tick at which it was requested.
+    log_reports: BTreeMap<ReplicaId, (u64, LogReport)>,
+    /// The end of each candidate's log, according to its last request for a vote.
+    candidate_logs: BTreeMap<ReplicaId, Position>,
     /// See [`WalRecord::RefusedTerm`].
     refused_term: Option<u64>,
     /// The last batch that cleared `refused_term`.
@@ -52,14 +58,14 @@ impl RollbackGuard {
         }
     }
 
-    pub fn record_absent_voter(&mut self, voter: ReplicaId) {
-        self.absent_voters.insert(voter);
-        self.granting_voters.remove(&voter);
+    pub fn record_candidate_log(&mut self, candidate: ReplicaId, last: Position) {
+        self.candidate_logs.insert(candidate, last);
     }
 
     pub fn clear_responses(&mut self) {
         self.granting_voters.clear();
-        self.absent_voters.clear();
+        self.log_reports.clear();
+        self.candidate_logs.clear();
     }
 }
 
@@ -78,25 +84,43 @@ impl Group {
         self.handle.confirmed_other_disk_count.store(proof.other_disk_count, Relaxed);
     }
 
+    /// Returns whether the process of `voter` already ran at `tick`.
+    fn has_run_since(&self, context: &Context, voter: &GroupMember, tick: u64) -> bool {
+        voter.replica == self.raft.id || context.peers.is_same_process_since(voter.node, tick)
+    }
+
     /// Returns whether the voters that satisfy `predicate` are a quorum without those that have restarted.
     fn has_quorum_without_restarts(&self, context: &Context, predicate: impl Fn(&GroupMember) -> bool) -> bool {
         self.rollback_guard.complete_log_tick.is_some_and(|tick| {
-            self.configuration.has_quorum(|voter| {
-                predicate(voter)
-                    && (voter.replica == self.raft.id || context.peers.is_same_process_since(voter.node, tick))
-            })
+            self.configuration.has_quorum(|voter| predicate(voter) && self.has_run_since(context, voter, tick))
         })
     }
 
-    /// Returns the nodes that this replica's pre-vote waits for, although a majority has granted it.
-    fn list_awaited_voters(&self, context: &Context) -> Vec<NodeId> {
-        let RollbackGuard { granting_voters, absent_voters, .. } = &self.rollback_guard;
+    fn get_last_position(&self) -> Position {
+        Position { index: self.raft.raft_log.last_index(), term: self.raft.raft_log.last_term() }
+    }
+
+    /// Returns the tick of the last report of `voter`, unless it may have had an entry then that a log which ends at `last`
+    /// lacks. The report says nothing about a later restart of another voter, which may have lost later entries.
+    fn find_clearing_report(&self, voter: ReplicaId, last: Position) -> Option<u64> {
+        let &(tick, report) = self.rollback_guard.log_reports.get(&voter)?;
+        let is_cleared = match report {
+            LogReport::LastEntry(reported) => (reported.term, reported.index) <= (last.term, last.index),
+            // Term 0 precedes a group's first election, and a start-up that takes long must not stop creations.
+            LogReport::Starting => self.raft.term == 0,
+            LogReport::Incomparable => false,
+        };
+        is_cleared.then_some(tick)
+    }
+
+    /// Returns the voters that this replica's pre-vote waits for, although a majority has granted it.
+    fn list_awaited_voters(&self, context: &Context) -> Vec<GroupMember> {
+        let granting_voters = &self.rollback_guard.granting_voters;
         let has_granted =
             |voter: &GroupMember| voter.replica == self.raft.id || granting_voters.contains_key(&voter.replica);
-        // Term 0 precedes a group's first election.
-        if self.raft.term == 0
-            || !self.configuration.has_quorum(has_granted)
+        if !self.configuration.has_quorum(has_granted)
             || self.has_quorum_without_restarts(context, has_granted)
+            || (self.raft.term == 0 && !has_log_reports(context))
         {
             return Vec::new();
         }
@@ -104,23 +128,80 @@ impl Group {
         let reporting_voters = self.configuration.iter_voters().filter(|voter| context.peers.is_reachable(voter));
         let reported_voters =
             BTreeSet::from_iter(reporting_voters.filter_map(|voter| granting_voters.get(&voter.replica)).flatten());
+        let is_cleared = |voter: &GroupMember| {
+            self.find_clearing_report(voter.replica, self.get_last_position()).is_some_and(|tick| {
+                self.configuration.has_quorum(|other| has_granted(other) && self.has_run_since(context, other, tick))
+            })
+        };
         let awaited_voters = self.configuration.iter_voters().filter(|voter| {
             !has_granted(voter)
-                && !absent_voters.contains(&voter.replica)
+                && !is_cleared(voter)
                 && (context.peers.may_be_running(voter) || reported_voters.contains(&voter.replica))
         });
-        awaited_voters.map(|voter| voter.node).collect()
+        awaited_voters.copied().collect()
+    }
+
+    /// Asks the awaited voters for their logs. In a long election, it also asks those that only another candidate may wait
+    /// for, which may not reach them.
+    pub(super) fn query_awaited_logs(&self, context: &mut Context) {
+        if !self.election.has_campaigned() || !has_log_reports(context) {
+            return;
+        }
+        let awaited_voters = self.list_awaited_voters(context);
+        for voter in self.configuration.iter_voters().filter(|voter| voter.replica != self.raft.id) {
+            let is_disconnected =
+                || context.peers.get_live_member(voter).is_none() && context.peers.may_be_running(voter);
+            if awaited_voters.contains(voter) || (self.election.has_backed_off() && is_disconnected()) {
+                context.log_queries.add(self.id, voter);
+            }
+        }
+    }
+
+    /// Answers a query for the log of `replica`. A successor of that replica on this disk answers for it.
+    pub fn report_log(&self, replica: ReplicaId) -> LogReport {
+        if self.handle.is_halted() || is_superseded_by(replica, self.raft.id) {
+            return LogReport::Incomparable;
+        }
+        LogReport::LastEntry(self.get_last_position())
+    }
+
+    /// Records the answer to a query of `tick`. If that ends the wait, the pre-vote is repeated at once.
+    pub fn record_log_report(&mut self, context: &mut Context, voter: ReplicaId, tick: u64, report: LogReport) {
+        if !self.election.has_campaigned() {
+            return;
+        }
+        let was_waiting = !self.list_awaited_voters(context).is_empty();
+        self.rollback_guard.log_reports.insert(voter, (tick, report));
+        if was_waiting && self.list_awaited_voters(context).is_empty() {
+            self.schedule_campaign(context, Duration::ZERO);
+        }
+    }
+
+    /// Records that the node of `voter` has no replica, and so no log to wait for.
+    pub(super) fn record_absent_voter(&mut self, context: &mut Context, voter: ReplicaId) {
+        self.rollback_guard.granting_voters.remove(&voter);
+        self.record_log_report(context, voter, context.tick, LogReport::LastEntry(Position::default()));
     }
 
     /// Returns the message that grants the pre-vote of `candidate`.
-    pub(super) fn create_pre_vote_grant(&self, context: &Context, candidate: ReplicaId, commit: Position) -> Body {
+    pub(super) fn create_pre_vote_grant(&self, context: &Context, candidate: &GroupMember, commit: Position) -> Body {
         if context.peers.get_identity().get_cluster_version() < FormatVersion::V4 {
             return Body::VoteResponse { is_pre_vote: true, is_granted: true, commit };
         }
-        let running_voters = self
-            .configuration
-            .iter_voters()
-            .filter(|voter| ![self.raft.id, candidate].contains(&voter.replica) && context.peers.may_be_running(voter));
+        let candidate_log = self.rollback_guard.candidate_logs.get(&candidate.replica);
+        let is_cleared = |voter: &GroupMember| {
+            let tick = candidate_log.and_then(|&last| self.find_clearing_report(voter.replica, last));
+            tick.is_some_and(|tick| {
+                let mut live_voters =
+                    self.configuration.iter_voters().filter(|other| context.peers.get_live_member(other).is_some());
+                live_voters.all(|other| self.has_run_since(context, other, tick))
+            })
+        };
+        let running_voters = self.configuration.iter_voters().filter(|voter| {
+            ![self.raft.id, candidate.replica].contains(&voter.replica)
+                && context.peers.may_be_running(voter)
+                && !is_cleared(voter)
+        });
         Body::PreVoteGrant { commit, running_voters: running_voters.map(|voter| voter.replica).collect() }
     }
 
@@ -181,6 +262,6 @@ impl Group {
         if self.is_leader() && self.handle.is_commit_stalled() && !self.may_abandon_entries(context) {
             return vec![context.shared.node];
         }
-        self.list_awaited_voters(context)
+        self.list_awaited_voters(context).iter().map(|voter| voter.node).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod elections;
+mod faulty_voters;
 mod full_disks;
 mod harness;
 mod hazards;

@@ -1,14 +1,10 @@
-"""Open bugs of elections in which a healthy majority waits for the third voter."""
-
-import pytest
+"""Elections after a restart, beside a third voter that runs but cannot vote."""
 
 from support.cluster import Cluster
 from support.disks import Ext4Volume
 from support.network import PartitionableCluster
 from support.requests import encode_lines
 from support.system import poll_until, wait_until
-
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="after a restart, an election awaits every running voter")
 
 BODY = encode_lines({"id": id, "text": "ticket " * 500} for id in range(60))
 
