@@ -148,10 +148,7 @@ def test_headers_above_128_kib_are_refused():
         assert 200 not in [cluster.send(1, "GET", "/ready", headers=headers).status for _ in range(10)]
 
 
-LARGE_BODY_MARK = pytest.mark.xfail(raises=AssertionError, reason="a body above 256 KiB is read after the lookup")
-
-
-@pytest.mark.parametrize("text_bytes", [100_000, pytest.param(300_000, marks=LARGE_BODY_MARK)])
+@pytest.mark.parametrize("text_bytes", [100_000, 300_000])
 def test_lookup_of_an_api_key_ends_by_the_deadline(text_bytes):
     with Cluster(use_tls=True) as cluster:
         path = f"{cluster.create_collection()}/search"

@@ -14,6 +14,8 @@ without a handshake. Each message has at most 20 groups, and so fits a TCP segme
 - The election of term 0 now waits too. [Earlier attempts](rule-vote.md) had not shown a loss there, because a watermark exposed the rollback first. A hung disk sends no watermark. Only a voter that has not started its replicas is passed over
   at term 0, as before, since a long start-up would otherwise stop every creation.
 
+The ported test showed a second cause. If the hung node still led a shard, it could not greet the restarted node, and its heartbeats kept the third from voting. Such a leader now steps down when it is asked for its log.
+
 **Tests.** `test_majority_serves_after_a_restart_beside_a_hung_disk`, and `faulty_voters.rs` of `multiraft`. That also shows that a newer log still blocks, also at term 0. The tests of rolled-back disks are unchanged.
 
 **Cost.** It needs cluster version 5. A new shard's first election waits up to 1.5 s for a voter that has just been paused or cut off.

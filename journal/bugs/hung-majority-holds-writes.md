@@ -28,6 +28,10 @@ counted the silence from then, so it held writes for 3 s. It now counts from the
 
 **Cost.** While the syncs of a majority take over 1.75 s, new writes fail instead of waiting for them. A node that shares no group with a paused one may wait only 0.5 s for it.
 
-**Limits.** The new refusal needs cluster version 5, so until then a leader's refusals are still repeated. So are those of a leader whose only majority is behind a link that loses large packets, since no node reports that fault.
+**Limits.** The new refusal needs cluster version 5, so until then a leader's refusals are still repeated.
 
-**What its tester found.** A model that wrote none of the fix found [a regression beside slow disks](slow-election-gets-no-quorum.md), which is open.
+**Links that lose large packets.** A voter also counts as lost if the backlog of its replication lane has not moved for 1 s, unless the other voters are a majority by themselves
+(`only_a_backlog_that_does_not_move_makes_a_lane_stalled`). On real TCP the gain is small, because such a lane is closed after 2.5 s: `test_majority_behind_a_link_that_drops_large_packets_holds_no_write` passed before too.
+A write is held until its deadline only in the simulator, whose links deliver the small frames behind a lost one, so that no lane stalls.
+
+**What its tester found.** A model that wrote none of the fix found [a regression beside slow disks](slow-election-gets-no-quorum.md), which is fixed. That added the flag for a hung log after all.

@@ -10,11 +10,11 @@
 
 **Tests.** `reads_of_a_lost_shard_get_no_request_of_another_shard_refused`, and `isolated_node_reports_no_overload_under_ordinary_load`, which was an expected failure.
 
-**Cost.** One more timer for each read. Only the limit of connections bounds the reads that wait.
+**Cost.** One more timer for each read. Only the limits of connections and memory bound the reads that wait.
 
-**What its tester found.** A model that wrote none of the fix found two variants, which are open.
+**What its tester found.** A model that wrote none of the fix found two variants, which are fixed too.
 
-| Variant | Cause | Test |
-|---|---|---|
-| With two frozen disks, 25% of the intact shards' reads got 429 | A majority counts as live by its heartbeats, also if its logs hang | None. A simulated hung log did not show it |
-| With vectors of 768 dimensions, 62% did | A waiting read keeps the memory of its connection | `test_searches_of_a_lost_shard_leave_memory_for_other_connections`, an expected failure |
+| Variant | Cause | Fix | Test |
+|---|---|---|---|
+| With two frozen disks, 25% of the intact shards' reads got 429 | A majority counted as live by its heartbeats, also if its logs hung | From version 5, a [hung disk](slow-election-gets-no-quorum.md) does not count, and a replica whose election it prevents refuses reads at once | `reads_of_a_shard_whose_hung_logs_prevent_an_election_are_no_overload` |
+| With vectors of 768 dimensions, 62% did | A waiting read keeps the memory of its connection | Once half of the memory for connections or requests is in use, such a read fails with `shards_unreachable` before its deadline | `test_searches_of_a_lost_shard_leave_memory_for_other_connections` |

@@ -1,13 +1,15 @@
-# A failover beside a slow disk gets `no_quorum` (open)
+# A failover beside a slow disk got `no_quorum`
 
 **Found by** a model that tested the refusal for hung logs, and wrote none of it.
 
 **How it showed.** One of three nodes had syncs of 0.7 to 1 s, and another was killed. Up to 12 of 200 writes got `no_quorum` at once, although the election then succeeded. Release 0.4.0 held them until it had.
 
-**Cause.** It is a cost of [the refusal for hung logs](hung-majority-holds-writes.md). That timer runs through a whole election, and a peer reports only that its disk is slow, not whether it hangs.
+**Cause.** It is a cost of [the refusal for hung logs](hung-majority-holds-writes.md). That timer runs through a whole election, and a peer reported only that its disk was slow, not whether it hung.
 
-**Fix.** None yet. The earlier bug was worse, because it held every write until its deadline, and the clients retry this refusal. Peers could report a hung log separately.
+**Fix.** Every frame now says whether the sender's disk hangs, in a spare bit of its version byte. A disk hangs once one operation of the log's thread, or one read, has lasted 1.5 s. Only such a voter, or a full or silent one, counts against a majority.
 
-**Tests.** `known_issue_failover_beside_a_slow_disk_refuses_no_write`, an expected failure.
+**Failed attempt.** The age of the append in flight is no measure. It may wait behind the two syncs of the identity files, so syncs of 1 s looked hung.
 
-**Cost.** None measured.
+**Test.** `failover_beside_a_slow_disk_refuses_no_write`, which was an expected failure.
+
+**Cost.** The bit needs cluster version 5. Until then the refusal remains. With syncs above 1.5 s, writes are still refused during a failover.

@@ -201,10 +201,11 @@ impl KeyLease {
         }
     }
 
-    /// Returns the vote of each member in `state` that answers.
+    /// Returns the vote of each live member in `state` that answers.
     async fn collect_votes(&self, state: &ClusterState) -> BTreeMap<NodeId, LeaseVote> {
         let deadline = self.member.runtime.now() + CALL_TIMEOUT;
-        let calls = state.nodes.keys().map(|&node| async move {
+        let live_nodes = state.nodes.keys().filter(|&&node| self.member.multiraft.is_node_alive(node));
+        let calls = live_nodes.map(|&node| async move {
             if node == self.member.config.id {
                 return Some((node, self.create_vote()));
             }

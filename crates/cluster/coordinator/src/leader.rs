@@ -104,9 +104,13 @@ impl Coordinator {
         let mut asked = SmallVec::<[NodeId; 6]>::new();
         let mut may_have_leader = false;
         let mut hint = None;
+        let mut was_refused = false;
         let failure = loop {
             if self.runtime.now() >= deadline {
-                break LeaderFailure::NoQuorum;
+                // A deadline that passes on the way to a leader shows no missing majority. A read names its shard instead.
+                let is_write = matches!(action, LeaderAction::Propose(_) | LeaderAction::FindOutput(_));
+                let is_late = is_write && !was_refused && self.has_live_majority(route);
+                break if is_late { LeaderFailure::Overloaded } else { LeaderFailure::NoQuorum };
             }
             let Some(node) = self.choose_leader(route, hint.take(), &asked) else {
                 if !may_have_leader && !is_unresolved && !self.cluster.is_resuming() {
@@ -134,6 +138,7 @@ impl Coordinator {
                 Err(CallError::NotSent) => Refusal::NoQuorum,
                 Ok(_) | Err(CallError::NoResponse) => Refusal::Unknown,
             };
+            was_refused = !matches!(refusal, Refusal::Unknown | Refusal::NotLeader(Some(_)));
             match refusal {
                 Refusal::NotLeader(leader) => (hint, may_have_leader) = (leader, true),
                 Refusal::Overloaded if !is_unresolved => break LeaderFailure::Overloaded,
@@ -184,10 +189,11 @@ impl Coordinator {
         }
     }
 
-    /// Returns whether more than half of the nodes of `route` are alive.
+    /// Returns whether more than half of the nodes of `route` are alive, with disks that do not hang.
     pub fn has_live_majority(&self, route: &GroupRoute) -> bool {
         let nodes = &route.get_placement().nodes;
-        nodes.iter().filter(|&&node| self.cluster.is_node_alive(node)).count() * 2 > nodes.len()
+        let is_live = |&&node: &&NodeId| self.cluster.is_node_alive(node) && !self.cluster.has_hung_disk(node);
+        nodes.iter().filter(is_live).count() * 2 > nodes.len()
     }
 
     /// Returns whether a node of `route` is still connected, and has been silent for less than `max_silence`.

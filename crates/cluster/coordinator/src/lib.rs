@@ -101,6 +101,9 @@ pub trait Cluster: Send + Sync {
     /// Returns whether the failure detector considers `node` alive.
     fn is_node_alive(&self, node: NodeId) -> bool;
 
+    /// Returns whether `node` is alive, but stores no entries, because its disk hangs.
+    fn has_hung_disk(&self, node: NodeId) -> bool;
+
     /// Returns for how long `node` has been silent, if it is not alive but still connected, as in a short pause.
     fn get_silence_duration(&self, node: NodeId) -> Option<Duration>;
 

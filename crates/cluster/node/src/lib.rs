@@ -54,6 +54,7 @@ struct Lifecycle {
     multiraft: SetOnce<MultiRaft>,
     /// Set once the node may also serve.
     member: SetOnce<Arc<Member>>,
+    startup_wait_cause: raftsearch_multiraft::WaitCause,
     is_ready: AtomicBool,
     stop_reason: SetOnce<StopReason>,
     shutdown_request: Notify,
@@ -85,6 +86,7 @@ impl Node {
             runtime: runtime.clone(),
             multiraft: SetOnce::new(),
             member: SetOnce::new(),
+            startup_wait_cause: startup.as_ref().map(Startup::get_wait_cause).unwrap_or_default(),
             is_ready: AtomicBool::new(false),
             stop_reason: SetOnce::new(),
             shutdown_request: Notify::new(),

@@ -109,6 +109,10 @@ impl Cluster for Peers {
         self.0.multiraft.is_node_alive(node)
     }
 
+    fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.0.multiraft.has_hung_disk(node)
+    }
+
     fn get_silence_duration(&self, node: NodeId) -> Option<Duration> {
         self.0.multiraft.get_silence_duration(node)
     }

@@ -38,6 +38,8 @@ pub(crate) struct Boot {
     /// `None` once the boot has stopped, so that no late job overwrites the next boot's identity.
     files: Mutex<Option<IdentityFiles>>,
     saved_revision: AtomicU64,
+    /// See [`crate::Log::count_other_operations`].
+    pub log_operation_count: AtomicU64,
 }
 
 impl Boot {
@@ -68,6 +70,7 @@ impl Boot {
             is_disk_full: AtomicBool::new(false),
             files: Mutex::new(Some(files)),
             saved_revision: AtomicU64::new(0),
+            log_operation_count: AtomicU64::new(0),
         };
         Arc::new(boot)
     }
@@ -100,9 +103,23 @@ impl Boot {
         if self.saved_revision.load(Ordering::Acquire) >= revision {
             return true;
         }
-        let boot = Arc::clone(self);
         // The log's thread, because on the shared disk threads a handshake would wait behind checkpoints.
-        self.runtime.run_blocking(Pool::Log, move || boot.save_identity(revision)).await
+        self.run_log_job(move |boot| boot.save_identity(revision)).await
+    }
+
+    /// Runs `job`, which is no append, on the log's thread.
+    pub async fn run_log_job<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let boot = Arc::clone(self);
+        let counted_job = move || {
+            let output = job(&boot);
+            boot.count_log_operation();
+            output
+        };
+        self.runtime.run_blocking(Pool::Log, counted_job).await
+    }
+
+    fn count_log_operation(&self) {
+        self.log_operation_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Ends the boot's tasks and its handshakes.
@@ -136,7 +153,7 @@ impl Boot {
             state.unsaved_peers.clear();
             (state.revision, state.identity.clone())
         };
-        match files.save(&identity) {
+        match files.save_with_callback(&identity, || self.count_log_operation()) {
             Ok(()) => self.saved_revision.store(revision, Ordering::Release),
             Err(error) => tracing::warn!(%error, "cannot save the identity files"),
         }

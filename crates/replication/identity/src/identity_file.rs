@@ -92,6 +92,11 @@ impl IdentityFiles {
 
     /// Makes `identity` durable. A failed sync aborts the process.
     pub fn save(&mut self, identity: &Identity) -> io::Result<()> {
+        self.save_with_callback(identity, || ())
+    }
+
+    /// Like [`Self::save`], but calls `on_sync` after each sync.
+    pub fn save_with_callback(&mut self, identity: &Identity, on_sync: impl Fn()) -> io::Result<()> {
         self.generation += 1;
         let value = identity.encode().map_err(io::Error::other)?;
         let mut body = Vec::new();
@@ -109,6 +114,7 @@ impl IdentityFiles {
             file.sync().inspect_err(|error| {
                 self.runtime.tasks.abort_process(&format!("cannot sync an identity file: {error}"));
             })?;
+            on_sync();
             self.next_index = 1 - self.next_index;
         }
         Ok(())

@@ -65,7 +65,7 @@ pub use directory::DATA_NAME;
 pub use error::IdentityError;
 pub use log::Log;
 pub use node_identity::NodeIdentity;
-pub use startup::Startup;
+pub use startup::{Startup, WaitCause};
 
 /// The random id of a data directory's content. Never 0.
 pub type DiskId = u64;

@@ -98,11 +98,10 @@ impl Log {
     /// position of the boundary. The removal is complete once no segment begins below that sequence.
     pub async fn begin_purge(&self) -> io::Result<(Sequence, u64)> {
         let _guard = self.release_lock.lock().await;
-        let boot = Arc::clone(&self.boot);
-        let job = move || {
+        let job = |boot: &Boot| {
             if boot.state.lock().is_stopped { Err(io::ErrorKind::Interrupted.into()) } else { boot.wal.begin_purge() }
         };
-        self.boot.runtime.run_blocking(Pool::Log, job).await
+        self.boot.run_log_job(job).await
     }
 
     /// Sets whether the log has records that no peer has. From cluster version 3 on, it then stores two copies.
@@ -119,6 +118,11 @@ impl Log {
     /// Returns how many copies of its batch the next append writes at most.
     pub fn count_copies(&self) -> u64 {
         self.boot.wal.count_copies()
+    }
+
+    /// Counts the jobs and syncs other than appends that have ended on the log's thread. An append may wait for them.
+    pub fn count_other_operations(&self) -> u64 {
+        self.boot.log_operation_count.load(Ordering::Relaxed)
     }
 
     /// Returns the segments, oldest first. The last one is being written.
@@ -222,10 +226,9 @@ async fn run_maintenance(boot: Arc<Boot>) {
             !state.unsaved_peers.is_empty() || state.identity.history.current.sequence < previous_sequence
         };
         // A slow append looks like idleness until a job behind it has run.
-        let job_boot = Arc::clone(&boot);
-        let is_unchanged = move || job_boot.wal.get_synced_sequence() == previous_sequence;
+        let is_unchanged = move |boot: &Boot| boot.wal.get_synced_sequence() == previous_sequence;
         let must_save = is_log_idle && is_outdated(&boot.state.lock());
-        if must_save && boot.runtime.run_blocking(Pool::Log, is_unchanged).await {
+        if must_save && boot.run_log_job(is_unchanged).await {
             boot.update_identity(|_| {}).await;
         }
         // Saves the members that were added or removed.

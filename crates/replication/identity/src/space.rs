@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use raftsearch_runtime::{Pool, SpaceLevel};
+use raftsearch_runtime::SpaceLevel;
 
 use crate::boot::Boot;
 
@@ -39,8 +39,8 @@ pub(crate) fn measure_space(boot: &Boot) {
 pub(crate) async fn monitor_space(boot: Arc<Boot>) {
     let mut is_first_job = true;
     while boot.state.lock().is_active() {
-        let (job_boot, start_time) = (Arc::clone(&boot), boot.runtime.now());
-        boot.runtime.run_blocking(Pool::Log, move || maintain_space(&job_boot, is_first_job)).await;
+        let start_time = boot.runtime.now();
+        boot.run_log_job(move |boot| maintain_space(boot, is_first_job)).await;
         is_first_job = false;
         let is_throttled = boot.config.disk_budget.get_status().level == SpaceLevel::Throttled;
         // The job shares its thread with the WAL, so on a slow disk it waits for or occupies it a fifth of the time.

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_transport::Transport;
 
@@ -24,11 +25,27 @@ const SLOW_PEERS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a wait without timeout is logged.
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
+/// What a start-up waits for, once a wait without a timeout has lasted several seconds. Clones share it.
+#[derive(Clone, Default)]
+pub struct WaitCause(Arc<Mutex<Option<String>>>);
+
+impl WaitCause {
+    /// Returns a clause about the node, such as "it waits for ...".
+    pub fn get_description(&self) -> Option<String> {
+        self.0.lock().clone()
+    }
+
+    fn set_description(&self, description: Option<String>) {
+        *self.0.lock() = description;
+    }
+}
+
 /// A node that listens, but may not take part in Raft yet. Dropping it closes the transport and the directory.
 pub struct Startup {
     boot: Arc<Boot>,
     /// `None` once it has passed to the [`NodeIdentity`].
     lock: Option<DirectoryLock>,
+    wait_cause: WaitCause,
 }
 
 impl Startup {
@@ -43,7 +60,7 @@ impl Startup {
         let transport =
             transport.map_err(|error| IdentityError::Listen { address: config.listen_address.clone(), error })?;
         let boot = Boot::new(runtime, config, transport, directory);
-        let startup = Self { boot, lock: Some(lock) };
+        let startup = Self { boot, lock: Some(lock), wait_cause: WaitCause::default() };
         startup.boot.state.lock().check_settings()?;
         startup.boot.check_configured_cluster().await?;
         startup.boot.start_handshakes();
@@ -53,6 +70,11 @@ impl Startup {
     /// Returns the transport, so that services can be registered before the first request.
     pub fn get_transport(&self) -> &Transport {
         &self.boot.transport
+    }
+
+    /// Returns what [`Self::finish`] waits for.
+    pub fn get_wait_cause(&self) -> WaitCause {
+        self.wait_cause.clone()
     }
 
     /// Waits until the cluster is founded or joined and peers have checked the disk.
@@ -88,6 +110,10 @@ impl Startup {
                 ?seeds,
                 "waiting for all founders, or for any member of an existing cluster"
             );
+            self.wait_cause.set_description(Some(match &initial_members[..] {
+                [] => "it waits for any member of an existing cluster, or for the founders to agree".to_owned(),
+                _ => format!("it waits for the founding nodes {initial_members:?}, which have not answered"),
+            }));
         }
     }
 
@@ -131,6 +157,8 @@ impl Startup {
         while !self.wait_with_timeout(REPORT_INTERVAL, is_confirmed).await {
             let missing_peers = self.boot.state.lock().list_unchecked_peers();
             tracing::warn!(?missing_peers, "{problem}");
+            let cause = format!("it waits for the nodes {missing_peers:?} to confirm its data directory; see its log");
+            self.wait_cause.set_description(Some(cause));
             self.boot.check_configured_cluster().await?;
         }
         Ok(())
@@ -139,7 +167,11 @@ impl Startup {
     /// Returns true as soon as `condition` holds or the disk is rejected, and false after `timeout`.
     async fn wait_with_timeout(&self, timeout: Duration, condition: impl Fn(&State) -> bool) -> bool {
         let wait = self.boot.wait_until(|state| state.identity.is_rejected || condition(state));
-        self.boot.runtime.timeout_at(self.boot.runtime.now() + timeout, wait).await.is_ok()
+        let has_ended = self.boot.runtime.timeout_at(self.boot.runtime.now() + timeout, wait).await.is_ok();
+        if has_ended {
+            self.wait_cause.set_description(None);
+        }
+        has_ended
     }
 
     /// Makes the bootstrap record durable and ends start-up once a peer accepts this process, unless the disk is rejected.
@@ -152,6 +184,8 @@ impl Startup {
                 address,
                 "waiting, because every peer that answers refuses this process or does not reach it at its address"
             );
+            let cause = "every peer that answers refuses it, or does not reach it at its address; see its log";
+            self.wait_cause.set_description(Some(cause.to_owned()));
         }
         let mut state = self.boot.state.lock();
         state.is_running = !state.identity.is_rejected;

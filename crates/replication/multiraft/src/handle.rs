@@ -216,8 +216,8 @@ impl ReplicaHandle {
         self.is_commit_stalled.load(Relaxed)
     }
 
-    /// Returns whether the group has long failed to commit or to elect, and the voters that are down or report a slow disk
-    /// leave no majority. No other leader could commit either.
+    /// Returns whether the group has long failed to commit or to elect, and the voters that are down, report a hung disk or
+    /// are behind a stalled link leave no majority. No other leader could commit either.
     pub fn lacks_storing_majority(&self) -> bool {
         self.lacks_storing_majority.load(Relaxed)
     }

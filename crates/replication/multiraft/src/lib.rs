@@ -60,7 +60,7 @@ pub use error::{ClosedError, ForcedRecoveryError, ProposeError, ReadError};
 pub use handle::{Applied, ReplicaHandle, TailSummary};
 pub use multi_raft::{MultiRaft, MultiRaftConfig, Startup};
 pub use probes::ProbeResult;
-pub use raftsearch_identity::{BootstrapRecord, DATA_NAME, DiskId, IdentityConfig, adopt_directory};
+pub use raftsearch_identity::{BootstrapRecord, DATA_NAME, DiskId, IdentityConfig, WaitCause, adopt_directory};
 pub use state_machine::{Checkpoint, EntryClass, EpochStart, Pressure, Reader, StateMachine, StateMachineFactory};
 pub use subscription::{Changes, Subscription};
 pub use tuning::Tuning;

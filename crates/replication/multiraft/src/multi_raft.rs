@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use raftsearch_identity::{IdentityConfig, NodeIdentity};
+use raftsearch_identity::{IdentityConfig, NodeIdentity, WaitCause};
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::{DiskBudget, Instant, Pool, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
@@ -61,6 +61,11 @@ impl Startup {
     /// Returns the transport, on which further services may be registered.
     pub fn get_transport(&self) -> &Transport {
         self.identity.get_transport()
+    }
+
+    /// Returns what [`Self::finish`] waits for.
+    pub fn get_wait_cause(&self) -> WaitCause {
+        self.identity.get_wait_cause()
     }
 
     /// Waits until the cluster is founded or joined, then starts the replicas that are on the disk.
@@ -203,6 +208,11 @@ impl MultiRaft {
     /// Returns the live peers whose disks are full.
     pub fn list_full_peers(&self) -> BTreeSet<NodeId> {
         self.registry.full_peers.lock().clone()
+    }
+
+    /// Returns whether `node` is live, but reports that its disk hangs. Below cluster version 5, none does.
+    pub fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.registry.hung_nodes.lock().contains(&node)
     }
 
     /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without

@@ -224,6 +224,11 @@ impl Peers {
         self.peers.iter().filter(|(_, peer)| peer.is_live && peer.health.is_disk_full).map(|(&node, _)| node)
     }
 
+    /// Returns the live peers whose disks hang.
+    pub fn iter_hung_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_live && peer.health.is_disk_hung).map(|(&node, _)| node)
+    }
+
     /// Opens this tick's frames, and returns the peers that have just timed out. `clock_tick` is the time in heartbeat
     /// intervals, which includes missed ticks.
     pub fn advance_tick(&mut self, tick: u64, clock_tick: u64) -> Vec<NodeId> {

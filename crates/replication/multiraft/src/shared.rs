@@ -82,6 +82,8 @@ pub(crate) struct Registry {
     pub degraded_nodes: Mutex<BTreeSet<NodeId>>,
     /// The live peers whose disks are full.
     pub full_peers: Mutex<BTreeSet<NodeId>>,
+    /// The live nodes, this one included, whose disks hang.
+    pub hung_nodes: Mutex<BTreeSet<NodeId>>,
     pub problems: Mutex<NodeProblems>,
     pub is_network_congested: AtomicBool,
     /// The nodes that the next tick may probe, each with its count of received frames when a call to it was late.

@@ -31,7 +31,7 @@ fn services_keep_their_ids() {
 fn frame_headers_keep_their_bytes() {
     let headers = (0..5).map(|flag| FrameHeader {
         watermark: std::array::from_fn(|index| index as u8),
-        health: ReportedHealth { delays_bulk_writes: false, declines_leadership: flag == 0, is_disk_full: flag == 1 },
+        health: ReportedHealth { declines_leadership: flag == 0, is_disk_full: flag == 1, ..ReportedHealth::default() },
         is_idle: flag == 2,
         is_receiving_no_frames: flag == 3,
         is_probe: flag == 4,

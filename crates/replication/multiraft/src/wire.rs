@@ -1,7 +1,8 @@
 //! The messages between replicas, and their encoding.
 //!
-//! A frame is the sender's watermark, a version byte, a status byte and any number of `postcard` envelopes. No byte from
-//! the network reaches the protobuf parser of `raft-rs`.
+//! A frame is the sender's watermark, a version byte, a status byte and any number of `postcard` envelopes. From cluster
+//! version 5 on, the version byte has one more status bit. No byte from the network
+//! reaches the protobuf parser of `raft-rs`.
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use crate::{Configuration, GroupId, ReplicaId};
 pub(crate) const FRAME_SERVICE: ServiceId = 1;
 pub(crate) const SNAPSHOT_SERVICE: ServiceId = 2;
 pub(crate) const WIRE_VERSION: u8 = 1;
+const HUNG_DISK_BIT: u8 = 128;
 pub(crate) const FRAME_HEADER_BYTES: usize = WATERMARK_BYTES + 2;
 
 /// Indexes and terms stay below this, so that arithmetic on received values cannot overflow.
@@ -31,6 +33,8 @@ pub(crate) struct ReportedHealth {
     pub is_disk_full: bool,
     /// The node must checkpoint or merge before it has space for more bulk writes. Version 1 ignores this bit.
     pub delays_bulk_writes: bool,
+    /// An append or a read has not ended for so long that writes must not wait for it. It is sent from cluster version 5 on.
+    pub is_disk_hung: bool,
 }
 
 /// The start of a frame.
@@ -54,7 +58,7 @@ impl FrameHeader {
     /// Overwrites the first [`FRAME_HEADER_BYTES`] of `frame`.
     pub fn encode_into(&self, frame: &mut [u8]) {
         frame[..WATERMARK_BYTES].copy_from_slice(&self.watermark);
-        frame[WATERMARK_BYTES] = WIRE_VERSION;
+        frame[WATERMARK_BYTES] = WIRE_VERSION | if self.health.is_disk_hung { HUNG_DISK_BIT } else { 0 };
         frame[WATERMARK_BYTES + 1] = u8::from(self.health.declines_leadership)
             | u8::from(self.health.is_disk_full) << 1
             | u8::from(self.is_idle) << 2
@@ -69,11 +73,13 @@ impl FrameHeader {
     pub fn decode(frame: &[u8]) -> anyhow::Result<(Self, &[u8])> {
         let (&watermark, rest) = frame.split_first_chunk().context("the frame is shorter than a watermark")?;
         let (&[version, status], envelopes) = rest.split_first_chunk().context("the frame has no version")?;
+        let (version, is_disk_hung) = (version & !HUNG_DISK_BIT, version & HUNG_DISK_BIT != 0);
         ensure!(version == WIRE_VERSION, "the frame has version {version}, expected {WIRE_VERSION}");
         let health = ReportedHealth {
             declines_leadership: status & 1 != 0,
             is_disk_full: status & 2 != 0,
             delays_bulk_writes: status & 32 != 0,
+            is_disk_hung,
         };
         let [is_idle, is_receiving_no_frames, is_probe, has_read_backlog, announces_round] =
             [4, 8, 16, 64, 128].map(|bit| status & bit != 0);

@@ -23,6 +23,8 @@ pub(crate) const PROGRESS_SERVICE: ServiceId = 14;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The connections to a peer are closed after this many consecutive samples in which a backlog has not moved.
 const MAX_STALLED_SAMPLES: u32 = 9;
+/// A lane counts as stalled after this many such samples, which span 1 s.
+const MIN_STALLED_SAMPLES: u32 = 5;
 /// A probe's result is reused for at least this multiple of its duration, so that probes cannot saturate a slow link.
 const PROBE_PAUSE_FACTOR: u32 = 10;
 
@@ -35,6 +37,8 @@ pub(crate) struct Progress {
     /// Whether more than a ping was sent since the last measurement began.
     pub needs_measurement: AtomicBool,
     is_measuring: AtomicBool,
+    /// Whether a backlog has not moved for [`MIN_STALLED_SAMPLES`].
+    is_stalled: AtomicBool,
     /// When a backlog last moved, in either direction.
     pub transfer_time: Mutex<Option<Instant>>,
     /// When the last successful probe ended, and how long it took.
@@ -66,6 +70,11 @@ pub(crate) fn answer_progress_call(shared: &Arc<Shared>, request: Request) {
 }
 
 impl Transport {
+    /// Returns whether `peer` answers on the control lane, while a backlog of `lane` has not moved for 1 s.
+    pub fn is_lane_stalled(&self, peer: NodeId, lane: Lane) -> bool {
+        self.shared.get_channel(peer, lane).is_ok_and(|channel| channel.progress.is_stalled.load(Relaxed))
+    }
+
     /// Returns whether the replication lane to `peer` is connected, but delivers no large frame by `deadline` and has no
     /// moving backlog. A success from the last `max_age` counts. The lane's measurement then closes a stalled connection.
     pub async fn is_link_stalled(&self, peer: NodeId, max_age: Duration, deadline: Instant) -> bool {
@@ -133,6 +142,8 @@ async fn detect_stall(shared: &Arc<Shared>, channel: &Channel) -> Result<bool, C
                 *channel.progress.transfer_time.lock() = Some(shared.runtime.now());
             }
         }
+        let is_stalled = stalled_counts.iter().any(|&count| count >= MIN_STALLED_SAMPLES);
+        channel.progress.is_stalled.store(is_stalled, Relaxed);
         if !has_backlog || stalled_counts.contains(&MAX_STALLED_SAMPLES) {
             return Ok(has_backlog);
         }

@@ -395,6 +395,22 @@ fn connections_that_only_the_higher_node_lost_are_replaced_at_once() {
 }
 
 #[test]
+fn only_a_backlog_that_does_not_move_makes_a_lane_stalled() {
+    let slow = LinkConditions { bytes_per_second: Some(20 << 10), ..LinkConditions::default() };
+    let broken = LinkConditions { max_frame_bytes: Some(1_400), ..LinkConditions::default() };
+    for (conditions, is_stalled) in [(slow, false), (broken, true)] {
+        let cluster = Cluster::new(1, 2);
+        cluster.simulation.block_on(async {
+            let [first, _second] = cluster.start_pair().await;
+            cluster.simulation.get_network().set_conditions(conditions);
+            first.transport.send(1, Lane::Replication, DISCARD, &[0; 100 << 10]).unwrap();
+            let has_stalled = || first.transport.is_lane_stalled(1, Lane::Replication);
+            assert_eq!(cluster.simulation.wait_until(SECOND * 7 / 4, has_stalled).await, is_stalled);
+        });
+    }
+}
+
+#[test]
 fn a_slow_relay_replaces_a_link_for_as_long_as_that_drops_large_frames() {
     let cluster = Cluster::new(1, 3);
     cluster.simulation.block_on(async {

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::future::Future;
+use std::rc::Rc;
 use std::time::Duration;
 
 use raftsearch_model::{
@@ -13,6 +14,7 @@ use raftsearch_model::{
 use raftsearch_node::Node;
 use raftsearch_oracle::{Call, Event, FeedReader, History, check_history, is_read_outage};
 
+use crate::causes::FailedRequest;
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::{Cluster, SimulatedNode};
 
@@ -36,6 +38,8 @@ pub struct Client<'a> {
     pub(crate) has_chunks: Cell<bool>,
     /// The shard whose split has been requested, and is not yet in `history`.
     pub(crate) splitting_shard: Cell<Option<ShardId>>,
+    /// Each request in progress holds a clone.
+    request_counter: Rc<()>,
     digests: RefCell<BTreeMap<(ShardId, LogIndex), String>>,
 }
 
@@ -58,6 +62,7 @@ impl<'a> Client<'a> {
             has_chunks,
             history,
             splitting_shard,
+            request_counter: Rc::default(),
             digests,
         };
         client.record_ranges().await.map(|()| client)
@@ -94,6 +99,8 @@ impl<'a> Client<'a> {
         let cancel_after = if is_cancelled { self.cluster.sample_millis(0..=3) } else { PROGRESS_TIMEOUT };
         let (start, runtime) = (simulation.get_elapsed(), simulation.get_runtime());
         let deadline = runtime.now() + timeout + DEADLINE_TOLERANCE;
+        let (concurrent_count, _counted) = (Rc::strong_count(&self.request_counter) - 1, self.request_counter.clone());
+        let metadata_term = self.cluster.find_healthy_metadata_term(member.id);
         let response = runtime.timeout_at(deadline, member.call(cancel_after, request)).await;
         let result = response.clone().ok().flatten();
         let calls = create_calls(result.clone());
@@ -103,6 +110,21 @@ impl<'a> Client<'a> {
             self.cluster.report_violation("deadline", message);
         }
         let end = simulation.get_elapsed();
+        if let Some(Err(error)) = &result
+            && !member.stalls.was_active_since(ended_stalls)
+        {
+            let is_write = calls.iter().any(|call| matches!(call, Call::Write { .. }));
+            let (node, latency) = (member.id, end - start);
+            self.cluster.check_error_cause(&FailedRequest {
+                node,
+                error,
+                is_write,
+                concurrent_count,
+                latency,
+                timeout,
+                metadata_term,
+            });
+        }
         self.history.borrow_mut().events.extend(calls.into_iter().map(|call| Event { start, end, call }));
         result
     }

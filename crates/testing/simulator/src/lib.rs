@@ -14,6 +14,7 @@
 //!
 //! Losses of disks may overlap. If they take a group's majority, the run ends with the check of the history.
 
+mod causes;
 mod client;
 mod cluster;
 mod cluster_rollback;

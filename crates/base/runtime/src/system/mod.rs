@@ -31,7 +31,7 @@ pub use code_pages::map_code_with_huge_pages;
 pub use exit::start_memory_holder;
 pub use log_output::LogOutput;
 pub use memory::{read_resident_bytes, read_spare_memory};
-pub use network::bind_listener;
+pub use network::{bind_socket, start_listening};
 #[cfg(target_os = "linux")]
 pub(crate) use ring::read_directly;
 pub use tasks::{create_tokio_runtime, set_core_count};

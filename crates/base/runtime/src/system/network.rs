@@ -13,11 +13,20 @@ use crate::{BoxFuture, Connection, Listener, Network};
 /// The connections that may wait to be accepted. Each of 1,000 peers opens four to a node that has started.
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// Starts listening on `address`. Call it in a Tokio runtime.
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    start_listening(bind_socket(address)?)
+}
+
+/// Takes `address`, which refuses connections until [`start_listening`].
+pub fn bind_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
+    Ok(socket)
+}
+
+/// Makes a bound `socket` accept connections. Call it in a Tokio runtime.
+pub fn start_listening(socket: TcpSocket) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 

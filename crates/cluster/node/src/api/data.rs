@@ -1,9 +1,11 @@
 //! Reads of many documents, and purges.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_context::CollectionEntry;
+use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::Command;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
@@ -25,14 +27,18 @@ impl Node {
         timeout: Duration,
     ) -> Result<Vec<Option<Document>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
+        let mut permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
         let (keys, restrict_document) = (&keys, &restrict_document);
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
             member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
         // Without `keys`, no shard confirms that the collection exists.
-        let result = context.run_on_collection(collection, Vec::is_empty, read).await;
+        let read = context.run_on_collection(collection, Vec::is_empty, read);
+        let list_shards = |routes: &CollectionRoutes| {
+            Vec::from_iter(BTreeSet::from_iter(keys.iter().map(|key| routes.shard_map.find_shard(key))))
+        };
+        let result = context.await_read(&mut permit, collection, list_shards, read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 

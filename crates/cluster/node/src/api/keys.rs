@@ -38,7 +38,10 @@ impl Node {
     /// node that may have missed a revocation returns an error.
     pub async fn find_key(&self, id: &str) -> Result<Option<Arc<ApiKey>>> {
         let (runtime, now) = (&self.0.runtime, self.0.runtime.now());
-        let deadline = RequestProgress::get_current(now).compute_deadline().min(now + LOOKUP_TIMEOUT);
+        let progress = RequestProgress::get_current(now);
+        // A body that is not read yet may have any `timeout_ms`, so such a request does not wait for the node's start-up.
+        let may_wait = progress.timeout.is_some() || self.0.member.initialized();
+        let deadline = progress.compute_deadline().min(if may_wait { now + LOOKUP_TIMEOUT } else { now });
         let context = self.create_context(Access::Read, deadline).await?.check_metadata_undisputed()?;
         let find_locally = || context.member.catalog.snapshot.load().state.api_keys.get(id).cloned();
         // The lease is read first, so that the key comes from a catalog that is as new as the lease.
@@ -75,7 +78,7 @@ impl Node {
 
     /// Compiles the filter of a key as a search would now evaluate it.
     pub fn compile_filter(&self, filter: &Filter) -> Result<DocumentFilter> {
-        let create_error = || super::create_unavailable_error(Access::Read, "the node has not joined its cluster yet");
+        let create_error = || super::create_unavailable_error(Access::Read, super::NOT_JOINED_CAUSE);
         let coordinator = &self.0.member.get().ok_or_else(create_error)?.coordinator;
         Ok(DocumentFilter::new(&coordinator.resolve_filter(filter)?, coordinator.get_cluster_version()))
     }

@@ -30,6 +30,7 @@ use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::is_fenced;
 use raftsearch_metadata::{ClusterState, Phase};
 use raftsearch_model::{CollectionId, DocumentKey, Error, ErrorCode, LogIndex, Result};
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_runtime::Instant;
 
 pub use self::progress::RequestProgress;
@@ -43,8 +44,11 @@ const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
 const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a fenced request waits for a switch before it checks whether this node's metadata is current.
 const SWITCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const STARTUP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const FENCE_BACKOFF: Duration = Duration::from_millis(5);
 const NO_METADATA_CAUSE: &str = "the node cannot reach a majority of the metadata group";
+const LATE_METADATA_CAUSE: &str = "the node has not received a timely answer of the metadata group";
+const NOT_JOINED_CAUSE: &str = "the node has not joined its cluster yet";
 
 fn create_unavailable_error(access: Access, cause: &str) -> Error {
     match access {
@@ -92,11 +96,28 @@ impl Node {
     }
 
     async fn create_context(&self, access: Access, deadline: Instant) -> Result<Context<'_>> {
+        let member = match self.0.member.get() {
+            Some(member) => member,
+            None => Box::pin(self.wait_until_joined(access, deadline)).await?,
+        };
+        Ok(Context { member, scope: &self.1, admitted_caller: None, access, deadline })
+    }
+
+    /// Fails at `deadline`, or as soon as the start-up reports that it waits for other nodes.
+    async fn wait_until_joined(&self, access: Access, deadline: Instant) -> Result<&Member> {
         let runtime = &self.0.runtime;
-        match runtime.timeout_at(deadline, self.0.member.wait()).await {
-            Ok(member) => Ok(Context { member, scope: &self.1, admitted_caller: None, access, deadline }),
-            Err(_) => Err(create_unavailable_error(access, "the node has not joined its cluster yet")),
-        }
+        let cause = loop {
+            let check_time = deadline.min(runtime.now() + STARTUP_CHECK_INTERVAL);
+            if let Ok(member) = runtime.timeout_at(check_time, self.0.member.wait()).await {
+                return Ok(member);
+            }
+            match self.0.startup_wait_cause.get_description() {
+                Some(cause) => break format!("{NOT_JOINED_CAUSE}: {cause}"),
+                None if check_time == deadline => break NOT_JOINED_CAUSE.to_owned(),
+                None => {}
+            }
+        };
+        Err(create_unavailable_error(access, &cause))
     }
 }
 
@@ -110,9 +131,10 @@ impl<'a> Context<'a> {
 
     /// Learns whether the cluster version has risen. It decides how a search is ranked, so no read may guess it.
     async fn confirm_cluster_version(&self) -> Result<()> {
-        let cause = format!("{NO_METADATA_CAUSE} to learn whether the cluster version has risen");
         let is_synced = self.member.join_catalog_sync(self.deadline).await;
-        is_synced.then_some(()).ok_or_else(|| create_unavailable_error(self.access, &cause))
+        is_synced
+            .then_some(())
+            .ok_or_else(|| self.describe_metadata_failure(" to learn whether the cluster version has risen"))
     }
 
     fn check_metadata_undisputed(self) -> Result<Self> {
@@ -148,7 +170,21 @@ impl<'a> Context<'a> {
     }
 
     fn create_metadata_error(&self) -> Error {
-        create_unavailable_error(self.access, NO_METADATA_CAUSE)
+        self.describe_metadata_failure("")
+    }
+
+    /// Returns the error of a failed read of the metadata, whose message ends with `purpose`. It names a missing majority
+    /// only if this node sees none, or no leader.
+    fn describe_metadata_failure(&self, purpose: &str) -> Error {
+        let member = self.member;
+        let has_leader = |handle: Arc<ReplicaHandle>| handle.get_leader().is_some() && !handle.lacks_majority();
+        if member.multiraft.get_replica(GroupId::METADATA).is_some_and(has_leader)
+            && member.coordinator.has_live_majority(&member.metadata_route)
+        {
+            let error = create_unavailable_error(self.access, &format!("{LATE_METADATA_CAUSE}{purpose}"));
+            return Error { code: ErrorCode::Overloaded, ..error };
+        }
+        create_unavailable_error(self.access, &format!("{NO_METADATA_CAUSE}{purpose}"))
     }
 
     /// Runs `action` on the collection called `name`. The catalog may be out of date, so an unknown name, or a result
@@ -192,8 +228,9 @@ impl<'a> Context<'a> {
                 }
                 if !self.member.sync_catalog(self.deadline).await {
                     let refusal = result.err().map(|error| format!(" ({error})")).unwrap_or_default();
-                    let cause = format!("{NO_METADATA_CAUSE} to confirm that the request is invalid{refusal}");
-                    return Err(create_unavailable_error(self.access, &cause));
+                    return Err(
+                        self.describe_metadata_failure(&format!(" to confirm that the request is invalid{refusal}"))
+                    );
                 }
             }
             entry = catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
@@ -246,7 +283,10 @@ impl<'a> Context<'a> {
                 _ if is_late && is_switching(&state) => {
                     format!("collection \"{name}\" has not finished the switch of its reindex by the deadline")
                 }
-                _ => NO_METADATA_CAUSE.to_owned(),
+                _ => {
+                    self.sync_catalog().await?;
+                    return member.catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name));
+                }
             };
             return Err(create_unavailable_error(self.access, &cause));
         }

@@ -2,7 +2,7 @@
 
 use raftsearch_model::{Consistency, Error, ErrorCode, FormatVersion, LogIndex, Result, SearchRequest, SearchResponse};
 
-use super::{Context, NO_METADATA_CAUSE, create_unavailable_error};
+use super::Context;
 use crate::text_settings::{RequiredShards, fetch_required_index, get_change_index, wait_until_change_holds};
 
 /// Returns how many shards can confirm the settings that `request` depends on, or `None` if it depends on none. The default
@@ -63,7 +63,7 @@ impl Context<'_> {
                 RequiredShards::All => "every shard, to confirm the synonyms and field weights for `text`",
                 RequiredShards::One => "any shard, to confirm the default `field_weights`",
             };
-            return Err(create_unavailable_error(self.access, &format!("{NO_METADATA_CAUSE}, or of {alternative}")));
+            return Err(self.describe_metadata_failure(&format!(", or of {alternative}")));
         };
         self.wait_for_catalog(index).await
     }

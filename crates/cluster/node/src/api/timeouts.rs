@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use raftsearch_admission::{Bottleneck, Permit};
 use raftsearch_coordinator::CollectionRoutes;
-use raftsearch_model::{Error, ErrorCode, ShardId};
+use raftsearch_model::{Error, ErrorCode, Result, ShardId};
+use raftsearch_runtime::MemoryUse;
 
 use super::Context;
 
@@ -13,26 +14,48 @@ const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Context<'_> {
     /// Awaits `read`, and releases `permit` once one of the shards of `list_shards` lacks a live majority. Such a read only
-    /// waits until its deadline, which must not get the requests of other shards refused.
+    /// waits until its deadline, which must not get the requests of other shards refused. So it also fails early once the
+    /// memory that it holds is scarce.
     pub(super) async fn await_read<T>(
         &self,
         permit: &mut Permit<'_>,
         collection: &str,
         list_shards: impl Fn(&CollectionRoutes) -> Vec<ShardId>,
-        read: impl Future<Output = T>,
-    ) -> T {
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let (member, mut read) = (self.member, pin!(read));
+        let memory = &member.runtime.memory;
+        let is_scarce = |memory_use| memory.get_used_bytes(memory_use) > memory.get_share_bytes(memory_use) / 2;
+        let mut has_released_permit = false;
         loop {
             let check_time = member.runtime.now() + MAJORITY_CHECK_INTERVAL;
             if let Ok(result) = member.runtime.timeout_at(check_time, &mut read).await {
                 return result;
             }
-            let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
-            let has_live_majority = |shard| member.coordinator.has_live_majority(entry.routes.get_group(shard));
-            if !list_shards(&entry.routes).into_iter().all(has_live_majority) {
-                permit.release();
-                return read.await;
+            let lacks_memory = [MemoryUse::Connections, MemoryUse::Requests].into_iter().any(is_scarce);
+            if has_released_permit && !lacks_memory {
+                continue;
             }
+            let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
+            let mut lost_shards = list_shards(&entry.routes);
+            lost_shards.retain(|&shard| !member.coordinator.has_live_majority(entry.routes.get_group(shard)));
+            if lost_shards.is_empty() {
+                continue;
+            }
+            if lacks_memory && !member.multiraft.is_resuming() {
+                let message = format!(
+                    "{} shards of collection \"{}\" have no majority, and the node has no memory for more reads that wait \
+                     for them",
+                    lost_shards.len(),
+                    entry.routes.name
+                );
+                return Err(Error {
+                    unreachable_shards: lost_shards,
+                    ..Error::new(ErrorCode::ShardsUnreachable, message)
+                });
+            }
+            permit.release();
+            has_released_permit = true;
         }
     }
 

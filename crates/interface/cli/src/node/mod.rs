@@ -69,12 +69,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     ignore_hangups()?;
     let mut signals = StopSignals::install()?;
     let (id, http_address) = (node_config.id, arguments.http_addr);
-    let listener = raftsearch_runtime::system::bind_listener(http_address)
-        .with_context(|| format!("cannot listen on --http-addr {http_address}"))?;
+    let describe_listen_error = || format!("cannot listen on --http-addr {http_address}");
+    let socket = raftsearch_runtime::system::bind_socket(http_address).with_context(describe_listen_error)?;
     permissions::restrict_access(&node_config.data_directory);
     let cache = node_config.tuning.index.block_cache.clone();
     tokio::spawn(limit_block_cache(cache, arguments.max_cache_mib, runtime.memory.get_limit_bytes()));
     let node = Node::start(runtime, node_config).await?;
+    // An earlier connection would wait for the disk, whatever its deadline.
+    let listener = raftsearch_runtime::system::start_listening(socket).with_context(describe_listen_error)?;
     tracing::info!(id, %http_address, "the node has started");
 
     let stop = async {

@@ -22,6 +22,9 @@ pub(super) struct DiskMonitor {
     lateness: u64,
     /// Appends count as slow before this tick.
     recovery_tick: u64,
+    /// The ticks for which an append has been in flight while nothing has ended on the log's thread.
+    blocked_ticks: u64,
+    operation_count: u64,
     /// Reads count as slow before this tick.
     read_recovery_tick: u64,
     /// The oldest pending read, and the tick since which it has been that.
@@ -40,6 +43,8 @@ impl DiskMonitor {
             tick: 0,
             lateness: 0,
             recovery_tick: 0,
+            blocked_ticks: 0,
+            operation_count: 0,
             read_recovery_tick: 0,
             oldest_read: (None, 0),
             previous_bytes: 0,
@@ -50,6 +55,7 @@ impl DiskMonitor {
     /// Takes the age of the append in flight, or 0, and the bytes of all records so far.
     pub fn record_tick(&mut self, append_ticks: u64, written_bytes: u64) {
         self.tick += 1;
+        self.blocked_ticks = append_ticks.min(self.blocked_ticks + 1);
         let (is_late, limit) = (append_ticks >= LATE_APPEND_TICKS, self.timeout_ticks * LATE_TICK_WEIGHT);
         self.lateness =
             if is_late { limit.min(self.lateness + LATE_TICK_WEIGHT) } else { self.lateness.saturating_sub(1) };
@@ -81,6 +87,24 @@ impl DiskMonitor {
 
     pub fn is_slow(&self) -> bool {
         self.has_slow_appends() || self.tick < self.read_recovery_tick
+    }
+
+    pub fn record_finished_append(&mut self) {
+        self.blocked_ticks = 0;
+    }
+
+    /// Takes the result of [`raftsearch_identity::Log::count_other_operations`], once per tick.
+    pub fn record_operation_count(&mut self, operation_count: u64) {
+        if std::mem::replace(&mut self.operation_count, operation_count) != operation_count {
+            self.blocked_ticks = 0;
+        }
+    }
+
+    /// Returns whether one operation of the log, or the oldest read, has lasted one and a half timeouts. That leaves the time to
+    /// refuse writes within 2 s.
+    pub fn is_hung(&self) -> bool {
+        let read_ticks = self.tick - self.oldest_read.1;
+        self.blocked_ticks.max(read_ticks) >= self.timeout_ticks * 3 / 2
     }
 
     pub fn has_slow_appends(&self) -> bool {

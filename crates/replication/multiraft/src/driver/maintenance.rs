@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{SpaceAccount, SpaceLevel, SpaceUsage};
 use raftsearch_wal::Sequence;
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -181,8 +182,14 @@ impl Driver {
         self.answer_log_probes();
     }
 
-    /// It runs after each append, so that a probe does not wait for the next tick.
-    pub(super) fn answer_log_probes(&mut self) {
+    /// Does at once what would otherwise wait for the next tick.
+    pub(super) fn handle_finished_append(&mut self) {
+        self.maintenance.disk.record_finished_append();
+        self.answer_log_probes();
+        self.update_own_health();
+    }
+
+    fn answer_log_probes(&mut self) {
         let writer = &self.context.writer;
         let durable_waiters = self.maintenance.probe_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
         durable_waiters.for_each(|(_, sender)| _ = sender.send(()));
@@ -211,6 +218,7 @@ impl Driver {
         let is_disk_full = context.writer.get_log().is_disk_full();
         let append_ticks = context.writer.count_tick();
         maintenance.disk.record_tick(if is_disk_full { 0 } else { append_ticks }, context.writer.get_written_bytes());
+        maintenance.disk.record_operation_count(context.writer.get_log().count_other_operations());
         context.has_slow_appends = maintenance.disk.has_slow_appends();
         maintenance.disk.record_oldest_read(context.shared.runtime.disk.get_oldest_pending_read());
         let wal_bytes = context.writer.get_log().get_byte_count();
@@ -252,7 +260,11 @@ impl Driver {
         let own_node = declines_leadership.then_some(context.shared.node);
         *self.registry.degraded_nodes.lock() = context.peers.iter_degraded_peers().chain(own_node).collect();
         *self.registry.full_peers.lock() = context.peers.iter_full_peers().collect();
-        let health = ReportedHealth { declines_leadership, is_disk_full, delays_bulk_writes };
+        let is_disk_hung =
+            self.maintenance.disk.is_hung() && context.peers.get_identity().get_cluster_version() >= FormatVersion::V5;
+        let own_node = is_disk_hung.then_some(context.shared.node);
+        *self.registry.hung_nodes.lock() = context.peers.iter_hung_peers().chain(own_node).collect();
+        let health = ReportedHealth { declines_leadership, is_disk_full, delays_bulk_writes, is_disk_hung };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;
         }

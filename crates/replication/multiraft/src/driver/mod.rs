@@ -152,8 +152,7 @@ impl Driver {
                 self.handle_durable_record(owner, location);
             }
             if has_synced {
-                self.answer_log_probes();
-                self.update_own_health();
+                self.handle_finished_append();
             }
             receive_available(&mut inbox.commands, &mut commands);
             commands.drain(..).for_each(|command| self.handle_command(command));
@@ -325,7 +324,8 @@ impl Driver {
         }
     }
 
-    fn report_log(&self, query: LogQuery) -> LogReport {
+    fn report_log(&mut self, query: LogQuery) -> LogReport {
+        self.update_group(query.group, |group, context| group.step_down_if_disk_hangs(context));
         match self.groups.get(&query.group) {
             Some(group) if !is_superseded_by(group.get_replica_id(), query.replica) => group.report_log(query.replica),
             _ => LogReport::LastEntry(Position::default()),

@@ -118,7 +118,13 @@ impl Group {
         let hint = self.get_leader_hint();
         let error = match &mut self.leadership {
             _ if !self.handle.has_quorum_contact() => ReadError::NoQuorum,
+            None if self.raft.leader_id == raft::INVALID_ID && self.handle.lacks_storing_majority() => {
+                ReadError::NoQuorum
+            }
             None => ReadError::NotLeader { hint },
+            Some(_) if !self.raft.commit_to_current_term() && self.handle.lacks_storing_majority() => {
+                ReadError::NoQuorum
+            }
             // Until then, the leader does not know which entries are committed.
             Some(_) if !self.raft.commit_to_current_term() => return self.reads.retain(|sender| !sender.is_closed()),
             Some(leadership) => {

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use raftsearch_model::LogIndex;
+use raftsearch_model::{FormatVersion, LogIndex};
 use raftsearch_transport::Lane;
 
 use super::{Context, Group};
@@ -88,13 +88,26 @@ impl Group {
 
     /// See [`crate::ReplicaHandle::lacks_storing_majority`]. Full disks are a cause of their own.
     fn lacks_storing_majority(&self, context: &Context) -> bool {
-        let is_healthy = |voter: &GroupMember| {
-            self.find_member_health(context, voter).is_some_and(|health| !health.declines_leadership)
+        if self.stalls.progress.count_ticks(context) < get_commit_timeout_ticks(context)
+            || self.configuration.iter_voters().count() == 1
+            || self.lacks_majority_with_space(context)
+        {
+            return false;
+        }
+        let identity = context.peers.get_identity();
+        // Below version 5, a hung disk is reported only as a slow one.
+        let reports_hung_disks = identity.get_cluster_version() >= FormatVersion::V5;
+        let can_store = |voter: &GroupMember| {
+            self.find_member_health(context, voter).is_some_and(|health| match reports_hung_disks {
+                true => !health.is_disk_hung && !health.is_disk_full,
+                false => !health.declines_leadership,
+            })
         };
-        self.stalls.progress.count_ticks(context) >= get_commit_timeout_ticks(context)
-            && self.configuration.iter_voters().count() > 1
-            && !self.configuration.has_quorum(is_healthy)
-            && !self.lacks_majority_with_space(context)
+        let has_stalled_link =
+            |voter: &GroupMember| identity.get_transport().is_lane_stalled(voter.node, Lane::Replication);
+        // The links between the other voters may work, so those can be a majority without this one.
+        !self.configuration.has_quorum(|voter| can_store(voter) && !has_stalled_link(voter))
+            && !self.configuration.has_quorum(|voter| can_store(voter) && voter.replica != self.raft.id)
     }
 
     /// Returns whether a backlog has lately moved on the link to a voter, which explains a late commit.
@@ -113,6 +126,20 @@ impl Group {
     pub(super) fn is_stalled(&self, context: &Context) -> bool {
         let timeout_ticks = if self.is_leader() { context.quorum_ticks } else { context.quorum_ticks / 2 };
         self.stalls.apply.count_ticks(context) > timeout_ticks || context.tick < self.stalls.penalty_end_tick
+    }
+
+    /// Reacts to a query for the log, whose sender reaches a majority but no leader. A node whose disk hangs cannot complete a
+    /// handshake with a restarted voter, and its heartbeats would keep the others from electing that majority's leader.
+    /// Returns whether this replica has stepped down.
+    pub fn step_down_if_disk_hangs(&mut self, context: &Context) -> bool {
+        let must_step_down = self.is_leader()
+            && context.peers.own_health.is_disk_hung
+            && !self.configuration.has_quorum(|voter| context.peers.get_live_member(voter).is_some());
+        if must_step_down {
+            tracing::warn!(group = %self.id, "stepping down, because the disk hangs and other voters are a majority");
+            self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+        }
+        must_step_down
     }
 
     /// Resigns if this leader commits nothing, no slow link explains that, and healthy followers are a quorum without it.

@@ -67,6 +67,22 @@ fn restarted_voters_do_not_wait_for_an_older_log_behind_links_that_drop_large_fr
 }
 
 #[test]
+fn a_leader_with_a_hung_disk_serves_reads_until_a_restarted_voter_can_replace_it() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(2).kill();
+        hang_log(cluster, 1);
+        drop(cluster.propose(1, GROUP, 8));
+        cluster.sleep(5_000).await;
+        cluster.get_replica(1, GROUP).read_index().await.unwrap();
+        cluster.start(2);
+        let start_time = cluster.simulation.get_elapsed();
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+        let duration = cluster.simulation.get_elapsed() - start_time;
+        assert!(duration < milliseconds(5_000), "{duration:?}");
+    });
+}
+
+#[test]
 fn a_candidate_that_does_not_reach_a_faulty_voter_relies_on_the_report_to_another_voter() {
     run_group(Tuning::default(), async |cluster| {
         drop_large_frames(cluster);

@@ -85,6 +85,64 @@ fn write_that_a_stalled_shard_refuses_until_its_deadline_is_not_unknown() {
     });
 }
 
+#[test]
+fn reads_of_a_shard_whose_hung_logs_prevent_an_election_are_no_overload() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, hung, healthy] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open")]).await;
+        let set_log_latency = |latency| hung.host.set_pool_latency(Pool::Log, latency..=latency);
+        set_log_latency(Duration::from_secs(20));
+        leader.host.kill();
+        let read = async |index: u64| {
+            harness.sleep_millis(2_000 + index).await;
+            let timeout = Duration::from_secs(5);
+            let read = async move |node: Node| match index % 2 {
+                0 => node.get_document("main", create_key(0), timeout).await.map(drop),
+                _ => node
+                    .search("main", SearchRequest { timeout, ..create_search(Consistency::Linearizable) })
+                    .await
+                    .map(drop),
+            };
+            let error = healthy.call(TIMEOUT, read).await.unwrap().unwrap_err();
+            assert_eq!(error.code, ErrorCode::ShardsUnreachable, "{error}");
+        };
+        harness.cluster.keep_stopped(&leader, join_all((0..4000).map(read))).await;
+        leader.start();
+        set_log_latency(Duration::ZERO);
+    });
+}
+
+#[test]
+fn short_deadline_on_a_healthy_cluster_names_no_missing_majority() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, ..] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open")]).await;
+        let (network, latency) = (harness.cluster.simulation.get_network(), Duration::from_millis(10));
+        network.set_conditions(LinkConditions { latency: latency..=latency, ..Default::default() });
+        let mut error_count = 0;
+        for member in harness.cluster.list_members() {
+            for timeout in (1..80).step_by(3).map(Duration::from_millis) {
+                let send_requests = async move |node: Node| {
+                    let text = Some("ticket".into());
+                    let search = SearchRequest { text, timeout, ..create_search(Consistency::Linearizable) };
+                    let options = WriteOptions { timeout, ..WriteOptions::default() };
+                    [
+                        node.search("main", search).await.err(),
+                        node.get_document("unknown", create_key(0), timeout).await.err(),
+                        node.write("main", create_put(1, "open"), options).await.err(),
+                    ]
+                };
+                for error in member.call(TIMEOUT, send_requests).await.unwrap().into_iter().flatten() {
+                    assert_ne!(error.code, ErrorCode::NoQuorum, "within {timeout:?}: {error}");
+                    error_count += usize::from(error.code == ErrorCode::Overloaded);
+                }
+            }
+        }
+        assert!(error_count > 0);
+        network.set_conditions(LinkConditions::default());
+    });
+}
+
 /// Hangs the logs of two replicas behind a write of `pending_bytes`. Each node must then refuse writes at once.
 fn check_refusals_with_hung_logs(includes_leader: bool, pending_bytes: usize) {
     let create_cluster = |simulation| {
@@ -373,10 +431,8 @@ fn node_with_a_hung_disk_changes_synonyms() {
     });
 }
 
-/// See `journal/bugs/slow-election-gets-no-quorum.md`.
 #[test]
-#[should_panic(expected = "a write was refused")]
-fn known_issue_failover_beside_a_slow_disk_refuses_no_write() {
+fn failover_beside_a_slow_disk_refuses_no_write() {
     run_scenario(0..8, (1, 3), async |harness| {
         let [leader, slow, follower] = harness.list_roles().await;
         let latency = Duration::from_secs(1);
