@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use raftsearch_identity::{IdentityConfig, NodeIdentity};
+use raftsearch_identity::{IdentityConfig, NodeIdentity, WaitCause};
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::{DiskBudget, Instant, Pool, Runtime};
 use raftsearch_transport::{PeerEvent, Transport};
@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{ALL_REPLICAS, Recreation, RecreationStage};
 use crate::driver::{Command, Driver, Inbox, NodeProblems};
+use crate::log_reports::register_log_report_service;
 use crate::replay::replay_log;
 use crate::shared::{ByteBudget, Registry, Shared};
 use crate::snapshot::register_snapshot_service;
@@ -62,6 +63,11 @@ impl Startup {
         self.identity.get_transport()
     }
 
+    /// Returns what [`Self::finish`] waits for.
+    pub fn get_wait_cause(&self) -> WaitCause {
+        self.identity.get_wait_cause()
+    }
+
     /// Waits until the cluster is founded or joined, then starts the replicas that are on the disk.
     pub async fn finish(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
         let identity = self.identity.finish().await?;
@@ -94,6 +100,7 @@ impl Startup {
         let mut driver = Driver::new(shared.clone(), registry.clone(), &identity);
         driver.restore(restored).await?;
         register_snapshot_service(shared.clone(), identity.get_transport());
+        register_log_report_service(&identity, shared.commands.clone());
         forward_peer_traffic(&identity, &shared.commands);
         identity.get_transport().spawn_on_io_thread(driver.run(inbox));
         let scratch_group = GroupId(u64::MAX - (shared.runtime.random.generate_u64() >> 32));
@@ -201,6 +208,11 @@ impl MultiRaft {
     /// Returns the live peers whose disks are full.
     pub fn list_full_peers(&self) -> BTreeSet<NodeId> {
         self.registry.full_peers.lock().clone()
+    }
+
+    /// Returns whether `node` is live, but reports that its disk hangs. Below cluster version 5, none does.
+    pub fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.registry.hung_nodes.lock().contains(&node)
     }
 
     /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without
