@@ -31,9 +31,9 @@ impl FormatVersion {
     /// It still reads the data of every earlier version, and raises such a cluster to this one first.
     pub const OLDEST_SERVED: Self = Self::V3;
 
-    /// Returns the version of the segments that a shard at this version writes. Version 5 has the segments of version 4, so
-    /// the rise to it rewrites no file.
-    pub fn get_segment_version(self) -> Self {
+    /// Returns the version below which a shard at this version has its segments rewritten. Those of version 5 only omit
+    /// absent vectors, so the rise to it rewrites no file.
+    pub fn get_min_segment_version(self) -> Self {
         self.min(Self::V4)
     }
 

@@ -20,6 +20,7 @@ use crate::bitmap::iterate_word;
 use crate::chunked_array::ChunkedArray;
 use crate::length_sum::LengthSum;
 use crate::live_counts::LiveCounts;
+use crate::row_sizes::RowSizes;
 
 /// The bitmaps of patched rows, one for each bit of a folded [`ParsedRow::get_signature`].
 const SIGNATURE_BITS: usize = 32;
@@ -71,6 +72,10 @@ struct Deletion {
     row: AtomicU32,
     /// The state of the partition before this deletion.
     previous: PartitionState,
+    /// The [`RowSizes`] of this and all earlier deletions.
+    content_bytes: AtomicU64,
+    vector_count: AtomicU32,
+    chunk_vector_count: AtomicU32,
 }
 
 /// A row's version and whole metadata after a patch.
@@ -96,6 +101,8 @@ pub(crate) struct Changes {
     deletions: ChunkedArray<Deletion, 7>,
     patches: ChunkedArray<OnceLock<Patch>, 5>,
     patch_bytes: AtomicU64,
+    /// See [`Self::get_patched_metadata_bytes`].
+    metadata_bytes: [AtomicU64; 2],
     pub live_counts: LiveCounts,
 }
 
@@ -112,25 +119,49 @@ impl Changes {
             deletions: ChunkedArray::default(),
             patches: ChunkedArray::default(),
             patch_bytes: AtomicU64::new(0),
+            metadata_bytes: Default::default(),
             live_counts: LiveCounts::new(row_capacity),
         }
     }
 
-    /// Logs the deletion of the live `row`, of `length` tokens, as entry `index`.
-    pub fn append_deletion(&self, index: u32, row: u32, partition: u32, length: u32) {
+    /// Logs the deletion of the live `row`, of `length` tokens and of `sizes`, as entry `index`.
+    pub fn append_deletion(&self, index: u32, row: u32, partition: u32, length: u32, sizes: RowSizes) {
         let state = &self.partitions[partition as usize];
         let (link, mut totals) = state.load();
         let deletion = self.deletions.get(index);
         deletion.row.store(row, Relaxed);
         deletion.previous.store(link, totals);
+        let sizes = self.get_deleted_sizes(index) + sizes;
+        deletion.content_bytes.store(sizes.content_bytes, Relaxed);
+        deletion.vector_count.store(sizes.vector_count, Relaxed);
+        deletion.chunk_vector_count.store(sizes.chunk_vector_count, Relaxed);
         totals.row_count += 1;
         totals.lengths += length.into();
         state.store(index + 1, totals);
         set_bit(&self.deleted_rows, row);
     }
 
-    /// Logs the new `metadata` and `version` of `row` as entry `index`.
-    pub fn append_patch(&self, index: u32, row: u32, metadata: Metadata, version: LogIndex) {
+    /// Returns the sums over the rows of the first `deletion_count` deletions.
+    pub fn get_deleted_sizes(&self, deletion_count: u32) -> RowSizes {
+        let Some(deletion) = deletion_count.checked_sub(1).map(|index| self.deletions.get(index)) else {
+            return RowSizes::default();
+        };
+        RowSizes {
+            content_bytes: deletion.content_bytes.load(Relaxed),
+            vector_count: deletion.vector_count.load(Relaxed),
+            chunk_vector_count: deletion.chunk_vector_count.load(Relaxed),
+        }
+    }
+
+    /// Returns the bytes of the metadata of all patches, and about those of the metadata that they have replaced.
+    pub fn get_patched_metadata_bytes(&self) -> (u64, u64) {
+        self.metadata_bytes.each_ref().map(|byte_count| byte_count.load(Relaxed)).into()
+    }
+
+    /// Logs the new `metadata` and `version` of `row` as entry `index`. Its earlier metadata had `replaced_bytes`.
+    pub fn append_patch(&self, index: u32, row: u32, metadata: Metadata, version: LogIndex, replaced_bytes: u64) {
+        self.metadata_bytes[0].fetch_add(metadata.as_json().len() as u64, Relaxed);
+        self.metadata_bytes[1].fetch_add(replaced_bytes, Relaxed);
         let latest = &self.latest_patches[row as usize];
         let parsed = ParsedRow::new(&metadata);
         let byte_count = size_of::<Patch>() + metadata.as_json().len() + parsed.get_heap_bytes();

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::View;
 use crate::chunked_array::ChunkedArray;
 use crate::segment::format::section;
+use crate::segment::vector_slots::SlotTable;
 use crate::source::{Snapshot, Source};
 
 /// Returns what a slot stores of its chunk's field. Stored data depends on it, so it never changes.
@@ -61,8 +62,7 @@ impl MemtableChunkVectors {
 
 pub(crate) struct SegmentChunkVectors {
     pub vectors: SegmentVectors,
-    starts: Section,
-    rows: Section,
+    slots: SlotTable,
     field_hashes: Section,
 }
 
@@ -70,22 +70,12 @@ impl SegmentChunkVectors {
     /// Returns `None` if no chunk of the segment has a vector.
     pub fn open(blocks: &BlockFile, space: VectorSpace) -> Result<Option<Box<Self>>, Corruption> {
         let Ok(vectors) = blocks.get_section(section::CHUNK_VECTORS) else { return Ok(None) };
+        let vectors = SegmentVectors::open(space, vectors)?;
         Ok(Some(Box::new(Self {
-            vectors: SegmentVectors::open(space, vectors)?,
-            starts: blocks.get_section(section::CHUNK_STARTS)?,
-            rows: blocks.get_section(section::CHUNK_ROWS)?,
+            slots: SlotTable::open(blocks, section::CHUNK_SLOTS, vectors.get_row_count())?,
+            vectors,
             field_hashes: blocks.get_section(section::CHUNK_FIELDS)?,
         })))
-    }
-
-    #[inline]
-    fn find_slots(&self, rows: Range<u32>) -> Result<Range<u32>, Corruption> {
-        let slots: Range<u32> =
-            self.starts.read_element(rows.start as usize)?..self.starts.read_element(rows.end as usize)?;
-        if slots.start > slots.end || slots.end > self.vectors.get_row_count() {
-            return Err(self.starts.create_error(format_args!("rows {rows:?} have the invalid slots {slots:?}")));
-        }
-        Ok(slots)
     }
 }
 
@@ -112,7 +102,7 @@ impl<'a> ChunkVectors<'a> {
                 let get_start = |row: u32| row.checked_sub(1).map_or(0, |row| memtable.get_row(row).chunk_slot_end);
                 Ok(get_start(rows.start)..get_start(rows.end))
             }
-            Self::Segment(chunks) => chunks.find_slots(rows),
+            Self::Segment(chunks) => chunks.slots.find_slots(rows),
         }
     }
 
@@ -120,7 +110,7 @@ impl<'a> ChunkVectors<'a> {
     pub fn read_row(self, slot: u32) -> Result<u32, Corruption> {
         match self {
             Self::Memtable(_, chunks) => Ok(chunks.slots.get(slot).row.load(Relaxed)),
-            Self::Segment(chunks) => chunks.rows.read_element(slot as usize),
+            Self::Segment(chunks) => chunks.slots.rows.read_element(slot as usize),
         }
     }
 
@@ -145,7 +135,7 @@ impl<'a> ChunkVectors<'a> {
         let message = format!("the chunk vector in slot {slot} is inconsistent");
         match self {
             Self::Memtable(..) => Corruption::new(message),
-            Self::Segment(chunks) => chunks.rows.create_error(message),
+            Self::Segment(chunks) => chunks.slots.rows.create_error(message),
         }
     }
 }
@@ -175,13 +165,6 @@ impl Snapshot {
     pub fn count_row_slots(&self, row: u32) -> Result<u32, Corruption> {
         let Some(chunks) = self.get_chunk_vectors() else { return Ok(0) };
         ReadScope::run_step(|| Ok(chunks.find_slots(row..row + 1)?.len() as u32))
-    }
-
-    /// Returns the number of slots of the live rows of the writer's snapshot.
-    pub fn count_live_slots(&self) -> Result<u32, Corruption> {
-        let deletion_count = if self.chunk_slot_count == 0 { 0 } else { self.counts.deletions };
-        let mut deleted_rows = self.get_changes().iterate_deletions(0..deletion_count);
-        deleted_rows.try_fold(self.chunk_slot_count, |count, row| Ok(count.saturating_sub(self.count_row_slots(row)?)))
     }
 
     /// Returns the vectors of those chunks of `row` that have one.

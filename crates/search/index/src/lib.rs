@@ -39,6 +39,7 @@ mod memtable;
 mod posting;
 mod retention;
 mod routing_keys;
+mod row_sizes;
 mod search;
 mod segment;
 mod selector;

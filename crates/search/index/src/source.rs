@@ -322,8 +322,7 @@ impl Snapshot {
     pub fn read_vector(&self, row: u32) -> Result<Option<VectorSlice<'_>>, Corruption> {
         match &self.source {
             Source::Memtable(memtable) => Ok(memtable.rows.vectors.get_vector(row)),
-            Source::Segment(segment) if segment.rows.has_only_chunk_vectors() => Ok(None),
-            Source::Segment(segment) => segment.rows.vectors.get_vector(row),
+            Source::Segment(segment) => segment.rows.read_vector(row),
         }
     }
 
@@ -394,15 +393,17 @@ impl Snapshot {
                 segment.rows.read_row_header(row).map(|header| (header.get_partition(), header.length))?
             }
         };
-        self.get_changes().append_deletion(self.counts.deletions, row, partition, length);
+        self.get_changes().append_deletion(self.counts.deletions, row, partition, length, self.measure_row(row)?);
         self.counts.deletions += 1;
         Ok(length)
     }
 
     /// Replaces the metadata and the version of `row` through the writer's snapshot.
-    pub fn patch_row(&mut self, row: u32, metadata: Metadata, version: LogIndex) {
-        self.get_changes().append_patch(self.counts.patches, row, metadata, version);
+    pub fn patch_row(&mut self, row: u32, metadata: Metadata, version: LogIndex) -> Result<(), Corruption> {
+        let replaced_bytes = ReadScope::run_step(|| self.estimate_metadata_bytes(row))?;
+        self.get_changes().append_patch(self.counts.patches, row, metadata, version, replaced_bytes);
         self.counts.patches += 1;
+        Ok(())
     }
 
     /// Returns the indexes of the deletions and of the patches that followed `earlier`.

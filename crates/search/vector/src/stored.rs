@@ -5,7 +5,7 @@
 
 use raftsearch_model::{VectorSlice, VectorType};
 
-use crate::space::{ABSENT_COMPONENT, VectorSpace};
+use crate::space::{ABSENT_COMPONENT, MAX_DIMENSIONS, VectorSpace};
 
 /// Two of these are an `f16` NaN.
 const ABSENT_BYTE: u8 = 0xff;
@@ -15,6 +15,12 @@ impl VectorSpace {
     #[inline(always)]
     pub fn get_stored_bytes(&self) -> usize {
         self.dimensions * self.vector_type.get_component_bytes() + usize::from(self.vector_type == VectorType::Int8)
+    }
+
+    /// Returns bytes that [`Self::decode_stored_vector`] takes for a row without a vector.
+    pub fn get_absent_vector(&self) -> &'static [u8] {
+        static WORDS: [u32; MAX_DIMENSIONS] = [u32::from_le_bytes([ABSENT_BYTE; 4]); MAX_DIMENSIONS];
+        &bytemuck::cast_slice(&WORDS)[..self.get_stored_bytes()]
     }
 
     /// Appends the stored form of `vector`, which has the space's type and dimensions, to `output`.

@@ -3,7 +3,6 @@
 //! The output depends only on those rows and their order, never on the form in which an input holds them. Replicas
 //! therefore write the same bytes even if an earlier build has finished on only some of them.
 
-mod chunk_vectors;
 mod hash_sort;
 mod inversion;
 mod memory;
@@ -12,6 +11,7 @@ mod postings;
 mod rows;
 mod split;
 mod terms;
+mod vectors;
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -20,18 +20,17 @@ use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{FileLayout, ReadScope};
 use raftsearch_model::FormatVersion;
 use raftsearch_routing::ShardMap;
-use raftsearch_vector::{SegmentVectorsWriter, VectorSpace};
+use raftsearch_vector::VectorSpace;
 
 pub(crate) use memory::MemoryEstimate;
 pub(crate) use order::NO_ROW;
 
-use self::chunk_vectors::has_only_chunk_vectors;
+use crate::Result;
 use crate::files::{Directory, SegmentFile, TemporaryFile};
 use crate::segment::Segment;
 use crate::segment::format::{Header, section};
 use crate::segment::vocabulary::write_vocabulary;
 use crate::source::Snapshot;
-use crate::{IndexError, Result};
 use inversion::Inversion;
 use order::RowOrder;
 use postings::PostingsWriter;
@@ -81,6 +80,10 @@ impl Builder {
         self.is_only_replica && self.format_version >= FormatVersion::V2
     }
 
+    pub fn get_segment_layout(&self) -> FileLayout {
+        FileLayout { has_parity: self.needs_parity(), has_padding: true }
+    }
+
     /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. It calls `is_cancelled`
     /// often, which may block, and returns `None` once that is true. Fails with [`ErrorKind::OutOfMemory`] if the metadata
     /// needs more than `max_column_bytes`.
@@ -94,8 +97,7 @@ impl Builder {
         let _scope = ReadScope::enter();
         let order = RowOrder::new(inputs)?;
         let mut partitions = order.list_partitions();
-        let layout = FileLayout { has_parity: self.needs_parity(), has_padding: true };
-        let (temporary, mut writer) = TemporaryFile::create(&self.directory, layout)?;
+        let (temporary, mut writer) = TemporaryFile::create(&self.directory, self.get_segment_layout())?;
         writer.write_section(
             section::HEADER,
             &[Header { version: self.format_version as u32, row_count: order.get_row_count() }],
@@ -120,21 +122,9 @@ impl Builder {
         }
         rows.finish(&mut writer)?;
 
-        writer.begin_section(section::VECTORS)?;
-        let mut vectors = SegmentVectorsWriter::new(self.space, self.format_version);
-        let tenants = if has_only_chunk_vectors(&order)? { &[][..] } else { &order.tenants };
-        for tenant in tenants {
-            if is_cancelled() {
-                return Ok(None);
-            }
-            let read_vector = |index: usize| {
-                let (snapshot, row) = order.get_origin(tenant.rows.start + index as u32);
-                Ok::<_, IndexError>(snapshot.read_vector(row)?)
-            };
-            vectors.push_tenant_with(tenant.rows.len(), read_vector, &mut writer)?;
-        }
-        vectors.finish(&mut writer)?;
-        if self.write_chunk_vectors(&order, is_cancelled, &mut writer)?.is_break() {
+        if self.write_own_vectors(&order, is_cancelled, &mut writer)?.is_break()
+            || self.write_chunk_vectors(&order, is_cancelled, &mut writer)?.is_break()
+        {
             return Ok(None);
         }
 

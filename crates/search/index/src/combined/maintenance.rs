@@ -185,7 +185,7 @@ impl CombinedIndex {
         };
         let builder = Builder {
             is_only_replica: false,
-            format_version: raftsearch_model::FormatVersion::LATEST.get_segment_version(),
+            format_version: raftsearch_model::FormatVersion::LATEST,
             directory,
             space: *space,
             analyzer: *analyzer,

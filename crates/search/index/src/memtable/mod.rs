@@ -82,6 +82,9 @@ pub(crate) struct Memtable {
     pub vectors: MemtableVectors,
     tenant_count: AtomicU32,
     byte_count: AtomicU64,
+    /// See [`Self::get_content_totals`].
+    content_bytes: AtomicU64,
+    vector_count: AtomicU32,
     /// The heap bytes of the rows, without their postings and vectors.
     row_bytes: AtomicU64,
     /// The part of them that parsed metadata takes.
@@ -109,6 +112,8 @@ impl Memtable {
             vectors: MemtableVectors::new(space),
             tenant_count: AtomicU32::new(0),
             byte_count: AtomicU64::new(0),
+            content_bytes: AtomicU64::new(0),
+            vector_count: AtomicU32::new(0),
             row_bytes: AtomicU64::new(0),
             parsed_bytes: AtomicU64::new(0),
             capacity,
@@ -153,6 +158,11 @@ impl Memtable {
     /// Returns the bytes of the rows' keys, text, vectors and metadata.
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count.load(Relaxed)
+    }
+
+    /// Returns the sum of [`MemtableRow::estimate_content_bytes`], and the number of rows with an own vector.
+    pub fn get_content_totals(&self) -> (u64, u32) {
+        (self.content_bytes.load(Relaxed), self.vector_count.load(Relaxed))
     }
 
     /// Appends `row`, which is the number of earlier rows, to a memtable that is not full. Returns its length in tokens.
@@ -201,6 +211,9 @@ impl Memtable {
             row,
             MemtableRow { id, tenant, previous_row, chunk_slot_end, version, layout, text, metadata, parsed },
         );
+        let (content_bytes, vector_count) = self.get_content_totals();
+        self.content_bytes.store(content_bytes + self.get_row(row).estimate_content_bytes(), Relaxed);
+        self.vector_count.store(vector_count + u32::from(content.vector.is_some()), Relaxed);
         key_slot.store(tagged_slot::encode(key.mix_hash(), row), Release);
         let word = &self.tenant_rows.get_words(tenant)[row as usize / 64];
         word.store(word.load(Relaxed) | 1 << (row % 64), Relaxed);

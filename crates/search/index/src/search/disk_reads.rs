@@ -36,7 +36,10 @@ pub(super) fn load_scanned_blocks(
                 mask.resize(scope.rows.len().div_ceil(64), 0);
                 is_loaded &= segment.columns.evaluate(filter, scope.rows.clone(), &mut mask).is_ok();
             }
-            is_loaded &= !scans_vectors || segment.vectors.read_scanned_parts(scope.rows.clone());
+            is_loaded &= !scans_vectors
+                || segment
+                    .find_vector_slots(scope.rows.clone())
+                    .is_ok_and(|slots| segment.vectors.read_scanned_parts(slots));
             if let Some(chunks @ ChunkVectors::Segment(stored)) =
                 scope.snapshot.get_chunk_vectors().filter(|_| scans_vectors)
             {

@@ -1,5 +1,8 @@
 //! The vector ranking: passes every scope to one vector search.
 
+use std::cell::{Cell, OnceCell};
+use std::ops::Range;
+
 use raftsearch_blockfile::{Corruption, load_in_batches};
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{SourceCorruption, VectorHit, VectorSearch, VectorSpace};
@@ -10,6 +13,8 @@ use super::nearest_chunks::merge_chunk_hits;
 use super::scope::{Scope, TenantRows};
 use super::ties::Ranking;
 use super::{Candidate, VectorQuery};
+use crate::bitmap::{create_mask, get_bit};
+use crate::segment::vector_slots::SlotTable;
 
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
@@ -26,9 +31,19 @@ pub(super) fn rank_documents(
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
     let copied = if query.exact { None } else { CopiedRows::find(rows) };
-    let find_origin = |tag: u32, row: u32| match &copied {
-        Some(copied) if tag == COPY_TAG => copied.find_origin(row),
-        _ => (&scopes.scopes[tag as usize], row),
+    let slot_error = Cell::new(None);
+    let find_origin = |tag: u32, slot: u32| match &copied {
+        Some(copied) if tag == COPY_TAG => copied.find_origin(slot),
+        _ => {
+            let scope = &scopes.scopes[tag as usize];
+            let row = read_slot_row(scope, slot).map_err(|error| slot_error.set(Some(error)));
+            (scope, row.unwrap_or(scope.rows.start))
+        }
+    };
+    let slot_masks: Vec<OnceCell<Vec<u64>>> = match scopes.scopes.iter().any(|scope| find_sparse_slots(scope).is_some())
+    {
+        true => vec![OnceCell::new(); scopes.scopes.len()],
+        false => Vec::new(),
     };
     let matches_filter = |tag: u32, row: u32| {
         let (scope, row) = find_origin(tag, row);
@@ -36,7 +51,7 @@ pub(super) fn rank_documents(
     };
     let read_copied_vector = |row: u32| {
         let (scope, row) = find_origin(COPY_TAG, row);
-        scope.snapshot.as_segment().expect("a copy has only rows of segments").vectors.read_stored_vector(row)
+        scope.snapshot.as_segment().expect("a copy has only rows of segments").read_stored_vector(row)
     };
     let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
@@ -48,28 +63,30 @@ pub(super) fn rank_documents(
     if let Some(CopiedRows { copy, other_scopes, mask, lanes, .. }) = &copied {
         search
             .add_copy(COPY_TAG, &copy.batch.copy, copy.rows.clone(), mask.as_deref(), lanes, &read_copied_vector)
-            .and_then(|()| add_scopes(&mut search, rows, |index| other_scopes.get(index).copied()))
+            .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).copied()))
     } else {
-        add_scopes(&mut search, rows, |index| scopes.scopes.get(index))
+        add_scopes(&mut search, rows, &slot_masks, |index| scopes.scopes.get(index))
     }
     .map_err(remove_tag)?;
     let mut hits = search.finish().map_err(remove_tag)?;
+    for hit in &mut hits {
+        let (scope, row) = find_origin(hit.source, hit.row);
+        *hit = VectorHit { source: scope.index, row, ..*hit };
+    }
+    slot_error.take().map_or(Ok(()), Err)?;
     if scopes.scopes.iter().any(|scope| scope.snapshot.chunk_slot_count > 0) {
-        for hit in &mut hits {
-            let (scope, row) = find_origin(hit.source, hit.row);
-            *hit = VectorHit { source: scope.index, row, ..*hit };
-        }
         hits = merge_chunk_hits(rows, space, query, hits)?;
     }
 
-    let prefetched_hits = hits.iter().take(query.limit).map(|hit| find_origin(hit.source, hit.row));
+    let get_origin = |hit: &VectorHit| (&scopes.scopes[hit.source as usize], hit.row);
+    let prefetched_hits = hits.iter().take(query.limit).map(get_origin);
     load_in_batches(|| prefetched_hits.clone().for_each(|(scope, row)| _ = scope.snapshot.read_id_and_length(row)));
     prefetched_hits.for_each(|(scope, row)| scope.snapshot.prefetch_id(row));
     let mut ranking = Ranking::new(Vec::with_capacity(hits.len().min(query.limit)));
     // Any number of hits may tie with the last, so they are sorted in batches.
     for batch in hits.chunks(query.limit.max(MIN_BATCH_HITS)).take_while(|batch| !should_stop(batch.len() * 100)) {
         for hit in batch {
-            let (scope, row) = find_origin(hit.source, hit.row);
+            let (scope, row) = get_origin(hit);
             let id = scope.snapshot.read_id_and_length(row)?.0.into();
             ranking.hits.push(Candidate {
                 view: scope.view,
@@ -85,10 +102,35 @@ pub(super) fn rank_documents(
     Ok(ranking)
 }
 
-/// Adds the scopes that `get_scope` returns for consecutive indexes.
+#[inline]
+fn find_sparse_slots<'a>(scope: &Scope<'a>) -> Option<&'a SlotTable> {
+    let TenantRows::Segment(segment, _) = scope.tenant_rows else { return None };
+    segment.get_sparse_slots()
+}
+
+/// Returns the row of `scope` whose own vector is in `slot`.
+#[inline]
+fn read_slot_row(scope: &Scope<'_>, slot: u32) -> Result<u32, Corruption> {
+    find_sparse_slots(scope).map_or(Ok(slot), |table| table.read_row(slot, &scope.rows))
+}
+
+/// Returns the mask of those `slots` whose rows are in `row_mask`, whose bit 0 is `first_row`.
+fn create_slot_mask(
+    table: &SlotTable,
+    slots: &Range<u32>,
+    first_row: u32,
+    row_mask: &[u64],
+) -> Result<Vec<u64>, Corruption> {
+    let rows: &[u32] = table.rows.read_slice(slots.start as usize * size_of::<u32>(), slots.len())?;
+    let selected = (0..).zip(rows).filter(|(_, row)| get_bit(row_mask, row.wrapping_sub(first_row)));
+    Ok(create_mask(rows.len(), selected.map(|(index, _)| index)))
+}
+
+/// Adds the scopes that `get_scope` returns for consecutive indexes. `slot_masks` has a cell for each sparse scope's index.
 fn add_scopes<'a>(
     search: &mut VectorSearch<'a>,
     rows: CandidateRows<'a>,
+    slot_masks: &'a [OnceCell<Vec<u64>>],
     get_scope: impl Fn(usize) -> Option<&'a Scope<'a>>,
 ) -> Result<(), SourceCorruption> {
     for (index, scope) in (0..).map_while(&get_scope).enumerate().take_while(|_| !should_stop(200)) {
@@ -99,14 +141,24 @@ fn add_scopes<'a>(
         }
         if let Some(later) = get_scope(index + PREFETCH_DISTANCE)
             && let TenantRows::Segment(segment, _) = later.tenant_rows
-            && !segment.has_only_chunk_vectors()
+            && segment.vectors.get_row_count() == segment.get_row_count()
         {
             segment.vectors.prefetch_rows(&later.rows);
         }
         let (tag, mask) = (scope.index, rows.get_mask(scope));
         match scope.tenant_rows {
-            TenantRows::Segment(segment, _) if segment.has_only_chunk_vectors() => {}
-            TenantRows::Segment(segment, _) => search.add_segment(tag, &segment.vectors, scope.rows.clone(), mask)?,
+            TenantRows::Segment(segment, _) => {
+                let add_tag = |corruption| SourceCorruption { source: tag, corruption };
+                let slots = segment.find_vector_slots(scope.rows.clone()).map_err(add_tag)?;
+                let mask = match (segment.get_sparse_slots(), mask) {
+                    (Some(table), Some(mask)) if !slots.is_empty() => {
+                        let mask = create_slot_mask(table, &slots, scope.rows.start, mask).map_err(add_tag)?;
+                        Some(&slot_masks[tag as usize].get_or_init(|| mask)[..])
+                    }
+                    _ => mask,
+                };
+                search.add_segment(tag, &segment.vectors, slots, mask)?;
+            }
             TenantRows::Memtable(memtable, _) => search.add_memtable(tag, &memtable.vectors, mask.unwrap_or(&[]))?,
         }
     }

@@ -40,12 +40,12 @@ pub(crate) mod section {
     pub const COLUMNS: &str = "columns";
     /// The vectors and their codes.
     pub const VECTORS: &str = "vectors";
-    /// The vectors of chunks and their codes, by slot. It and the next three exist only if there is such a vector.
+    /// With the sparse layout of [`VECTORS`], the first slot of each row and the number of slots, and the row of each slot.
+    pub const VECTOR_SLOTS: [&str; 2] = ["vector_starts", "vector_rows"];
+    /// The vectors of chunks and their codes, by slot. It and the next two exist only if there is such a vector.
     pub const CHUNK_VECTORS: &str = "chunk_vectors";
-    /// The first slot of each row, and the number of slots.
-    pub const CHUNK_STARTS: &str = "chunk_starts";
-    /// The row of each slot.
-    pub const CHUNK_ROWS: &str = "chunk_rows";
+    /// Like [`VECTOR_SLOTS`], for [`CHUNK_VECTORS`].
+    pub const CHUNK_SLOTS: [&str; 2] = ["chunk_starts", "chunk_rows"];
     /// The hash of each slot's field.
     pub const CHUNK_FIELDS: &str = "chunk_fields";
 }

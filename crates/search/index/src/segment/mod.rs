@@ -13,6 +13,7 @@ pub(crate) mod list_encoder;
 pub(crate) mod record;
 pub(crate) mod replica_checksum;
 mod varint;
+pub(crate) mod vector_slots;
 pub(crate) mod vocabulary;
 
 use std::borrow::Cow;
@@ -30,6 +31,7 @@ use crate::chunk_vectors::SegmentChunkVectors;
 use crate::files::SegmentFile;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, probe_slots, tagged_slot};
 use crate::length_sum::LengthSum;
+use crate::row_sizes::SectionSizes;
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
 use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
@@ -37,6 +39,7 @@ use id_order::IdOrders;
 use length_cache::LengthCache;
 use list::PostingList;
 use replica_checksum::ReplicaChecksum;
+use vector_slots::SlotTable;
 use vocabulary::Vocabulary;
 
 /// The fields that every search reads come first.
@@ -69,6 +72,8 @@ pub(crate) struct Segment {
     empty_row_counts: OnceLock<Result<Box<[u32]>, Corruption>>,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
     checksums: OnceLock<Result<ReplicaChecksum, Corruption>>,
+    pub section_sizes: SectionSizes,
+    sparse_slots: Option<Box<SlotTable>>,
     pub chunk_vectors: Option<Box<SegmentChunkVectors>>,
     pub format_version: FormatVersion,
     pub blocks: BlockFile,
@@ -96,6 +101,9 @@ impl Segment {
         let postings = blocks.get_section(section::POSTINGS)?;
         postings.set_priority(Priority::Elevated);
         let mixed_keys = blocks.get_section(section::MIXED_KEYS);
+        let vectors = SegmentVectors::open(space, blocks.get_section(section::VECTORS)?)?;
+        let slot_count = Some(vectors.get_row_count()).filter(|&count| count > 0 && count != row_count);
+        let sparse_slots = slot_count.map(|count| SlotTable::open(&blocks, section::VECTOR_SLOTS, count).map(Box::new));
         Ok(Self {
             tenants: blocks.get_section(section::TENANTS)?,
             postings,
@@ -105,7 +113,7 @@ impl Segment {
             has_empty_row_counts: format_version >= FormatVersion::V4,
             vocabulary,
             rows,
-            vectors: SegmentVectors::open(space, blocks.get_section(section::VECTORS)?)?,
+            vectors,
             columns: ColumnsReader::open(blocks.get_section(section::COLUMNS)?)?,
             partitions,
             tenant_names: blocks.get_section(section::TENANT_NAMES)?,
@@ -121,6 +129,8 @@ impl Segment {
             empty_row_counts: OnceLock::new(),
             version_order: OnceLock::new(),
             checksums: OnceLock::new(),
+            section_sizes: SectionSizes::new(&blocks),
+            sparse_slots: sparse_slots.transpose()?,
             chunk_vectors: SegmentChunkVectors::open(&blocks, space)?,
             format_version,
             blocks,
@@ -130,12 +140,6 @@ impl Segment {
 
     pub fn get_row_count(&self) -> u32 {
         self.row_count
-    }
-
-    /// Returns whether `vectors` has no rows, because all vectors of the segment are those of chunks.
-    #[inline]
-    pub fn has_only_chunk_vectors(&self) -> bool {
-        self.vectors.get_row_count() == 0 && self.chunk_vectors.is_some()
     }
 
     /// Returns the rows by their stored versions. The first call sorts them, and may block.

@@ -22,6 +22,7 @@ impl Segment {
             let mut names = [section::HEADER, section::SYMBOLS, section::RECORDS, section::ROWS].into_iter();
             let hash = names.try_fold(0, |hash, name| self.blocks.get_section(name)?.compute_hash(hash))?;
             let hash = self.chunk_vectors.as_ref().map_or(Ok(hash), |chunks| chunks.vectors.hash_vectors(hash))?;
+            let hash = self.get_sparse_slots().map_or(Ok(hash), |table| table.rows.compute_hash(hash))?;
             Ok(ReplicaChecksum {
                 input_hash: self.vectors.hash_vectors(hash)?,
                 output_hash: self.blocks.get_content_hash() as u64,

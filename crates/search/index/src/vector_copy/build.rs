@@ -132,7 +132,7 @@ impl Plan {
                 else {
                     return Ok(None);
                 };
-                Ok::<_, IndexError>(segment.rows.vectors.get_vector(row)?)
+                Ok::<_, IndexError>(segment.rows.read_vector(row)?)
             })?;
         }
         let copy = writer.finish()?;

@@ -123,7 +123,7 @@ impl VectorCopy {
     fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
         let min_rows = (view.get_document_count() / SEGMENT_ROW_DIVISOR).max(self.min_segment_rows.into());
         view.snapshots.iter().filter_map(move |snapshot| match &snapshot.source {
-            Source::Segment(segment) if segment.rows.has_only_chunk_vectors() => None,
+            Source::Segment(segment) if segment.rows.lacks_own_vectors() => None,
             Source::Segment(segment) if u64::from(snapshot.counts.rows) >= min_rows => Some(segment),
             _ => None,
         })

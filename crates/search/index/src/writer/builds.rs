@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_blockfile::{Corruption, FileLayout};
+use raftsearch_blockfile::Corruption;
 use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
@@ -160,7 +160,7 @@ impl State {
             let (deletions, patches) = input.get_changes_since(counts);
             for patch in input.get_changes().iterate_patches(patches) {
                 let (index, row) = map_row(patch.row)?;
-                outputs[index].patch_row(row, patch.metadata.clone(), patch.version);
+                outputs[index].patch_row(row, patch.metadata.clone(), patch.version)?;
             }
             for row in input.get_changes().iterate_deletions(deletions) {
                 let (index, row) = map_row(row)?;
@@ -252,11 +252,7 @@ impl BuildJob {
         }
         // If the free space is unknown, the build's own writes report the problem.
         let space = builder.directory.get_space().ok();
-        // The length of an input segment already includes padding.
-        let file_bytes = match builder.needs_parity() {
-            true => FileLayout { has_parity: true, has_padding: false }.compute_max_file_bytes(output_bytes),
-            false => output_bytes,
-        };
+        let file_bytes = builder.estimate_file_bytes(inputs);
         let reservation = space.map(|space| options.disk_budget.reserve_space(file_bytes, space));
         if matches!(reservation, Some(None)) {
             state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);

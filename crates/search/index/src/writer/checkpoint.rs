@@ -230,7 +230,7 @@ impl State {
             return Err(create_error("its layout does not match its memtables and segments").into());
         }
         for index in 0..self.snapshots.len() {
-            self.get_size(index).live_slots += self.snapshots[index].count_live_slots()?;
+            self.get_size(index).live_slots += self.snapshots[index].get_live_sizes().chunk_vector_count;
         }
         self.layout
             .segments
@@ -276,7 +276,7 @@ impl State {
             live_flags
                 .get(row as usize)
                 .ok_or_else(|| create_error(format_args!("patched row {row} does not exist")))?;
-            snapshot.patch_row(row, metadata.into_owned(), version);
+            snapshot.patch_row(row, metadata.into_owned(), version)?;
         }
         for row in source.deletions {
             if !live_flags.get_mut(row as usize).is_some_and(std::mem::take) {

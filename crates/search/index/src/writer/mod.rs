@@ -79,7 +79,7 @@ impl Index {
             )));
         }
         let builder = Builder {
-            format_version: options.initial_version.get_segment_version(),
+            format_version: options.initial_version,
             analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric).with_vector_type(settings.vector_type),

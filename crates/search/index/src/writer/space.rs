@@ -1,28 +1,45 @@
 //! Estimates an index's use of the disk for the node's budget.
 
+use std::ops::Add;
+
 use raftsearch_runtime::SpaceUsage;
 
 use super::state::State;
 use crate::View;
+use crate::build::Builder;
+use crate::row_sizes::RowSizes;
+use crate::segment::vector_slots::has_dense_layout;
 use crate::source::Snapshot;
 
-/// What a row takes in a segment besides its content.
-const ROW_OVERHEAD_BYTES: u64 = 100;
 /// Usage is reported in multiples of this, so that most writes do not change it.
 const USAGE_GRANULARITY_BYTES: u64 = 8 << 10;
 
 /// Returns about how many bytes the live rows of `input` take in a segment.
 pub(super) fn estimate_output_bytes(input: &Snapshot) -> u64 {
-    let live_bytes = input.get_byte_count() - estimate_garbage_bytes(input);
-    match input.as_memtable() {
-        Some(_) => live_bytes / 4 * 7 + input.count_live_rows() * ROW_OVERHEAD_BYTES,
-        None => live_bytes,
-    }
+    input.estimate_live_bytes()
 }
 
 fn estimate_garbage_bytes(snapshot: &Snapshot) -> u64 {
-    let row_count = u64::from(snapshot.counts.rows);
-    snapshot.get_byte_count() * (row_count - snapshot.count_live_rows()) / row_count.max(1)
+    snapshot.estimate_garbage_bytes()
+}
+
+impl Builder {
+    /// Returns about the length of the file that a build of `inputs` writes.
+    pub(super) fn estimate_file_bytes(&self, inputs: &[Snapshot]) -> u64 {
+        let output_bytes = inputs.iter().map(estimate_output_bytes).sum::<u64>();
+        self.get_segment_layout().compute_max_file_bytes(output_bytes + self.estimate_absent_vector_bytes(inputs))
+    }
+
+    /// Returns the space that a build of `inputs` gives to the vectors of the rows that now have none.
+    fn estimate_absent_vector_bytes(&self, inputs: &[Snapshot]) -> u64 {
+        let row_count: u64 = inputs.iter().map(Snapshot::count_live_rows).sum();
+        let sizes = inputs.iter().map(Snapshot::get_live_sizes).fold(RowSizes::default(), RowSizes::add);
+        let vector_count = u64::from(sizes.vector_count);
+        match has_dense_layout(self.format_version, row_count, vector_count, sizes.chunk_vector_count > 0) {
+            true => self.space.estimate_section_bytes(row_count.saturating_sub(vector_count)),
+            false => 0,
+        }
+    }
 }
 
 impl View {
@@ -44,18 +61,22 @@ impl State {
             let output_bytes = estimate_output_bytes(snapshot);
             live_bytes += output_bytes;
             if snapshot.as_memtable().is_some() {
-                pending_bytes += output_bytes;
+                pending_bytes +=
+                    output_bytes + self.builder.estimate_absent_vector_bytes(std::slice::from_ref(snapshot));
             } else {
                 stored_bytes += snapshot.get_byte_count();
-                garbage_bytes += snapshot.get_byte_count() - output_bytes;
+                garbage_bytes += estimate_garbage_bytes(snapshot);
             }
         }
         let sizes = self.layout.segments.iter().map(|segment| segment.size);
         let merge_bytes = (live_bytes as f64 * self.policy.compute_max_build_share(sizes)) as u64;
         let step_bytes = merge_bytes.min(self.options.disk_budget.get_max_file_bytes());
         let rewrite_bytes = self.snapshots.iter().map(estimate_output_bytes).fold(step_bytes, u64::max);
+        let rewrite_bytes = self.builder.get_segment_layout().compute_max_file_bytes(rewrite_bytes);
+        let patch_bytes: u64 = self.snapshots.iter().map(|it| it.get_changes().get_patched_metadata_bytes().0).sum();
         // A state file also holds the replaced rows of the memtables, and the previous one stays until it is durable.
-        let checkpoint_bytes = self.get_state_file_layout().compute_max_file_bytes(sum_memtable_bytes(&self.snapshots));
+        let checkpoint_bytes =
+            self.get_state_file_layout().compute_max_file_bytes(sum_memtable_bytes(&self.snapshots) + patch_bytes);
         let round_down = |byte_count: u64| byte_count - byte_count % USAGE_GRANULARITY_BYTES;
         self.space_account.set_usage(SpaceUsage {
             stored_bytes: round_down(stored_bytes + self.saved_memtable_bytes),

@@ -213,7 +213,7 @@ impl State {
         let Some((index, row)) = find_live_row(&self.snapshots, key)? else { return Ok(false) };
         let metadata = compute_metadata(&self.snapshots[index], row)?;
         self.get_size(index).record_patch(metadata.as_json().len());
-        self.snapshots[index].patch_row(row, metadata, version);
+        self.snapshots[index].patch_row(row, metadata, version)?;
         self.record_change();
         Ok(true)
     }
@@ -288,11 +288,11 @@ impl State {
 
     pub fn set_format_version(&mut self, version: FormatVersion) {
         self.format_version = version;
-        self.builder.format_version = version.get_segment_version();
+        self.builder.format_version = version;
     }
 
     fn is_outdated(&self, segment: &LogicalSegment) -> bool {
-        segment.format_version < self.builder.format_version
+        segment.format_version < self.builder.format_version.get_min_segment_version()
     }
 
     /// Charges the growth of all snapshots to the node's budget, and returns their heap bytes.

@@ -64,7 +64,9 @@ pub(super) fn plan_step(
     let is_finished = |step: &Step| match &inputs[step.inputs.clone()] {
         [] => true,
         [input] => {
-            input.as_segment().is_some_and(|segment| segment.format_version == builder.format_version)
+            input
+                .as_segment()
+                .is_some_and(|segment| segment.format_version >= builder.format_version.get_min_segment_version())
                 && !(builder.needs_parity() && lacks_parity(input))
                 && (input.counts.deletions, input.counts.patches) == (0, 0)
         }

@@ -184,7 +184,7 @@ fn malformed_section_with_valid_checksums_causes_no_panic() {
 #[test]
 fn malformed_section_of_chunks_causes_no_panic() {
     let mut failure_count = 0;
-    for probability in [0.0, 1.0] {
+    for probability in [0.0, 1.0, 0.5] {
         let mut subject = Subject::new(10, 64);
         subject.generator.own_vector_probability = Some(probability);
         let (mut subject, checkpoint) = fill_subject(subject, 100);
@@ -192,7 +192,9 @@ fn malformed_section_of_chunks_causes_no_panic() {
         for _ in 0..get_case_count(200) {
             let mut sections = original_sections.clone();
             let mut targets =
-                Vec::from_iter(sections.iter_mut().filter(|(name, _)| name.starts_with("chunk_") || name == "records"));
+                Vec::from_iter(sections.iter_mut().filter(|(name, _)| {
+                    name.starts_with("chunk_") || name.starts_with("vector_") || name == "records"
+                }));
             let random = &mut subject.generator.random;
             mutate_bytes(&mut targets.choose_mut(random).unwrap().1, random);
             let manifest = forge_segment(&subject, &checkpoint, &sections);

@@ -79,7 +79,7 @@ proptest! {
 
 #[test]
 fn replicas_with_chunks_match_the_model_and_each_other() {
-    for (seed, probability) in (0..9).zip([0.0, 0.05, 1.0].into_iter().cycle()) {
+    for (seed, probability) in (0..9).zip([0.0, 0.05, 1.0].into_iter().cycle()).chain([(9, 0.5), (10, 0.8)]) {
         let mut generator = Generator::new(seed, 10 + 10 * seed as u32);
         generator.own_vector_probability = Some(probability);
         let options = IndexOptions { max_memtable_rows: 2 + 5 * seed as u32, ..IndexOptions::default() };

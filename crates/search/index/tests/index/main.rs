@@ -12,6 +12,7 @@ mod limits;
 mod memory;
 mod model;
 mod replica;
+mod space;
 mod storage;
 mod vector_copy;
 mod versions;

@@ -7,7 +7,7 @@ use raftsearch_model::{FormatVersion, Metric};
 
 use super::version_1;
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::lists::{ListCounts, stores_codes};
+use crate::lists::{ListCounts, MIN_LISTED_VECTORS, stores_codes};
 use crate::space::VectorSpace;
 
 /// The number of rows in each group except the last.
@@ -114,6 +114,16 @@ pub(super) fn encode_metric(space: &VectorSpace) -> u32 {
 #[inline(always)]
 pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
     space.padded_dimensions + if space.stores_vectors { space.get_stored_bytes() } else { 0 }
+}
+
+impl VectorSpace {
+    /// Returns about the length of a section of `row_count` rows, with or without vectors.
+    pub fn estimate_section_bytes(&self, row_count: u64) -> u64 {
+        // For each dimension, the codes take 3 bits, the centers up to 1, and the lists up to 2.
+        let (bit_count, scalar_bytes) = if row_count < MIN_LISTED_VECTORS as u64 { (4, 4) } else { (6, 12) };
+        let index_bytes = if self.is_quantized() { self.padded_dimensions / 8 * bit_count + scalar_bytes } else { 0 };
+        row_count * get_row_bytes(self) as u64 + row_count.next_multiple_of(BLOCK_ROWS as u64) * index_bytes as u64
+    }
 }
 
 /// Returns the blocks that lie completely within `rows`. If lists replace their codes, these blocks are omitted.

@@ -154,6 +154,11 @@ impl SegmentVectors {
         self.space
     }
 
+    /// Returns the length of the section.
+    pub fn get_byte_count(&self) -> u64 {
+        self.section.len() as u64
+    }
+
     /// Returns the number of rows, with or without a vector.
     pub fn get_row_count(&self) -> u32 {
         self.row_count

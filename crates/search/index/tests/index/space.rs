@@ -1,0 +1,136 @@
+//! The disk space of segments, and its estimates.
+
+use std::path::Path;
+use std::time::Duration;
+
+use raftsearch_index::{Index, IndexOptions};
+use raftsearch_model::{Change, Chunk, CollectionSettings, Content, DocumentKey, FormatVersion, Metadata, Text};
+use serde_json::json;
+
+use crate::generator::TENANTS;
+use crate::model::Entry;
+use crate::replica::{DIRECTORY, Replica, create_settings};
+
+const DIMENSIONS: usize = 1024;
+const DOCUMENT_COUNT: usize = 1000;
+
+fn create_key(id: usize) -> DocumentKey {
+    DocumentKey::new(TENANTS[0], id.to_string())
+}
+
+fn create_metadata(value: serde_json::Value) -> Metadata {
+    Metadata::from_object(value.as_object().unwrap())
+}
+
+fn create_words(id: usize) -> String {
+    (0..2000).map(|word| format!("w{id}x{word} ")).collect()
+}
+
+fn create_vector_content() -> Content {
+    Content { vector: Some(vec![1.0; DIMENSIONS].into()), ..Content::default() }
+}
+
+fn create_chunked_content(_id: usize) -> Content {
+    let create_chunk = |id: usize| Chunk {
+        id: id.to_string(),
+        field: "body".into(),
+        text: None,
+        vector: create_vector_content().vector,
+    };
+    Content { chunks: (0..8).map(create_chunk).collect(), ..Content::default() }
+}
+
+fn create_attachment(id: usize) -> Content {
+    Content { metadata: create_metadata(json!({"attachment": create_words(id)})), ..Content::default() }
+}
+
+/// Returns a replica with one segment, in which one document in 100 is a result of `create_large_content`.
+fn create_replica(initial_version: FormatVersion, create_large_content: fn(usize) -> Content) -> Replica {
+    let mut replica = Replica::new(0, &IndexOptions { initial_version, ..IndexOptions::default() });
+    let settings = CollectionSettings { dimensions: DIMENSIONS as u32, ..create_settings() };
+    replica.index =
+        Index::open(replica.runtime.clone(), Path::new(DIRECTORY), &settings, replica.options.clone(), None).unwrap();
+    let create_put = |id: usize| {
+        let small_content = Content { text: Some(Text::Plain("refund".into())), ..Content::default() };
+        (create_key(id), Change::Put(if id.is_multiple_of(100) { create_large_content(id) } else { small_content }))
+    };
+    apply_entries(&mut replica, [Entry::Write((0..DOCUMENT_COUNT).map(create_put).collect()), Entry::Compact]);
+    replica.finish_builds();
+    replica
+}
+
+fn apply_entries(replica: &mut Replica, entries: impl IntoIterator<Item = Entry>) {
+    for entry in entries {
+        let log_index = replica.get_view().get_log_index() + 1;
+        replica.apply_entry(log_index, &entry);
+        replica.index.publish(log_index);
+    }
+}
+
+fn change_large_documents(change: &Change) -> Entry {
+    Entry::Write((0..DOCUMENT_COUNT).step_by(100).map(|id| (create_key(id), change.clone())).collect())
+}
+
+#[test]
+fn garbage_counts_the_bytes_of_a_few_large_documents() {
+    let create_text = |id| Content { text: Some(Text::Plain(create_words(id))), ..Content::default() };
+    let removal =
+        Content { metadata: Metadata::from_stored_json(r#"{"attachment":null}"#.into()), ..Content::default() };
+    let cases: [(fn(usize) -> Content, _); 5] = [
+        (create_attachment, Change::Delete),
+        (create_attachment, Change::Patch(removal)),
+        (create_text, Change::Delete),
+        (create_chunked_content, Change::Delete),
+        (|_| create_vector_content(), Change::Delete),
+    ];
+    for (case, (create_content, change)) in cases.into_iter().enumerate() {
+        let mut replica = create_replica(FormatVersion::LATEST, create_content);
+        apply_entries(&mut replica, [change_large_documents(&change)]);
+        let (garbage_bytes, total_bytes) = replica.get_view().estimate_garbage();
+        apply_entries(&mut replica, [Entry::Purge]);
+        replica.finish_builds();
+        let freed_bytes = total_bytes - replica.get_view().estimate_garbage().1;
+        assert!(
+            (freed_bytes / 3..=freed_bytes / 10 * 11).contains(&garbage_bytes),
+            "case {case}: estimated {garbage_bytes} bytes of garbage, and freed {freed_bytes}"
+        );
+    }
+}
+
+#[test]
+fn garbage_of_many_small_documents_is_small() {
+    let mut replica = create_replica(FormatVersion::LATEST, create_attachment);
+    apply_entries(
+        &mut replica,
+        [Entry::Write((1..300).step_by(2).map(|id| (create_key(id), Change::Delete)).collect())],
+    );
+    let (garbage_bytes, total_bytes) = replica.get_view().estimate_garbage();
+    assert!((1..total_bytes / 32).contains(&garbage_bytes), "{garbage_bytes} of {total_bytes}");
+}
+
+#[test]
+fn absent_vectors_take_no_space() {
+    let own_vector_put = Entry::Write(vec![(create_key(1), Change::Put(create_vector_content()))]);
+    for entry in [change_large_documents(&Change::Delete), own_vector_put] {
+        let mut replica = create_replica(FormatVersion::LATEST, create_chunked_content);
+        let initial_bytes = replica.get_view().estimate_garbage().1;
+        apply_entries(&mut replica, [entry, Entry::Purge, Entry::Compact]);
+        replica.finish_builds();
+        let final_bytes = replica.get_view().estimate_garbage().1;
+        assert!(final_bytes < initial_bytes + (32 << 10), "{initial_bytes} bytes grew to {final_bytes}");
+    }
+}
+
+#[test]
+fn build_of_version_4_waits_for_the_space_of_absent_vectors() {
+    let mut replica = create_replica(FormatVersion::V4, create_chunked_content);
+    replica.advance_time(Duration::from_secs(1));
+    let disk = replica.host.get_disk().clone();
+    disk.set_available_bytes(Some((DOCUMENT_COUNT * DIMENSIONS * size_of::<f32>()) as u64));
+    let operation_count = disk.get_operation_count();
+    apply_entries(&mut replica, [change_large_documents(&Change::Delete), Entry::Purge]);
+    replica.advance_time(Duration::from_secs(5));
+    assert_eq!(disk.get_operation_count(), operation_count);
+    disk.set_available_bytes(None);
+    replica.finish_builds();
+}
