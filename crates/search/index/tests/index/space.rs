@@ -125,12 +125,11 @@ fn absent_vectors_take_no_space() {
 fn build_of_version_4_waits_for_the_space_of_absent_vectors() {
     let mut replica = create_replica(FormatVersion::V4, create_chunked_content);
     replica.advance_time(Duration::from_secs(1));
-    let disk = replica.host.get_disk().clone();
-    disk.set_available_bytes(Some((DOCUMENT_COUNT * DIMENSIONS * size_of::<f32>()) as u64));
-    let operation_count = disk.get_operation_count();
+    replica.host.get_disk().set_available_bytes(Some((DOCUMENT_COUNT * DIMENSIONS * size_of::<f32>()) as u64));
+    let operation_count = replica.host.get_disk().get_operation_count();
     apply_entries(&mut replica, [change_large_documents(&Change::Delete), Entry::Purge]);
     replica.advance_time(Duration::from_secs(5));
-    assert_eq!(disk.get_operation_count(), operation_count);
-    disk.set_available_bytes(None);
+    assert_eq!(replica.host.get_disk().get_operation_count(), operation_count);
+    replica.host.get_disk().set_available_bytes(None);
     replica.finish_builds();
 }
