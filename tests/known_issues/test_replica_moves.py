@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.attachments import drain_beside_full_node, load_attachments
+from support.attachments import load_attachments
 from support.cluster import Cluster
-from support.disks import MemoryVolume, attach_strace
+from support.disks import attach_strace
 from support.shard_operations import (
     count_damaged_replicas,
     create_filled_collection,
@@ -42,23 +42,6 @@ def test_drain_ends_for_a_node_that_died_while_it_received_a_second_replica():
         wait_until(lambda: cluster.send(leader, "PUT", f"{collection}/documents/1", {"text": "closed"}).status == 200)
         drain_node(cluster, learner, leader)
         assert poll_until(lambda: has_left_cluster(cluster, learner, leader), 15)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="readiness exempts only voters whose data does not fit")
-def test_restarted_node_becomes_ready_beside_a_learner_without_space():
-    with Cluster(4, volumes={3: MemoryVolume(512)}) as cluster:
-        collection = drain_beside_full_node(cluster)
-
-        def has_learner():
-            replicas = (replica for shard in cluster.list_shards(collection) for replica in shard["replicas"])
-            return any(replica["node"] == 3 and replica["state"] != "ready" for replica in replicas)
-
-        poll_until(has_learner, 30)
-        time.sleep(3)  # Node 3 stores the metadata that names its learner.
-        cluster.stop_node(3)
-        cluster.start_node(3)
-        # Readiness waits 20 s for a shard whose data does not fit.
-        assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200, 30), cluster.send(3, "GET", "/ready")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="a removed replica races with its successor's snapshot")

@@ -61,6 +61,10 @@ impl StateMachineFactory for Factory {
         raftsearch_shard::classify_entry(data)
     }
 
+    fn hash_tenant(&self, descriptor: &Bytes, data: &[u8]) -> u64 {
+        raftsearch_shard::hash_tenant(descriptor, data).unwrap_or(0)
+    }
+
     fn is_drop_entry(&self, data: &[u8]) -> bool {
         raftsearch_shard::is_drop_entry(data)
     }

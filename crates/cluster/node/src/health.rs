@@ -55,7 +55,11 @@ pub(crate) fn register_service(member: &Arc<Member>) {
         if let Some((version, REQUEST)) = decode_control(&request.payload) {
             member.runtime.clone().spawn(async move {
                 let report = create_probed_report(&member).await;
-                request.responder.respond(&encode_reply(version, &report, &member.multiraft.get_problems()));
+                let mut problems = member.multiraft.get_problems();
+                if member.catalog.get_cluster_version() < FormatVersion::V5 {
+                    problems.blocked_snapshot_groups.clear();
+                }
+                request.responder.respond(&encode_reply(version, &report, &problems));
             });
         }
     });
@@ -162,6 +166,7 @@ impl HealthSnapshot {
         );
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicaDamaged, |problems| &problems.damaged_groups));
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicasDiffer, |problems| &problems.disputed_groups));
+        reasons.extend(self.list_problem_reasons(HealthCode::DiskFull, |problems| &problems.blocked_snapshot_groups));
         let mut add_nodes = |code, description: &str, is_affected: &dyn Fn(NodeId) -> bool| {
             let nodes: Vec<_> = self.state.nodes.keys().filter(|&&node| is_affected(node)).collect();
             if !nodes.is_empty() {
@@ -358,6 +363,7 @@ impl HealthSnapshot {
                 HealthCode::NoWritableMajority => "too many disks are full to accept writes",
                 HealthCode::NeededForMajority => "the other ready replicas are no majority",
                 HealthCode::ApplyStalled => "the log is no longer applied",
+                HealthCode::DiskFull => "the snapshot does not fit on the disk",
                 HealthCode::CheckpointFailing => "checkpoints fail",
                 HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
                 HealthCode::ReplicasDiffer => "no majority confirms the replica, which differs from another,",

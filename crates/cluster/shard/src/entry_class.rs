@@ -2,9 +2,10 @@
 
 use raftsearch_model::{Change, Operation};
 use raftsearch_multiraft::EntryClass;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::command::Entry;
-use crate::{AttemptId, Idempotency, IdempotencyScope};
+use crate::{AttemptId, Idempotency, IdempotencyScope, ShardDescriptor};
 
 /// Returns the class of `entry`. It decodes no operation after the first one that is not a delete.
 pub fn classify_entry(entry: &[u8]) -> EntryClass {
@@ -13,6 +14,15 @@ pub fn classify_entry(entry: &[u8]) -> EntryClass {
         Some((_, Entry::Import(_) | Entry::RaiseVersions(_))) => EntryClass::BulkWrite,
         _ => EntryClass::Maintenance,
     }
+}
+
+/// Returns a hash of the collection of `descriptor` and of the tenant of the first operation of `entry`.
+pub fn hash_tenant(descriptor: &[u8], entry: &[u8]) -> Option<u64> {
+    let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+    let ((_, _, _, operation), _) =
+        postcard::take_from_bytes::<(AttemptId, Option<Idempotency>, usize, Operation)>(write.body).ok()?;
+    let collection = ShardDescriptor::decode(descriptor).ok()?.collection;
+    Some(xxh3_64_with_seed(operation.key.tenant.as_bytes(), collection))
 }
 
 /// Returns whether `entry` drops its shard.

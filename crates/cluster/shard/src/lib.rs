@@ -41,7 +41,7 @@ pub use command::{
 };
 pub use deduplication::RetiredAnswer;
 pub use descriptor::{DescriptorExtension, ShardDescriptor};
-pub use entry_class::{classify_entry, is_drop_entry, is_lookup_entry, writes_documents};
+pub use entry_class::{classify_entry, hash_tenant, is_drop_entry, is_lookup_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};

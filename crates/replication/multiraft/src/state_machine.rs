@@ -152,6 +152,11 @@ pub trait StateMachineFactory: Send + Sync {
         EntryClass::Write
     }
 
+    /// Returns a hash of the tenant that the [`EntryClass::Write`] `data` belongs to, which is equal in all of its groups.
+    fn hash_tenant(&self, _descriptor: &Bytes, _data: &[u8]) -> u64 {
+        0
+    }
+
     /// Returns whether the entry `data` removes all data of its group. It may take the last space of a full disk.
     fn is_drop_entry(&self, _data: &[u8]) -> bool {
         false

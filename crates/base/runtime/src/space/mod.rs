@@ -90,6 +90,11 @@ impl SpaceStatus {
         (self.headroom_bytes.max(0) as u64).saturating_sub(2 * self.margin_bytes)
     }
 
+    /// Returns whether a full disk would accept writes again once `freed_bytes` were free.
+    pub fn has_headroom_without(&self, freed_bytes: u64) -> bool {
+        self.headroom_bytes + freed_bytes as i64 >= self.margin_bytes as i64 / 2
+    }
+
     /// Returns whether space stays low unless segments are rewritten without their deleted documents.
     pub fn needs_rewrites(&self) -> bool {
         self.level >= SpaceLevel::Full

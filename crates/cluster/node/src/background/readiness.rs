@@ -41,7 +41,7 @@ pub(super) async fn wait_until_rejoined(member: &Member) {
                 return;
             }
             if now >= leader_deadline {
-                let shards = shards.into_iter().filter(|&(group, _)| !is_voter_without_space(member, group));
+                let shards = shards.into_iter().filter(|&(group, _)| !lacks_snapshot_space(member, group));
                 let checks = shards.map(|(group, placement)| is_leaderless(member, group, placement));
                 if !futures::future::join_all(checks).await.contains(&false) {
                     return;
@@ -79,11 +79,14 @@ fn list_recovering_shards<'a>(member: &Member, state: &'a ClusterState) -> Vec<(
     collections.flat_map(|collection| collection.iter_groups()).filter(is_recovering).collect()
 }
 
-/// Returns whether the local replica of `group` votes, but needs a snapshot that does not fit on the disk.
-fn is_voter_without_space(member: &Member, group: GroupId) -> bool {
-    let Some(handle) = member.multiraft.get_replica(group) else { return false };
-    handle.get_configuration().is_voter(handle.get_replica_id())
-        && member.multiraft.find_blocked_snapshot_index(group).is_some()
+/// Returns whether the local replica of `group` needs a snapshot that does not fit on the disk. A learner that replaces a
+/// voter of this node does not count, because the group's majority depends on it.
+fn lacks_snapshot_space(member: &Member, group: GroupId) -> bool {
+    let multiraft = &member.multiraft;
+    let is_voter =
+        multiraft.get_replica(group).is_some_and(|handle| handle.get_configuration().is_voter(handle.get_replica_id()));
+    multiraft.is_blocked_without_lost_voter(group)
+        || (is_voter && multiraft.find_blocked_snapshot_index(group).is_some())
 }
 
 async fn is_leaderless(member: &Member, group: GroupId, placement: &ShardPlacement) -> bool {

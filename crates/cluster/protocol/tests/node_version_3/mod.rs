@@ -27,6 +27,7 @@ fn health_messages_keep_their_bytes() {
         relayed_peers: [12].into(),
     };
     let problems = NodeProblems {
+        blocked_snapshot_groups: Vec::new(),
         awaited_nodes: [(1, vec![GroupId(2)])].into(),
         stalled_groups: vec![GroupId(430)],
         failing_checkpoint_groups: vec![GroupId(431)],

@@ -9,12 +9,14 @@ use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_coordinator::GroupRoute;
 use raftsearch_coordinator::protocol::LeaderAction;
 use raftsearch_index::View;
+use raftsearch_multiraft::GroupMember;
 use raftsearch_runtime::SpaceLevel;
 use raftsearch_shard::{Command, MIN_RECLAIMED_BYTES};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A shard is rewritten once its garbage exceeds its size divided by this, which bounds the write amplification.
+/// A shard is rewritten once its garbage exceeds its size divided by this, which bounds the write amplification. A
+/// full node also removes less, if that ends its state.
 const GARBAGE_DIVISOR: u64 = 32;
 /// A memtable is sealed early once it exceeds the disk's margin divided by this.
 const MEMTABLE_DIVISOR: u64 = 16;
@@ -23,18 +25,27 @@ pub(super) async fn reclaim_space(member: &MemberContext) -> Infallible {
     let budget = &member.config.tuning.index.disk_budget;
     loop {
         let (space, full_peers) = (budget.get_status(), member.multiraft.list_full_peers());
-        // A full follower may store no more deletions. It then waits for a snapshot that is smaller than its files.
-        if !full_peers.is_empty() {
+        // A full follower may store no more deletions. It then waits for a snapshot that is smaller than its files. So does
+        // a replica whose disk is too small for the present one.
+        let declined_groups = member.multiraft.list_declined_groups();
+        let has_short_peer = !full_peers.is_empty() || !declined_groups.is_empty();
+        if has_short_peer {
             budget.request_checkpoints();
         }
-        let leads_full_follower = |replica: &LocalReplica| {
-            replica.handle.is_leader()
-                && replica.handle.get_configuration().iter_members().any(|member| full_peers.contains(&member.node))
+        let serves_short_peer = |replica: &LocalReplica| {
+            let is_full = |member: &GroupMember| full_peers.contains(&member.node);
+            declined_groups.contains(&replica.handle.get_group())
+                || (replica.handle.is_leader() && replica.handle.get_configuration().iter_members().any(is_full))
         };
         let mut rewrite = None;
-        if space.needs_rewrites() || !full_peers.is_empty() {
-            let is_candidate = |replica: &LocalReplica| space.needs_rewrites() || leads_full_follower(replica);
+        if space.needs_rewrites() || has_short_peer {
+            let is_candidate = |replica: &LocalReplica| space.needs_rewrites() || serves_short_peer(replica);
             rewrite = select_replica(member, is_candidate, count_excess_garbage).zip(Some(Command::Purge));
+        }
+        if rewrite.is_none() && space.level >= SpaceLevel::Full && space.has_headroom_without(sum_garbage_bytes(member))
+        {
+            let count_bytes = |view: &View| Some(view.estimate_garbage().0).filter(|&bytes| bytes > 0);
+            rewrite = select_replica(member, |_| true, count_bytes).zip(Some(Command::Purge));
         }
         // The budget assumes that a memtable's segment is of the largest kind, and only the build corrects that.
         if rewrite.is_none() && space.needs_rewrites() && space.level < SpaceLevel::Full {
@@ -53,6 +64,10 @@ pub(super) async fn reclaim_space(member: &MemberContext) -> Infallible {
 fn count_excess_garbage(view: &View) -> Option<u64> {
     let (garbage_bytes, total_bytes) = view.estimate_garbage();
     (garbage_bytes > total_bytes / GARBAGE_DIVISOR).then_some(garbage_bytes)
+}
+
+fn sum_garbage_bytes(member: &MemberContext) -> u64 {
+    member.catalog.list_local_replicas().iter().map(|replica| replica.reader.get_view().estimate_garbage().0).sum()
 }
 
 /// Returns the ready candidate without pending builds for which `count_bytes` is highest, unless it is `None` for all.

@@ -162,6 +162,7 @@ impl Driver {
         self.maintenance.is_requested |= self.context.tick.is_multiple_of(interval);
         if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
             self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
+            self.context.write_throttle.remove_idle_tenants(self.context.now);
             self.update_gauges();
             self.update_problems();
         }
@@ -228,7 +229,7 @@ impl Driver {
         let (shared, now) = (&self.context.shared, self.context.now);
         // A replica that has given up its files has freed their space for the others.
         let has_files = |id: &_| self.groups.get(id).is_some_and(|group| !group.handle.is_damaged());
-        let has_blocked_replica = shared.blocked_snapshots.has_current_offer(now, has_files);
+        let has_blocked_replica = shared.blocked_snapshots.list_blocked_groups(now).iter().any(has_files);
         shared.disk_budget.set_has_blocked_replica(has_blocked_replica);
     }
 

@@ -90,7 +90,7 @@ impl Driver {
             write_allowance_bytes: None,
             oversized_append: None,
             space_probe_tick: 0,
-            throttled_write_time: Instant::default(),
+            write_throttle: Default::default(),
             now,
             tick: 0,
             disturbance_tick: 0,

@@ -30,6 +30,9 @@ pub struct NodeProblems {
     /// For each running node, the groups that wait for its log, because their other voters may have been rolled back.
     #[serde(default, with = "raftsearch_model::tagged")]
     pub awaited_nodes: BTreeMap<NodeId, Vec<GroupId>>,
+    /// The groups whose snapshot does not fit on the disk. No peer receives them below version 5.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
+    pub blocked_snapshot_groups: Vec<GroupId>,
 }
 
 impl Driver {
@@ -44,7 +47,8 @@ impl Driver {
             self.small_wal_tick = context.tick;
         }
         let is_wal_growing = context.tick >= self.small_wal_tick + timeout_ticks;
-        let mut problems = NodeProblems { is_wal_growing, ..NodeProblems::default() };
+        let blocked_snapshot_groups = context.shared.blocked_snapshots.list_blocked_groups(context.now);
+        let mut problems = NodeProblems { is_wal_growing, blocked_snapshot_groups, ..NodeProblems::default() };
         for (&id, group) in &mut self.groups {
             problems.stalled_groups.extend((group.count_stalled_ticks(context) >= timeout_ticks).then_some(id));
             problems.failing_checkpoint_groups.extend(group.is_checkpoint_failing(context).then_some(id));

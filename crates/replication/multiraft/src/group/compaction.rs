@@ -155,7 +155,7 @@ impl Group {
 
     /// Returns a checkpoint at or above `min_index` for `recipient`, and keeps its files. An interrupted transfer gets
     /// the same checkpoint again. Without a suitable checkpoint, one is requested for the recipient's next attempt.
-    /// The highest `min_index` only ends the recipient's lease.
+    /// The highest `min_index` ends the lease of a recipient that lacks space.
     pub fn lease_checkpoint(
         &mut self,
         context: &Context,
@@ -175,7 +175,10 @@ impl Group {
             previous.map(|lease| lease.checkpoint).into_iter().chain([self.checkpoints.newest.clone()]);
         let Some(checkpoint) = candidates.find(|checkpoint| checkpoint.index >= min_index) else {
             match min_index {
-                LogIndex::MAX => self.request_cleanup(),
+                LogIndex::MAX => {
+                    context.shared.blocked_snapshots.decline_times.lock().insert(self.id, context.now);
+                    self.request_cleanup();
+                }
                 _ => self.require_checkpoint(min_index.min(self.raft.raft_log.committed)),
             }
             return None;

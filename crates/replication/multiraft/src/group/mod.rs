@@ -19,6 +19,7 @@ mod space;
 mod stalls;
 mod supersession;
 mod survivor;
+mod write_throttle;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -40,6 +41,7 @@ pub(crate) use self::rollback_guard::LogProof;
 use self::rollback_guard::RollbackGuard;
 use self::stalls::Stalls;
 pub(crate) use self::supersession::is_superseded_by;
+use self::write_throttle::WriteThrottle;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
 use crate::log::ReplicaLog;
@@ -77,8 +79,7 @@ pub(crate) struct Context {
     pub oversized_append: Option<(u64, u64)>,
     /// The last tick at which entries that wait for the reserve file have caused a probe of the log.
     pub space_probe_tick: u64,
-    /// The time until which the accepted single writes have used up their rate limit on disks without headroom.
-    pub throttled_write_time: Instant,
+    pub write_throttle: WriteThrottle,
     pub now: Instant,
     pub tick: u64,
     /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.

@@ -3,8 +3,8 @@
 //! The metadata group is exempt: its few entries use the reserve, so that the cluster can still be repaired.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
+use bytes::Bytes;
 use raftsearch_model::LogIndex;
 
 use super::requests::refuse_proposals;
@@ -20,9 +20,6 @@ use crate::{EntryClass, GroupId, GroupMember, ProposeError, ReplicaId};
 const IN_FLIGHT_DIVISOR: u64 = 8;
 /// A smaller bulk write is an application's edit, which a minority of full disks does not stop.
 const MIN_LOAD_BYTES: usize = 4 << 10;
-/// While bulk writes wait for space, a node accepts one margin of single writes of at least [`MIN_LOAD_BYTES`] in this
-/// time. Faster ones would take the space of the builds and checkpoints that shorten the log.
-const THROTTLED_MARGIN_INTERVAL: Duration = Duration::from_secs(4);
 /// The last space of a disk, which only votes, drops and the metadata may take.
 const VOTE_RESERVE_BYTES: u64 = 64 << 10;
 /// The zeros that the WAL writes ahead cover this much, so it needs no reserve file.
@@ -92,10 +89,10 @@ impl Context {
         }
     }
 
-    fn charge_throttled_write(&mut self, byte_count: usize) {
-        let margin_share = (byte_count as f64 / self.space.margin_bytes as f64).min(1.0);
-        self.throttled_write_time =
-            self.throttled_write_time.max(self.now) + THROTTLED_MARGIN_INTERVAL.mul_f64(margin_share);
+    /// Returns whether the rate limit admits the single write `data` to the group of `descriptor`, and if so charges it.
+    fn admit_throttled_write(&mut self, descriptor: &Bytes, data: &[u8]) -> bool {
+        let tenant = self.shared.factory.hash_tenant(descriptor, data);
+        self.write_throttle.admit_write(tenant, data.len() as f64 / self.space.margin_bytes as f64, self.now)
     }
 
     fn is_write(&self, entry: &LogEntry) -> bool {
@@ -157,17 +154,14 @@ impl Group {
                     ProposeError::DiskFull
                 }
                 Some(EntryClass::BulkWrite) if delays_bulk_writes => ProposeError::Overloaded,
-                _ if is_throttled && context.throttled_write_time > context.now + THROTTLED_MARGIN_INTERVAL / 2 => {
-                    ProposeError::Overloaded
-                }
                 _ if exhausts_log && !context.shared.factory.is_drop_entry(&proposal.data) => {
                     // The leadership moves to a replica with space, if there is one.
                     if refuses_writes { ProposeError::DiskFull } else { ProposeError::NotLeader { hint: None } }
                 }
+                _ if is_throttled && !context.admit_throttled_write(self.handle.get_descriptor(), &proposal.data) => {
+                    ProposeError::Overloaded
+                }
                 _ => {
-                    if is_throttled {
-                        context.charge_throttled_write(proposal.data.len());
-                    }
                     accepted_bytes += proposal.data.len() as u64;
                     in_flight_bytes += proposal.data.len() as u64;
                     has_entries_in_flight = true;

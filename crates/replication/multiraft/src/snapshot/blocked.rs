@@ -16,10 +16,27 @@ use crate::{GroupId, MultiRaft};
 /// A source that is still running repeats its offer within this time.
 const OFFER_LIFETIME: Duration = Duration::from_secs(3);
 
+/// A snapshot that did not fit.
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    pub index: LogIndex,
+    pub time: Instant,
+    /// Whether its configuration has a voter on an earlier disk of this node.
+    pub replaces_voter: bool,
+}
+
+impl Offer {
+    fn is_current(&self, now: Instant) -> bool {
+        now < self.time + OFFER_LIFETIME
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct BlockedSnapshots {
-    /// The index and the time of the last snapshot that did not fit, unless one has arrived since.
-    pub offers: Mutex<BTreeMap<GroupId, (LogIndex, Instant)>>,
+    /// The last snapshot that did not fit, unless one has arrived since.
+    pub offers: Mutex<BTreeMap<GroupId, Offer>>,
+    /// When a peer last declined a snapshot of this node.
+    pub decline_times: Mutex<BTreeMap<GroupId, Instant>>,
     /// The index of the last purge entry, and the deadline of that purge.
     purges: Mutex<BTreeMap<GroupId, (LogIndex, Instant)>>,
     /// The index of the last checkpoint that was installed without files.
@@ -33,9 +50,9 @@ impl BlockedSnapshots {
         (now < deadline).then_some(index)
     }
 
-    /// Returns whether, at `now`, a peer offers a snapshot that does not fit for a group that `has_replica` accepts.
-    pub fn has_current_offer(&self, now: Instant, has_replica: impl Fn(&GroupId) -> bool) -> bool {
-        self.offers.lock().iter().any(|(group, &(_, time))| now < time + OFFER_LIFETIME && has_replica(group))
+    /// Returns the groups for which, at `now`, a peer offers a snapshot that does not fit.
+    pub fn list_blocked_groups(&self, now: Instant) -> Vec<GroupId> {
+        self.offers.lock().iter().filter(|(_, offer)| offer.is_current(now)).map(|(&group, _)| group).collect()
     }
 }
 
@@ -49,8 +66,24 @@ impl MultiRaft {
 
     /// Returns the index of a snapshot of `group` that a peer offers now, and that does not fit on the disk.
     pub fn find_blocked_snapshot_index(&self, group: GroupId) -> Option<LogIndex> {
-        let (index, time) = *self.shared.blocked_snapshots.offers.lock().get(&group)?;
-        (self.shared.runtime.now() < time + OFFER_LIFETIME).then_some(index)
+        self.find_current_offer(group).map(|offer| offer.index)
+    }
+
+    /// Returns whether the replica of `group` waits for a snapshot that does not fit, and is to replace no voter of this node.
+    pub fn is_blocked_without_lost_voter(&self, group: GroupId) -> bool {
+        self.find_current_offer(group).is_some_and(|offer| !offer.replaces_voter)
+    }
+
+    fn find_current_offer(&self, group: GroupId) -> Option<Offer> {
+        let offer = *self.shared.blocked_snapshots.offers.lock().get(&group)?;
+        offer.is_current(self.shared.runtime.now()).then_some(offer)
+    }
+
+    /// Returns the groups of which a peer has lately declined this node's snapshot for lack of space.
+    pub fn list_declined_groups(&self) -> Vec<GroupId> {
+        let (mut times, now) = (self.shared.blocked_snapshots.decline_times.lock(), self.shared.runtime.now());
+        times.retain(|_, time| now < *time + OFFER_LIFETIME);
+        times.keys().copied().collect()
     }
 
     /// Until `deadline`, has the replica of `group` give up its files and its log instead of applying the purge at `index`.

@@ -12,6 +12,7 @@ use raftsearch_runtime::{File, Instant, Pool, SpaceLevel, SpaceReservation};
 use raftsearch_transport::{Lane, Transport};
 use serde::de::DeserializeOwned;
 
+use super::blocked::Offer;
 use super::files::{
     PARTIAL_SUFFIX, discard_files, is_plain_file_name, open_partial_file, prepare_incoming_directory, sum_file_lengths,
 };
@@ -68,6 +69,11 @@ impl Fetch {
             .as_ref()
             .filter(|handle| handle.get_last_term_and_index().1 <= self.last_index && !handle.is_closed())
     }
+}
+
+/// Returns whether the configuration of `checkpoint` has a voter on an earlier disk of this node.
+fn has_lost_voter(shared: &Shared, checkpoint: &StoredCheckpoint) -> bool {
+    checkpoint.configuration.iter_voters().any(|voter| voter.node == shared.node && voter.disk != shared.disk)
 }
 
 pub(crate) struct Fetcher {
@@ -148,7 +154,8 @@ impl Fetcher {
     /// Records that the files of `snapshot` do not fit, and ends the lease that would keep them on the source's disk.
     async fn decline_files(&self, fetch: &Fetch, source: NodeId, snapshot: &Snapshot) {
         fetch.lacks_space.store(true, Relaxed);
-        let offer = (snapshot.checkpoint.index, self.shared.runtime.now());
+        let replaces_voter = has_lost_voter(&self.shared, &snapshot.checkpoint);
+        let offer = Offer { index: snapshot.checkpoint.index, time: self.shared.runtime.now(), replaces_voter };
         self.shared.blocked_snapshots.offers.lock().insert(fetch.group, offer);
         self.request_lease(fetch, source, LogIndex::MAX).await.ok();
     }
@@ -209,10 +216,7 @@ impl Fetcher {
             let space = disk.get_space(&shared.directory)?;
             let is_repair = match is_damaged {
                 true => sum_file_lengths(disk, &directory, |_| true)? > 0 || is_discarded,
-                false => checkpoint
-                    .configuration
-                    .iter_voters()
-                    .any(|voter| voter.node == shared.node && voter.disk != shared.disk),
+                false => has_lost_voter(&shared, &checkpoint),
             };
             let byte_count = missing_bytes.saturating_sub(received_bytes);
             let growth_bytes = byte_count.saturating_sub(replaced_bytes);

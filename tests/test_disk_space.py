@@ -1,13 +1,17 @@
-"""Open bugs of the estimates and allowances of disk space."""
+"""The estimates and allowances of disk space."""
 
 import itertools
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from support.attachments import create_attachment, create_attachment_lines, load_attachments, shrink_until_full
+from support.attachments import (
+    create_attachment,
+    create_attachment_lines,
+    drain_beside_full_node,
+    load_attachments,
+    shrink_until_full,
+)
 from support.cluster import Cluster
 from support.disks import MemoryVolume
 from support.shard_operations import purge_collection
@@ -19,7 +23,6 @@ def measure_segment_mib(cluster):
     return sum(path.stat().st_size for path in paths) >> 20
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="garbage is estimated from the share of deleted rows")
 def test_deleting_a_few_large_documents_frees_a_full_disk():
     with Cluster(1, volumes={1: MemoryVolume(512)}) as cluster:
         collection = cluster.create_collection()
@@ -32,7 +35,6 @@ def test_deleting_a_few_large_documents_frees_a_full_disk():
         assert poll_until(lambda: measure_segment_mib(cluster) < 20, 15), cluster.get_health()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="without any chunk vector, each row gets the space of a vector")
 def test_deleting_the_last_chunk_vector_does_not_enlarge_a_segment():
     with Cluster(1) as cluster:
         collection = cluster.create_collection(dimensions=3072)
@@ -45,7 +47,6 @@ def test_deleting_the_last_chunk_vector_does_not_enlarge_a_segment():
         assert measure_segment_mib(cluster) <= initial_mib + 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the tenants race for the node's one write allowance")
 def test_busy_tenant_leaves_write_allowance_for_a_quiet_one():
     with Cluster(1, volumes={1: MemoryVolume(320)}) as cluster, ThreadPoolExecutor(4) as executor:
         collection, deadline = cluster.create_collection(multi_tenant=True), time.monotonic() + 15
@@ -64,7 +65,6 @@ def test_busy_tenant_leaves_write_allowance_for_a_quiet_one():
         assert statuses[429] <= 0.05 * statuses.total(), statuses
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a snapshot that does not fit does not make a disk count as full")
 def test_health_names_the_disk_of_a_follower_without_space_for_a_snapshot():
     with Cluster(volumes={3: MemoryVolume(1024)}) as cluster:
         collection = cluster.create_collection()
@@ -75,3 +75,19 @@ def test_health_names_the_disk_of_a_follower_without_space_for_a_snapshot():
         cluster.volumes[3].resize(160 << 20)
         cluster.start_node(3)
         assert poll_until(lambda: "disk_full" in str(cluster.get_health()), 15), cluster.get_health()
+
+
+def test_restarted_node_becomes_ready_beside_a_learner_without_space():
+    with Cluster(4, volumes={3: MemoryVolume(512)}) as cluster:
+        collection = drain_beside_full_node(cluster)
+
+        def has_learner():
+            replicas = (replica for shard in cluster.list_shards(collection) for replica in shard["replicas"])
+            return any(replica["node"] == 3 and replica["state"] != "ready" for replica in replicas)
+
+        poll_until(has_learner, 30)
+        time.sleep(3)  # Node 3 stores the metadata that names its learner.
+        cluster.stop_node(3)
+        cluster.start_node(3)
+        # Readiness waits 20 s for a shard whose data does not fit.
+        assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200, 30), cluster.send(3, "GET", "/ready")
