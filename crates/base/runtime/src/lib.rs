@@ -34,7 +34,7 @@ pub use interruption::{
 };
 pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
 pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
-pub use space::{DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};
+pub use space::{BuildCost, DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};
 pub use tasks::{Pool, Tasks};
 pub use work_budget::WorkBudget;
 pub use working_memory::{MeteredAllocator, WorkingMemory};

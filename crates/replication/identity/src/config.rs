@@ -33,6 +33,8 @@ pub struct IdentityConfig {
     pub disk_budget: DiskBudget,
     /// The largest size of the file that holds space for the recovery from a full disk.
     pub max_reserve_file_bytes: u64,
+    /// The smallest file system on which an empty data directory is initialized.
+    pub min_volume_bytes: u64,
 }
 
 impl IdentityConfig {

@@ -85,6 +85,13 @@ pub(crate) fn open_directory(runtime: &Runtime, config: &IdentityConfig) -> Resu
             return Err(IdentityError::WrongNode { stored: identity.node_id, configured: config.node_id });
         }
         Some(identity) => identity,
+        // Some network file systems report a size of 0.
+        None if (1..config.min_volume_bytes).contains(&space.total_bytes)
+            && !has_data(runtime, &config.data_directory)? =>
+        {
+            let (directory, min_bytes) = (config.data_directory.clone(), config.min_volume_bytes);
+            return Err(IdentityError::VolumeTooSmall { directory, total_bytes: space.total_bytes, min_bytes });
+        }
         None => create_identity(runtime, config, &mut files)?,
     };
     let data_path = config.data_directory.join(DATA_NAME);

@@ -30,6 +30,16 @@ pub enum IdentityError {
     /// The directory cannot be adopted, because no member has used it, or its identity files are damaged.
     #[error("{0} is not the data directory of a cluster's member; an empty directory must exist, and needs --address")]
     NotAMember(PathBuf),
+    /// The data directory is empty, and its volume could not hold the largest write with its checkpoint and its rewrite.
+    #[error("the volume of data directory {directory} has {total_bytes} bytes, but a node needs at least {min_bytes}")]
+    VolumeTooSmall {
+        /// The data directory.
+        directory: PathBuf,
+        /// The size of its file system.
+        total_bytes: u64,
+        /// The smallest size.
+        min_bytes: u64,
+    },
     /// Another process has the data directory open.
     #[error("data directory {0} is in use by another process")]
     Locked(PathBuf),

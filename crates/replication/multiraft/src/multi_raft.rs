@@ -52,6 +52,7 @@ impl Startup {
         let MultiRaftConfig { mut identity, tuning } = config;
         identity.wal.segment_bytes = tuning.wal_segment_bytes;
         identity.max_reserve_file_bytes = tuning.max_reserve_file_bytes;
+        identity.min_volume_bytes = tuning.min_volume_bytes;
         let (node, disk_budget) = (identity.node_id, identity.disk_budget.clone());
         let identity = raftsearch_identity::Startup::open(runtime.clone(), identity).await?;
         Ok(Self { runtime, node, tuning, disk_budget, identity })

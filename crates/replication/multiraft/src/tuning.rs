@@ -37,6 +37,8 @@ pub struct Tuning {
     pub max_wal_bytes: u64,
     /// The largest size of the file that holds space for the recovery from a full disk.
     pub max_reserve_file_bytes: u64,
+    /// The smallest disk of a new node. It holds the largest entry in the log, a state file, a segment and its rewrite.
+    pub min_volume_bytes: u64,
     /// The bytes of committed entries that stay in memory for lagging followers. Older ones are read from the WAL.
     pub entry_cache_bytes: u64,
     /// The unapplied bytes of one group above which its leader refuses proposals and its followers stop appending.
@@ -72,6 +74,7 @@ impl Default for Tuning {
             retained_wal_bytes: 256 << 20,
             max_wal_bytes: 8 << 30,
             max_reserve_file_bytes: 64 << 20,
+            min_volume_bytes: 64 << 20,
             entry_cache_bytes: 64 << 20,
             max_group_unapplied_bytes: 32 << 20,
             max_node_unapplied_bytes: 256 << 20,
@@ -94,6 +97,7 @@ impl Tuning {
             retained_wal_bytes: 32 << 10,
             max_wal_bytes: 1 << 20,
             max_reserve_file_bytes: 0,
+            min_volume_bytes: 0,
             entry_cache_bytes: 2 << 10,
             max_append_bytes: 2 << 10,
             snapshot_chunk_bytes: 2 << 10,

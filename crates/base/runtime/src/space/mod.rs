@@ -121,6 +121,17 @@ pub struct SpaceUsage {
     pub checkpoint_bytes: u64,
 }
 
+/// What a build needs of the disk until its inputs are freed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BuildCost {
+    /// The file that it writes.
+    pub file_bytes: u64,
+    /// What it removes from the state file of its index.
+    pub memtable_bytes: u64,
+    /// The state file of the checkpoint that then frees its inputs.
+    pub checkpoint_bytes: u64,
+}
+
 #[derive(Default)]
 struct BudgetState {
     /// Each account's usage, and the flag that asks its owner for a checkpoint.
@@ -138,6 +149,8 @@ struct BudgetState {
     throttle_start: Option<Instant>,
     has_refused_reservation: bool,
     has_blocked_replica: bool,
+    /// What the writes since the last measurement have reserved of its headroom.
+    write_bytes: u64,
     status: SpaceStatus,
 }
 
@@ -250,8 +263,21 @@ impl DiskBudget {
         if status.level >= SpaceLevel::Low {
             state.request_checkpoints(is_full);
         }
-        state.status = status;
+        (state.status, state.write_bytes) = (status, 0);
         status
+    }
+
+    /// Reserves `byte_count` bytes of the headroom for entries and files that the last measurement has not seen. Returns whether any
+    /// remains for further writes. When it runs out, it asks for the next measurement.
+    pub fn reserve_writes(&self, byte_count: u64) -> bool {
+        let mut state = self.state.lock();
+        let has_headroom = |state: &BudgetState| state.write_bytes as i64 <= state.status.headroom_bytes;
+        let had_headroom = has_headroom(&state);
+        state.write_bytes += byte_count;
+        if had_headroom && !has_headroom(&state) {
+            self.log_request.notify.notify_one();
+        }
+        has_headroom(&state)
     }
 
     /// Sets whether a lagging replica has no space for its snapshot. A full disk then stays at [`SpaceLevel::Full`], because
@@ -274,9 +300,14 @@ impl DiskBudget {
         SpaceAccount { budget: self.clone(), id, usage: SpaceUsage::default() }
     }
 
-    /// Reserves `byte_count` bytes of `space` for new files, if that leaves two margins to the log and to checkpoints.
-    /// Once nothing else frees space, one job at a time may take most of those too.
+    /// Like [`Self::reserve_build`], for files that replace no memtable and bring their own checkpoint.
     pub fn reserve_space(&self, byte_count: u64, space: DiskSpace) -> Option<SpaceReservation> {
+        self.reserve_build(BuildCost { file_bytes: byte_count, ..BuildCost::default() }, space)
+    }
+
+    /// Reserves the file of a build, if that leaves two margins of `space` to the log, and room for the checkpoints.
+    /// Once nothing else frees space, one job at a time may take most of the margins too.
+    pub fn reserve_build(&self, cost: BuildCost, space: DiskSpace) -> Option<SpaceReservation> {
         let mut state = self.state.lock();
         let is_idle = state.is_idle && !state.has_finished_work && state.reservation_count == 0;
         // The checkpoint that removes the last job's inputs needs space too, so it goes first.
@@ -286,17 +317,30 @@ impl DiskBudget {
             SpaceLevel::Throttled => is_idle,
             SpaceLevel::Full | SpaceLevel::Exhausted => is_idle || (state.reserved_bytes == 0 && !awaits_checkpoint),
         };
-        // Checkpoints store the documents of memtables, which take about half as much space as their segments.
-        let checkpoint_bytes = state.sum_usages(|usage| usage.pending_bytes).saturating_sub(byte_count) / 2;
-        let needed_bytes = state.reserved_bytes + byte_count;
-        if !is_last_resort && needed_bytes + checkpoint_bytes + 2 * compute_margin(space) > self.count_free_bytes(space)
-        {
+        let needed_bytes = state.reserved_bytes + cost.file_bytes;
+        // Replaced files are freed only by a checkpoint, so no build may take the space of its state file.
+        let due_usages = state.iterate_usages().filter(|usage| usage.obsolete_bytes + usage.expiring_bytes > 0);
+        let state_files = due_usages.map(|usage| usage.checkpoint_bytes);
+        let fits = if is_last_resort {
+            let fitting_files = state_files.filter(|&byte_count| self.leaves_log_space(byte_count, space));
+            self.leaves_log_space(needed_bytes + fitting_files.fold(cost.checkpoint_bytes, u64::max), space)
+        } else {
+            let due_bytes = state_files.sum::<u64>().saturating_sub(cost.memtable_bytes);
+            let pending_bytes = state.sum_usages(|usage| usage.pending_bytes).saturating_sub(cost.file_bytes);
+            // The state files that truncate the log take about half as much space as the segments of their documents.
+            let checkpoint_bytes = cost.checkpoint_bytes.max(due_bytes).max(pending_bytes / 2);
+            // Replaced files occupy the room for a rewrite. Builds beside them leave the whole reserve of the writes.
+            let margin_count = if awaits_checkpoint { 3 } else { 2 };
+            needed_bytes + checkpoint_bytes + margin_count * compute_margin(space) <= self.count_free_bytes(space)
+        };
+        if !fits {
             state.has_refused_reservation = true;
+            state.request_checkpoints(true);
             return None;
         }
-        let reservation =
-            self.leaves_log_space(needed_bytes, space).then(|| self.add_reservation(&mut state, byte_count))?;
+        let reservation = self.add_reservation(&mut state, cost.file_bytes);
         drop(state);
+        self.reserve_writes(cost.file_bytes);
         self.claim_space(needed_bytes, space);
         Some(reservation)
     }
@@ -322,6 +366,12 @@ impl DiskBudget {
         state.has_refused_reservation |= !fits;
         drop(state);
         fits.then_some(reservation)
+    }
+
+    /// Returns whether a build runs, or replaced files wait for their checkpoint.
+    pub fn is_freeing_space(&self) -> bool {
+        let state = self.state.lock();
+        state.reserved_bytes + state.sum_obsolete_bytes() > 0
     }
 
     /// Returns whether no headroom is left, or a reservation was refused since the last call.
@@ -421,7 +471,7 @@ impl DiskBudget {
         self.reserve_file.get_length()
     }
 
-    /// Completes when [`Self::request_log_space`] has returned false.
+    /// Completes when [`Self::request_log_space`] or [`Self::reserve_writes`] needs a measurement.
     pub async fn wait_for_log_request(&self) {
         self.log_request.notify.notified().await;
     }
@@ -536,6 +586,39 @@ mod tests {
         assert_eq!(budget.record_space(create_space(299), Instant::default() + IDLE_DELAY).level, Throttled);
         let _second = budget.reserve_space(250, space).unwrap();
         assert!(budget.reserve_space(1, space).is_none());
+    }
+
+    #[test]
+    fn build_leaves_the_space_of_the_checkpoints_that_free_replaced_files() {
+        let (budget, space, checkpoint_request) =
+            (DiskBudget::default(), create_space(500), Arc::<AtomicBool>::default());
+        let mut account = budget.open_account(checkpoint_request.clone());
+        account.set_usage(SpaceUsage { obsolete_bytes: 900, checkpoint_bytes: 150, ..SpaceUsage::default() });
+        assert!(budget.reserve_space(51, space).is_none() && checkpoint_request.load(Relaxed));
+        assert!(
+            budget
+                .reserve_build(BuildCost { file_bytes: 60, memtable_bytes: 10, checkpoint_bytes: 0 }, space)
+                .is_some()
+        );
+        let space = create_space(400);
+        budget.record_space(space, Instant::default());
+        assert_eq!(budget.record_space(space, Instant::default() + IDLE_DELAY).level, Throttled);
+        assert!(budget.reserve_space(226, space).is_none());
+        assert!(
+            budget
+                .reserve_build(BuildCost { file_bytes: 100, memtable_bytes: 0, checkpoint_bytes: 276 }, space)
+                .is_none()
+        );
+        assert!(budget.reserve_space(225, space).is_some());
+    }
+
+    #[test]
+    fn writes_reserve_the_headroom_until_the_next_measurement() {
+        let budget = DiskBudget::default();
+        assert_eq!(budget.record_space(create_space(1000), Instant::default()).headroom_bytes, 700);
+        assert_eq!([400, 300, 1, 0].map(|byte_count| budget.reserve_writes(byte_count)), [true, true, false, false]);
+        budget.record_space(create_space(900), Instant::default());
+        assert!(budget.reserve_writes(600));
     }
 
     #[test]

@@ -15,6 +15,7 @@ use std::convert::Infallible;
 use raftsearch_context::MemberContext;
 
 pub use self::quarantine::remove_redundant_quarantines;
+pub(crate) use self::reclamation::GARBAGE_DIVISOR;
 pub(crate) use self::unused_files::remove_dropped_groups;
 use crate::Service;
 

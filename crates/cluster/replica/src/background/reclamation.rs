@@ -1,4 +1,5 @@
-//! Has deleted and replaced documents removed early while the disk of a replica is short of space.
+//! Has deleted and replaced documents removed early while the disk of a replica is short of space, and whenever they are
+//! most of a shard.
 //!
 //! Replicas rewrite their segments by the log alone, so the node proposes a purge entry, whether or not it leads.
 
@@ -17,7 +18,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A shard is rewritten once its garbage exceeds its size divided by this, which bounds the write amplification. A
 /// full node also removes less, if that ends its state.
-const GARBAGE_DIVISOR: u64 = 32;
+pub(crate) const GARBAGE_DIVISOR: u64 = 32;
 /// A memtable is sealed early once it exceeds the disk's margin divided by this.
 const MEMTABLE_DIVISOR: u64 = 16;
 
@@ -46,6 +47,15 @@ pub(super) async fn reclaim_space(member: &MemberContext) -> Infallible {
         {
             let count_bytes = |view: &View| Some(view.estimate_garbage().0).filter(|&bytes| bytes > 0);
             rewrite = select_replica(member, |_| true, count_bytes).zip(Some(Command::Purge));
+        }
+        // The merge policy counts rows and tokens, so it misses the garbage of a few large documents.
+        if rewrite.is_none() {
+            let count_bytes = |view: &View| {
+                let (garbage_bytes, total_bytes) = view.estimate_garbage();
+                (garbage_bytes > space.margin_bytes.max(total_bytes / 3 * 2)).then_some(garbage_bytes)
+            };
+            rewrite =
+                select_replica(member, |replica| replica.handle.is_leader(), count_bytes).zip(Some(Command::Purge));
         }
         // The budget assumes that a memtable's segment is of the largest kind, and only the build corrects that.
         if rewrite.is_none() && space.needs_rewrites() && space.level < SpaceLevel::Full {
@@ -79,7 +89,8 @@ fn select_replica(
     let replicas = member.catalog.list_local_replicas().into_iter().filter(LocalReplica::is_ready);
     let candidates = replicas.filter(is_candidate).filter_map(|replica| {
         let view = replica.reader.get_view();
-        (!view.has_pending_builds() && !replica.reader.is_dropped()).then_some((count_bytes(&view)?, replica))
+        let accepts_rewrites = !replica.reader.is_dropped() && replica.reader.get_split().is_none();
+        (!view.has_pending_builds() && accepts_rewrites).then_some((count_bytes(&view)?, replica))
     });
     candidates.max_by_key(|(byte_count, _)| *byte_count).map(|(_, replica)| replica)
 }

@@ -52,6 +52,8 @@ pub(super) struct Maintenance {
     probe_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
     disk: DiskMonitor,
     space_account: SpaceAccount,
+    /// The writer's byte count up to which the budget has a reservation.
+    reserved_wal_bytes: u64,
     /// The writer's byte count after the last pass that was allowed to write records again.
     rewrite_bytes: Option<u64>,
     rewrite_tick: u64,
@@ -99,6 +101,7 @@ impl Maintenance {
             probe_waiters: Vec::new(),
             disk: DiskMonitor::new(&shared.tuning),
             space_account: shared.disk_budget.open_account(Default::default()),
+            reserved_wal_bytes: 0,
             rewrite_tick: 0,
             rewrite_bytes: None,
             pending_release: None,
@@ -212,6 +215,11 @@ impl Driver {
         maintenance.disk.record_tick(if is_disk_full { 0 } else { append_ticks }, context.writer.get_written_bytes());
         context.has_slow_appends = maintenance.disk.has_slow_appends();
         maintenance.disk.record_oldest_read(context.shared.runtime.disk.get_oldest_pending_read());
+    }
+
+    /// Reports the WAL to the budget, and returns whether the entries since its last measurement have left any headroom.
+    fn reserve_wal_space(&mut self) -> bool {
+        let (context, maintenance) = (&mut self.context, &mut self.maintenance);
         let wal_bytes = context.writer.get_log().get_byte_count();
         // A follower that has no space for its next entries must count as full for as long as its leader repeats them.
         context.oversized_append.take_if(|(_, tick)| context.tick > *tick + context.quorum_ticks);
@@ -223,6 +231,10 @@ impl Driver {
             pending_bytes: STATE_BYTES_PER_ENTRY_BYTE * entry_bytes,
             ..SpaceUsage::default()
         });
+        let written_bytes = context.writer.get_written_bytes();
+        let new_bytes = written_bytes - std::mem::replace(&mut maintenance.reserved_wal_bytes, written_bytes);
+        let factor = context.writer.get_log().count_copies() + STATE_BYTES_PER_ENTRY_BYTE;
+        context.shared.disk_budget.reserve_writes(factor * new_bytes)
     }
 
     fn report_blocked_replicas(&self) {
@@ -240,7 +252,8 @@ impl Driver {
     pub(super) fn update_own_health(&mut self) {
         let space = self.context.shared.disk_budget.get_status();
         self.context.space = space;
-        let delays_bulk_writes = space.level >= SpaceLevel::Throttled || self.compute_wal_limits().is_exceeded;
+        let delays_bulk_writes =
+            !self.reserve_wal_space() || space.level >= SpaceLevel::Throttled || self.compute_wal_limits().is_exceeded;
         let context = &mut self.context;
         let allowance_bytes = context
             .write_allowance_bytes

@@ -91,7 +91,8 @@ impl Context {
 
     /// Returns whether the rate limit admits the single write `data` to the group of `descriptor`, and if so charges it.
     fn admit_throttled_write(&mut self, descriptor: &Bytes, data: &[u8]) -> bool {
-        let tenant = self.shared.factory.hash_tenant(descriptor, data);
+        // A tenant's small writes have their own share, so that its large ones do not stop them.
+        let tenant = self.shared.factory.hash_tenant(descriptor, data) ^ u64::from(data.len() < MIN_LOAD_BYTES);
         self.write_throttle.admit_write(tenant, data.len() as f64 / self.space.margin_bytes as f64, self.now)
     }
 
@@ -144,7 +145,7 @@ impl Group {
             let exhausts_log = context.exhausts_log(accepted_bytes + proposal.data.len() as u64, VOTE_RESERVE_BYTES);
             let class =
                 (refuses_loads || delays_bulk_writes).then(|| context.shared.factory.classify_entry(&proposal.data));
-            let is_throttled = has_backlog && class == Some(EntryClass::Write) && proposal.data.len() >= MIN_LOAD_BYTES;
+            let is_throttled = has_backlog && class == Some(EntryClass::Write);
             errors.push(match class {
                 Some(EntryClass::Write | EntryClass::BulkWrite) if refuses_writes => ProposeError::DiskFull,
                 Some(EntryClass::BulkWrite) if refuses_loads && proposal.data.len() >= MIN_LOAD_BYTES => {

@@ -252,10 +252,12 @@ impl BuildJob {
         }
         // If the free space is unknown, the build's own writes report the problem.
         let space = builder.directory.get_space().ok();
-        let file_bytes = builder.estimate_file_bytes(inputs);
-        let reservation = space.map(|space| options.disk_budget.reserve_space(file_bytes, space));
+        let cost = state.lock().estimate_build_cost(&builder, inputs);
+        let reservation = space.map(|space| options.disk_budget.reserve_build(cost, space));
         if matches!(reservation, Some(None)) {
-            state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);
+            let lacks_space = space.is_some_and(|space| space.available_bytes < output_bytes);
+            // While other jobs free space, the budget's rate limit divides it among the tenants.
+            state.lock().is_disk_full |= !is_large && lacks_space && !options.disk_budget.is_freeing_space();
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
             return self.wait_for_admission(runtime, step);
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use raftsearch_runtime::SpaceUsage;
+use raftsearch_runtime::{BuildCost, SpaceUsage};
 
 use super::state::State;
 use crate::View;
@@ -25,7 +25,7 @@ fn estimate_garbage_bytes(snapshot: &Snapshot) -> u64 {
 
 impl Builder {
     /// Returns about the length of the file that a build of `inputs` writes.
-    pub(super) fn estimate_file_bytes(&self, inputs: &[Snapshot]) -> u64 {
+    fn estimate_file_bytes(&self, inputs: &[Snapshot]) -> u64 {
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum::<u64>();
         self.get_segment_layout().compute_max_file_bytes(output_bytes + self.estimate_absent_vector_bytes(inputs))
     }
@@ -51,6 +51,20 @@ impl View {
 }
 
 impl State {
+    /// `builder` is that of the build's format version.
+    pub(super) fn estimate_build_cost(&self, builder: &Builder, inputs: &[Snapshot]) -> BuildCost {
+        let memtable_bytes = sum_state_bytes(inputs);
+        let state_bytes = sum_state_bytes(&self.snapshots).saturating_sub(memtable_bytes);
+        let has_saved_input = inputs.iter().any(Snapshot::is_checkpointed);
+        let checkpoint_bytes =
+            has_saved_input.then(|| self.get_state_file_layout().compute_max_file_bytes(state_bytes));
+        BuildCost {
+            file_bytes: builder.estimate_file_bytes(inputs),
+            memtable_bytes,
+            checkpoint_bytes: checkpoint_bytes.unwrap_or(0),
+        }
+    }
+
     pub(super) fn report_space_usage(&mut self) {
         // A combined index is discarded when space is low.
         if self.builder.combined_shard_map.is_some() {
@@ -73,10 +87,7 @@ impl State {
         let step_bytes = merge_bytes.min(self.options.disk_budget.get_max_file_bytes());
         let rewrite_bytes = self.snapshots.iter().map(estimate_output_bytes).fold(step_bytes, u64::max);
         let rewrite_bytes = self.builder.get_segment_layout().compute_max_file_bytes(rewrite_bytes);
-        let patch_bytes: u64 = self.snapshots.iter().map(|it| it.get_changes().get_patched_metadata_bytes().0).sum();
-        // A state file also holds the replaced rows of the memtables, and the previous one stays until it is durable.
-        let checkpoint_bytes =
-            self.get_state_file_layout().compute_max_file_bytes(sum_memtable_bytes(&self.snapshots) + patch_bytes);
+        let checkpoint_bytes = self.get_state_file_layout().compute_max_file_bytes(sum_state_bytes(&self.snapshots));
         let round_down = |byte_count: u64| byte_count - byte_count % USAGE_GRANULARITY_BYTES;
         self.space_account.set_usage(SpaceUsage {
             stored_bytes: round_down(stored_bytes + self.saved_memtable_bytes),
@@ -88,6 +99,12 @@ impl State {
             checkpoint_bytes: round_down(checkpoint_bytes),
         });
     }
+}
+
+/// Returns what `snapshots` add to a state file: their patches, and all rows of memtables, including replaced ones.
+fn sum_state_bytes(snapshots: &[Snapshot]) -> u64 {
+    let patch_bytes = snapshots.iter().map(|snapshot| snapshot.get_changes().get_patched_metadata_bytes().0);
+    sum_memtable_bytes(snapshots) + patch_bytes.sum::<u64>()
 }
 
 /// Returns the bytes of the documents in the memtables among `snapshots`.
