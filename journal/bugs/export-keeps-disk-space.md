@@ -1,4 +1,4 @@
-# A slow backup beside overwrites fills the disk (open)
+# A slow backup beside overwrites fills the disk (partly open)
 
 **Found by** a model that tested the operator's tools, and wrote none of the code.
 
@@ -9,9 +9,10 @@
 **Failed attempt.** The node had no shard rewritten for space while an export read it. The disk still filled after about 18% of the documents, probably through
 the merges that the log calls for, so the change was dropped.
 
-**Not tried.** Ending exports on a short disk would keep writes going, but `backup` gives up after five attempts, so such a cluster would get no backups.
+**Partial fix.** A full node ends the exports of a shard that has lost documents and over 1/32 of its bytes since they began, so deletions free the disk. `backup` then reads that shard again.
 
-**Test.** The expected failure `test_deletions_free_a_full_disk_beside_an_unfinished_export`. On a loaded machine it failed in 4 of 4 runs, and passed in 4 of 4 without the export.
-An earlier test overwrote documents on a disk so small that it could [fill without the export](small-disk-stays-full.md).
+**Still open.** Overwrites end no export. That would keep writes going, but `backup` gives up after five attempts, so such a cluster would get no backups.
 
-**Cost.** None, since nothing was changed.
+**Tests.** `test_deletions_free_a_full_disk_beside_an_unfinished_export`, which was an expected failure. `test_overwrites_that_fit_succeed_beside_an_unfinished_export` is one.
+
+**Cost.** Deletions on a full disk can use up the attempts of a backup.

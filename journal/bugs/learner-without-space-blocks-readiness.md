@@ -6,6 +6,8 @@
 
 **Cause,** from reading. Readiness exempts only voters whose data does not fit, and waits without a limit for any other replica of a shard with a leader.
 
-**Open:** no fix has been tried yet.
+**Fix.** Readiness waits 20 s for any replica whose snapshot does not fit, unless it replaces a voter on an earlier disk of this node. The shard's majority may depend on such a one.
 
-**Test.** `test_restarted_node_becomes_ready_beside_a_learner_without_space`, an expected failure.
+**Test.** `test_restarted_node_becomes_ready_beside_a_learner_without_space`, which was an expected failure.
+
+**Cost.** None.

@@ -20,7 +20,7 @@ on 128 and 320 MiB before the fix, and in none of 20 runs on 64 to 320 MiB after
 
 **Cost.** Meanwhile such writes are limited to 16 MiB/s per node on disks from 4 GiB, and to 0.5 MiB/s on 128 MiB, also if only a follower lacks headroom. The limit ends once that is full.
 
-**Still open.** Nothing frees a disk that has reached this state in another way, as through another program. Writes below 4 KiB [have no limit](small-overwrites-fill-small-disk.md).
+**Still open.** Nothing frees a disk that has reached this state in another way, as through another program. Writes below 4 KiB [got the limit later](small-overwrites-fill-small-disk.md).
 
 **Independent test.** A model that wrote none of the fix overwrote documents of 4.2 KB to 1 MB on one to three disks of 64 to 320 MiB. All 13 runs stayed writable.
 Documents of 3.9 KB still filled disks below 128 MiB.

@@ -6,6 +6,11 @@
 
 **Cause,** from reading. While a disk lacks headroom, the node has one allowance for all single writes of 4 KiB or more.
 
-**Open:** no fix has been tried yet.
+**Fix.** The tenants that have lately written have equal shares of the node's rate. A write within its tenant's share is accepted beyond the node's limit, and delays the others.
 
-**Test.** `test_busy_tenant_leaves_write_allowance_for_a_quiet_one`, an expected failure.
+With that alone, 8% of the quiet tenant's writes were still refused. A build that did not fit made its shard refuse all writes, even if it only waited for another build or for a checkpoint.
+It now does so only while nothing is freeing space.
+
+**Tests.** `test_busy_tenant_leaves_write_allowance_for_a_quiet_one`, which was an expected failure, `tenant_within_its_share_is_never_refused` and `many_tenants_together_keep_the_rate_of_the_node`.
+
+**Cost.** Without headroom, a leader decodes each single write a second time. A burst can take one margin instead of half of one.

@@ -1,11 +1,11 @@
 # Version 5 keeps the segments of version 4
 
-Version 5 exists for fixes that change a stored byte, a peer message or the result of an entry. None of them changes a segment.
+Version 5 exists for fixes that change a stored byte, a peer message or the result of an entry. Only [one](../bugs/absent-vectors-fill-disk.md) changes segments, and it leaves the earlier ones valid.
 
 | Option | Result |
 |---|---|
 | Stamp segments with 5, as earlier rises did | Every upgraded cluster would rewrite all of its files to equal bytes, also on full disks |
-| `FormatVersion::get_segment_version` | Chosen. A shard and its checkpoints switch to 5, and its segments stay at 4 |
+| `FormatVersion::get_min_segment_version` | Chosen. A shard, its checkpoints and its new segments switch to 5, and segments of version 4 stay |
 
 A collection that was created at version 4 keeps that version in its descriptors, through `first_version_5_group`.
 

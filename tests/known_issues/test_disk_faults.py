@@ -6,8 +6,10 @@ import shutil
 
 import pytest
 
+from support.attachments import load_attachments, put_attachment
 from support.cluster import Cluster
 from support.disks import MemoryVolume, write_large_documents
+from support.shard_operations import purge_collection
 from support.system import BINARY, get_release_binary, poll_until
 
 
@@ -46,3 +48,15 @@ def test_snapshot_from_a_larger_disk_leaves_headroom():
         cluster.start_node(3)
         assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200 and has_large_segment(3), 30)
         assert not poll_until(lambda: cluster.read_metric(3, "raftsearch_disk_full"), 60)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an export keeps the files that overwrites replace")
+def test_overwrites_that_fit_succeed_beside_an_unfinished_export():
+    with Cluster(1, volumes={1: MemoryVolume(256)}) as cluster:
+        collection = cluster.create_collection()
+        load_attachments(cluster, collection, 1800)  # The shard takes about 145 MiB.
+        cluster.write_bulk(collection, [{"op": "delete", "id": "0"}])
+        purge_collection(cluster, collection)
+        cluster.send_checked(1, "GET", f"{collection}/shards/0/export")
+        for id in range(1800):
+            assert poll_until(lambda id=id: put_attachment(cluster, collection, id), 10), cluster.get_health()

@@ -14,6 +14,8 @@ use crate::replica::{DIRECTORY, Replica, create_settings};
 const DIMENSIONS: usize = 1024;
 const DOCUMENT_COUNT: usize = 1000;
 
+type ContentFactory = fn(usize) -> Content;
+
 fn create_key(id: usize) -> DocumentKey {
     DocumentKey::new(TENANTS[0], id.to_string())
 }
@@ -45,7 +47,7 @@ fn create_attachment(id: usize) -> Content {
 }
 
 /// Returns a replica with one segment, in which one document in 100 is a result of `create_large_content`.
-fn create_replica(initial_version: FormatVersion, create_large_content: fn(usize) -> Content) -> Replica {
+fn create_replica(initial_version: FormatVersion, create_large_content: ContentFactory) -> Replica {
     let mut replica = Replica::new(0, &IndexOptions { initial_version, ..IndexOptions::default() });
     let settings = CollectionSettings { dimensions: DIMENSIONS as u32, ..create_settings() };
     replica.index =
@@ -76,7 +78,7 @@ fn garbage_counts_the_bytes_of_a_few_large_documents() {
     let create_text = |id| Content { text: Some(Text::Plain(create_words(id))), ..Content::default() };
     let removal =
         Content { metadata: Metadata::from_stored_json(r#"{"attachment":null}"#.into()), ..Content::default() };
-    let cases: [(fn(usize) -> Content, _); 5] = [
+    let cases: [(ContentFactory, _); 5] = [
         (create_attachment, Change::Delete),
         (create_attachment, Change::Patch(removal)),
         (create_text, Change::Delete),

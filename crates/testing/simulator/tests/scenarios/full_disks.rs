@@ -174,6 +174,43 @@ fn follower_stays_full_while_its_headroom_is_too_small_for_its_snapshots() {
 }
 
 #[test]
+fn deletions_shrink_a_snapshot_that_does_not_fit() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        create_load_collection(harness, 1).await;
+        let set_replica_count = async |count| {
+            let update = SettingsUpdate { replicas: Some(count), ..SettingsUpdate::default() };
+            call_node(harness, async |node| node.update_settings(COLLECTION, update).await).await.unwrap();
+        };
+        set_replica_count(2).await;
+        for batch in 0..30 {
+            load_batch(harness, batch).await.unwrap();
+        }
+        harness.sleep_millis(10_000).await;
+        let hosts = harness.cluster.list_hosts();
+        let disks = || hosts.iter().map(|host| host.get_disk());
+        let empty_disk = disks().min_by_key(|disk| disk.count_used_bytes()).unwrap();
+        let shard_bytes = disks().map(|disk| disk.count_used_bytes()).max().unwrap() - empty_disk.count_used_bytes();
+        empty_disk.set_capacity(empty_disk.count_used_bytes() + shard_bytes / 20 * 21);
+        set_replica_count(3).await;
+        harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::DiskFull]).await;
+        // The merge policy rewrites no segment for this much garbage.
+        for id in 0..30 * BATCH_SIZE / 5 {
+            let operation = Operation { change: Change::Delete, ..create_large_put(id) };
+            call_node(harness, async |node| node.write(COLLECTION, operation, WriteOptions::default()).await)
+                .await
+                .unwrap();
+        }
+        let check_redundancy = async || {
+            let health = call_node(harness, async |node| node.get_health().await).await.unwrap();
+            let is_reduced = health.reasons.iter().any(|reason| reason.code == HealthCode::ReducedRedundancy);
+            (!is_reduced).then_some(()).ok_or(format!("{health:?}"))
+        };
+        harness.cluster.wait_until(TIMEOUT, check_redundancy).await.unwrap();
+        empty_disk.set_capacity(4 * CAPACITY_BYTES);
+    });
+}
+
+#[test]
 fn follower_without_room_for_any_snapshot_discards_stale_files_and_catches_up() {
     run_scenario(0..3, (1, 3), async |harness| {
         create_collection_on_small_disks(harness, 3..4).await;
