@@ -1,4 +1,5 @@
-//! Has deleted and replaced documents removed early while the disk of a replica is short of space.
+//! Has deleted and replaced documents removed early while the disk of a replica is short of space, and whenever they are
+//! most of a shard.
 //!
 //! Replicas rewrite their segments by the log alone, so the node proposes a purge entry, whether or not it leads.
 
@@ -9,13 +10,15 @@ use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_coordinator::GroupRoute;
 use raftsearch_coordinator::protocol::LeaderAction;
 use raftsearch_index::View;
+use raftsearch_multiraft::GroupMember;
 use raftsearch_runtime::SpaceLevel;
 use raftsearch_shard::{Command, MIN_RECLAIMED_BYTES};
 
 const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A shard is rewritten once its garbage exceeds its size divided by this, which bounds the write amplification.
-const GARBAGE_DIVISOR: u64 = 32;
+/// A shard is rewritten once its garbage exceeds its size divided by this, which bounds the write amplification. A
+/// full node also removes less, if that ends its state.
+pub(crate) const GARBAGE_DIVISOR: u64 = 32;
 /// A memtable is sealed early once it exceeds the disk's margin divided by this.
 const MEMTABLE_DIVISOR: u64 = 16;
 
@@ -23,18 +26,36 @@ pub(super) async fn reclaim_space(member: &MemberContext) -> Infallible {
     let budget = &member.config.tuning.index.disk_budget;
     loop {
         let (space, full_peers) = (budget.get_status(), member.multiraft.list_full_peers());
-        // A full follower may store no more deletions. It then waits for a snapshot that is smaller than its files.
-        if !full_peers.is_empty() {
+        // A full follower may store no more deletions. It then waits for a snapshot that is smaller than its files. So does
+        // a replica whose disk is too small for the present one.
+        let declined_groups = member.multiraft.list_declined_groups();
+        let has_short_peer = !full_peers.is_empty() || !declined_groups.is_empty();
+        if has_short_peer {
             budget.request_checkpoints();
         }
-        let leads_full_follower = |replica: &LocalReplica| {
-            replica.handle.is_leader()
-                && replica.handle.get_configuration().iter_members().any(|member| full_peers.contains(&member.node))
+        let serves_short_peer = |replica: &LocalReplica| {
+            let is_full = |member: &GroupMember| full_peers.contains(&member.node);
+            declined_groups.contains(&replica.handle.get_group())
+                || (replica.handle.is_leader() && replica.handle.get_configuration().iter_members().any(is_full))
         };
         let mut rewrite = None;
-        if space.needs_rewrites() || !full_peers.is_empty() {
-            let is_candidate = |replica: &LocalReplica| space.needs_rewrites() || leads_full_follower(replica);
+        if space.needs_rewrites() || has_short_peer {
+            let is_candidate = |replica: &LocalReplica| space.needs_rewrites() || serves_short_peer(replica);
             rewrite = select_replica(member, is_candidate, count_excess_garbage).zip(Some(Command::Purge));
+        }
+        if rewrite.is_none() && space.level >= SpaceLevel::Full && space.has_headroom_without(sum_garbage_bytes(member))
+        {
+            let count_bytes = |view: &View| Some(view.estimate_garbage().0).filter(|&bytes| bytes > 0);
+            rewrite = select_replica(member, |_| true, count_bytes).zip(Some(Command::Purge));
+        }
+        // The merge policy counts rows and tokens, so it misses the garbage of a few large documents.
+        if rewrite.is_none() {
+            let count_bytes = |view: &View| {
+                let (garbage_bytes, total_bytes) = view.estimate_garbage();
+                (garbage_bytes > space.margin_bytes.max(total_bytes / 3 * 2)).then_some(garbage_bytes)
+            };
+            rewrite =
+                select_replica(member, |replica| replica.handle.is_leader(), count_bytes).zip(Some(Command::Purge));
         }
         // The budget assumes that a memtable's segment is of the largest kind, and only the build corrects that.
         if rewrite.is_none() && space.needs_rewrites() && space.level < SpaceLevel::Full {
@@ -55,6 +76,10 @@ fn count_excess_garbage(view: &View) -> Option<u64> {
     (garbage_bytes > total_bytes / GARBAGE_DIVISOR).then_some(garbage_bytes)
 }
 
+fn sum_garbage_bytes(member: &MemberContext) -> u64 {
+    member.catalog.list_local_replicas().iter().map(|replica| replica.reader.get_view().estimate_garbage().0).sum()
+}
+
 /// Returns the ready candidate without pending builds for which `count_bytes` is highest, unless it is `None` for all.
 fn select_replica(
     member: &MemberContext,
@@ -64,7 +89,8 @@ fn select_replica(
     let replicas = member.catalog.list_local_replicas().into_iter().filter(LocalReplica::is_ready);
     let candidates = replicas.filter(is_candidate).filter_map(|replica| {
         let view = replica.reader.get_view();
-        (!view.has_pending_builds() && !replica.reader.is_dropped()).then_some((count_bytes(&view)?, replica))
+        let accepts_rewrites = !replica.reader.is_dropped() && replica.reader.get_split().is_none();
+        (!view.has_pending_builds() && accepts_rewrites).then_some((count_bytes(&view)?, replica))
     });
     candidates.max_by_key(|(byte_count, _)| *byte_count).map(|(_, replica)| replica)
 }
