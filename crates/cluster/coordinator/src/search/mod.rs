@@ -289,9 +289,12 @@ impl Search<'_> {
 
     /// Returns the hits, the total and the facets, which all come from the final parts.
     async fn find_hits(&mut self) -> Result<SearchResponse> {
-        let wait =
-            self.coordinator.wait_for_children(self.routes, self.span.get_shards(), self.compute_step_deadline());
-        wait.await.or_else(|error| if self.request.allow_partial { Ok(()) } else { Err(error) })?;
+        // A local search needs no leader, and its retries wait for a child that has no replica yet.
+        if self.request.consistency != Consistency::Local {
+            let wait =
+                self.coordinator.wait_for_children(self.routes, self.span.get_shards(), self.compute_step_deadline());
+            wait.await.or_else(|error| if self.request.allow_partial { Ok(()) } else { Err(error) })?;
+        }
         if self.request.consistency == Consistency::Linearizable {
             let shards = self.span.get_shards().to_vec();
             let leaderless_shards = self.require_read_indexes(&shards).await?;

@@ -144,9 +144,11 @@ fn drop_finishes_from_each_step_of_a_slow_split() {
             harness.create_tenant_collection(1, 3).await;
             harness.set_disk_latency(Duration::from_millis(400));
             harness.begin_split_until(&member, 0, step).await;
-            call_node(&member, async |node| node.drop_collection(NAME).await).await.unwrap();
+            // The restart interrupts the derivations, which a dropped parent would not begin again.
+            member.call(Duration::from_millis(300), async |node| node.drop_collection(NAME).await).await;
+            harness.cluster.list_members().iter().for_each(|member| member.start());
             harness.set_disk_latency(Duration::ZERO);
-            harness.sleep_millis(3_000).await;
+            harness.sleep_millis(10_000).await;
             // The metadata group and the checked collection remain.
             assert!(harness.cluster.list_members().iter().all(|it| harness.cluster.list_replicas(it).len() == 2));
         });
@@ -166,6 +168,29 @@ fn requests_wait_for_children_whose_derivation_takes_many_seconds() {
         call_node(&member, async |node| node.write(NAME, operation, options).await).await.unwrap();
         assert!(clock.get_elapsed() > start + Duration::from_secs(5));
         harness.set_disk_latency(Duration::ZERO);
+    });
+}
+
+#[test]
+fn local_search_of_a_new_child_needs_no_leader() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let ([leader, follower, _], clock) = (harness.list_roles().await, &harness.cluster.simulation);
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        let isolate_follower = async {
+            let parent = harness.cluster.wait_for_split_step(SplitStep::Elected).await;
+            let list_children =
+                || harness.cluster.list_replicas(&follower).into_iter().filter(|it| it.get_group() > parent);
+            while list_children().filter(|child| child.is_ready()).count() < 2 {
+                clock.sleep(Duration::from_micros(50)).await;
+            }
+            harness.cluster.isolate_member(&follower);
+        };
+        join(isolate_follower, call_node(&leader, async |node| node.split_shard("main", 0).await)).await.1.unwrap();
+        let start = clock.get_elapsed();
+        assert_eq!(harness.find_hits(&follower, create_search(Consistency::Local)).await.len(), 10);
+        assert!(clock.get_elapsed() < start + Duration::from_millis(100));
+        clock.get_network().heal();
+        harness.split_shard(0, TIMEOUT).await.unwrap();
     });
 }
 
