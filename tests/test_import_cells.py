@@ -282,8 +282,9 @@ def test_dump_whose_objects_are_no_rows_is_refused(convert_file, content, cause)
 def test_chunks_column_hides_neither_a_missing_text_column_nor_vectors(convert_file):
     assert "rejected" in convert_file('{"id": 1, "body": "hello", "chunks": null}')[1]
     row = {"id": 1, "chunks": [{"id": "a", "text": "first", "vector": [1, 2]}]}
-    [line], _ = convert_file(json.dumps(row), "--text-column=chunks.text")
-    assert (line["text"], line["chunks"]) == ("first", [{"id": "a", "vector": [1, 2]}])
+    for column in ("chunks.text", "chunks"):
+        [line], _ = convert_file(json.dumps(row), f"--text-column={column}")
+        assert (line["text"], line["chunks"]) == ("first", [{"id": "a", "vector": [1, 2]}])
 
 
 def test_row_whose_vector_is_as_long_as_a_list_is_no_table(convert_file):

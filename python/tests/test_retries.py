@@ -84,6 +84,13 @@ def test_bulk_discards_the_results_of_a_dropped_collection() -> None:
     assert list(collection.write_bulk([{"id": "1"}, {"id": "2"}], raise_on_error=False).errors) == [0]
 
 
+def test_bulk_reports_no_committed_line_as_refused_after_another_shard_has_lost_its_key() -> None:
+    first, last = [COMMITTED, REFUSED, COMMITTED], [COMMITTED | {"version": 6}, COMMITTED, REFUSED]
+    collection, _ = open_collection([{"items": first}, {"items": last}, httpx.Response(403)], 60)
+    errors = collection.write_bulk([{"id": id} for id in "123"], raise_on_error=False).errors
+    assert {index: error.code for index, error in errors.items()} == {2: "outcome_unknown"}
+
+
 def encode_token(shard: int, version: int) -> str:
     """Return a token of collection 7 whose checksum, which the client does not read, is zero."""
     return base64.urlsafe_b64encode(bytes([1, 7, shard, version, 0, 0, 0, 0])).decode().rstrip("=")

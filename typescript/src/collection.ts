@@ -21,7 +21,7 @@ import type {
   WriteOptions,
   WriteResult,
 } from "./types.js";
-import { checkString, convertFields, createArgumentError } from "./values.js";
+import { checkString, convertFields, copyArgument, createArgumentError } from "./values.js";
 import { decodeVectors } from "./vectors.js";
 
 const SEARCH_TIMEOUT_MS = 1000;
@@ -85,9 +85,14 @@ export class Collection {
    * @throws {BulkInterruptedError} If no node could be reached, or a line could not be read or encoded, after the first
    * request. Before it, that error itself is thrown.
    */
-  writeBulk(lines: Iterable<BulkLine> | AsyncIterable<BulkLine>, options: BulkOptions = {}): Promise<WriteResult[]> {
-    const sendRequest = (contents: string[]): Promise<Outcome[]> => this.#sendBulk(contents, options, randomUUID());
-    return new BulkWriter((line) => this.#encodeBody(line), sendRequest).writeLines(lines);
+  async writeBulk(
+    lines: Iterable<BulkLine> | AsyncIterable<BulkLine>,
+    options: BulkOptions = {},
+  ): Promise<WriteResult[]> {
+    const fields = convertFields("options", options);
+    const sendRequest = (contents: string[]): Promise<Outcome[]> => this.#sendBulk(contents, fields, randomUUID());
+    const writer = new BulkWriter((line) => this.#encodeBody(line), sendRequest);
+    return writer.writeLines(Array.isArray(lines) ? [...lines] : lines);
   }
 
   /** Returns the current version of a document, or null. With `include_token`, its `token` is valid as `if_version`. */
@@ -110,8 +115,8 @@ export class Collection {
   /** Returns the document of each of `ids`, in order, or null where it does not exist. */
   async getMany(ids: readonly string[], { tenant }: TenantOptions = {}): Promise<(Document | null)[]> {
     const documents: (Document | null)[] = [];
-    for (let start = 0; start < ids.length; start += MAX_IDS_PER_REQUEST) {
-      const body = { tenant, ids: ids.slice(start, start + MAX_IDS_PER_REQUEST), ...this.#selectEncoding() };
+    for (const pendingIds = ids.slice(); pendingIds.length > 0;) {
+      const body = { tenant, ids: pendingIds.splice(0, MAX_IDS_PER_REQUEST), ...this.#selectEncoding() };
       const request = this.#createRequest("POST", "mget", DEFAULT_TIMEOUT_MS, body);
       documents.push(...(await this.#readDocuments<Schemas["MultiGetResponse"]>(request)).documents);
     }
@@ -135,9 +140,10 @@ export class Collection {
 
   /** Yields the documents of all pages of a scroll. */
   async *iterateDocuments(request: SearchRequest = {}): AsyncGenerator<Document> {
-    let cursor = request.search_after;
+    const fields = copyArgument("request", request);
+    let cursor = fields.search_after;
     do {
-      const page = await this.scroll({ ...convertFields("request", request), search_after: cursor });
+      const page = await this.scroll({ ...fields, search_after: cursor });
       yield* page.documents;
       cursor = page.cursor;
     } while (cursor);
@@ -188,7 +194,7 @@ export class Collection {
 
   /** Returns the synonym rules of a tenant. */
   async getSynonyms(parameters: TenantOptions = {}): Promise<Schemas["SynonymRule"][]> {
-    const request = { ...this.#createRequest("GET", "synonyms"), parameters };
+    const request = { ...this.#createRequest("GET", "synonyms"), parameters: convertFields("options", parameters) };
     return (await this.#transport.sendIdempotent<Schemas["SynonymSet"]>(request)).rules;
   }
 
@@ -196,7 +202,7 @@ export class Collection {
   async setSynonyms(rules: readonly Schemas["SynonymRule"][], parameters: TenantOptions = {}): Promise<void> {
     await this.#transport.sendMutation({
       ...this.#createRequest("PUT", "synonyms", DELETION_TIMEOUT_MS, { rules }),
-      parameters,
+      parameters: convertFields("options", parameters),
     });
   }
 
@@ -204,7 +210,7 @@ export class Collection {
   async purge(parameters: { timeout_ms?: number } = {}): Promise<void> {
     await this.#transport.sendIdempotent({
       ...this.#createRequest("POST", "purge", parameters.timeout_ms),
-      parameters,
+      parameters: convertFields("options", parameters),
     });
   }
 
@@ -227,9 +233,15 @@ export class Collection {
   }
 
   /** Sends a selection, with the session's tokens. */
-  #sendQuery<T>(route: string, selection: SearchRequest, defaultTimeoutMs: number, isMutation = false): Promise<T> {
+  async #sendQuery<T>(
+    route: string,
+    selection: SearchRequest,
+    defaultTimeoutMs: number,
+    isMutation = false,
+  ): Promise<T> {
+    const fields = copyArgument("request", selection);
     const send = async (sessionTokens: string[]): Promise<T> => {
-      const body = convertFields("request", selection);
+      const body = { ...fields };
       body.tokens = [...(body.tokens ?? []), ...sessionTokens];
       if (body.include_vector) Object.assign(body, this.#selectEncoding());
       // Any shard may have the copy of a write whose token is gone. A deletion is always linearizable.

@@ -102,9 +102,19 @@ export function mergeOutcomes(earlier: readonly Outcome[], later: Outcome[]): Ou
   });
 }
 
+/** Returns what is known after a lost key. The write of an `earlier` outcome may remain although `later` refuses it. */
+export function revokeOutcomes(earlier: readonly Outcome[], later: Outcome[]): Outcome[] {
+  return later.map((outcome, index) => {
+    const known = earlier[index];
+    const mayRemain = known !== undefined && [Rank.Unknown, Rank.Committed].includes(rankOutcome(known));
+    const isRefused = outcome instanceof RaftsearchError && rankOutcome(outcome) < Rank.Unknown;
+    return mayRemain && isRefused ? createUnknownError(outcome) : outcome;
+  });
+}
+
 /**
- * Returns whether `later` has evaluated a committed line again. The collection of the `earlier` results was then
- * dropped, and another has taken its name.
+ * Returns whether `later` has evaluated a committed line again. Another collection has then taken the name, or a forced
+ * recovery has lost the writes of some shards.
  */
 export function hasLostKey(earlier: readonly Outcome[], later: readonly Outcome[]): boolean {
   return later.some((outcome, index) => {

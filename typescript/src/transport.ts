@@ -13,6 +13,7 @@ import {
   parseRetryAfter,
   Rank,
   rankOutcome,
+  revokeOutcomes,
 } from "./outcomes.js";
 import { ConnectionPool, type HttpRequest, type HttpResponse } from "./pool.js";
 import type { ClientOptions } from "./types.js";
@@ -129,7 +130,7 @@ export class Transport {
       const outcomes = (
         hasFailed ? new Array<Outcome>(count).fill(convertWriteError(reply, response)) : parseBody(reply)
       ).map((outcome) => (outcome instanceof RaftsearchError ? convertWriteError(outcome, response) : outcome));
-      known = !hasFailed && hasLostKey(known, outcomes) ? outcomes : mergeOutcomes(known, outcomes);
+      known = (!hasFailed && hasLostKey(known, outcomes) ? revokeOutcomes : mergeOutcomes)(known, outcomes);
       const error = hasFailed
         ? reply
         : known.find((outcome) => outcome instanceof RaftsearchError && outcome.isTransient);

@@ -40,6 +40,14 @@ export function convertValue(path: string, value: unknown, ancestors: readonly u
   return Object.fromEntries(fields.map(([key, child]) => [key, convertChild(key, child)]));
 }
 
+/** Returns a copy of `argument` for a call that reads it after an `await`, when the caller may have changed it. */
+export function copyArgument<T extends object>(parameter: string, argument: T): T {
+  const copyField = (name: string, value: unknown): unknown =>
+    types.isTypedArray(value) ? value.slice() : value === undefined ? value : convertValue(name, value);
+  const fields = Object.entries(convertFields(parameter, argument));
+  return Object.fromEntries(fields.map(([name, value]) => [name, copyField(name, value)])) as T;
+}
+
 /** Returns the text of the query parameter `name`, or undefined if it is absent. */
 export function convertParameter(name: string, value: unknown): string | undefined {
   if (value === undefined || value === null) return undefined;

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { BulkInterruptedError, OutcomeUnknownError, ProxyError, UnavailableError } from "raftsearch";
+import { ApiError, BulkInterruptedError, OutcomeUnknownError, ProxyError, UnavailableError } from "raftsearch";
 import { BulkWriter } from "../dist/bulk.js";
+import { revokeOutcomes } from "../dist/outcomes.js";
 
 const createLines = (ids, byteCount) => [...ids].map((id) => ({ id, text: "x".repeat(byteCount) }));
 
@@ -33,4 +34,13 @@ test("an interruption reports the earlier outcomes", async () => {
   assert.ok(error instanceof BulkInterruptedError);
   assert.equal(error.items.length, 1);
   assert.ok((await writeLines(createLines("ba", 3 << 20), respond)) instanceof UnavailableError);
+});
+
+test("a committed line is not refused after another shard has lost its key", () => {
+  const refusal = new ApiError("no_quorum", "");
+  const outcomes = revokeOutcomes([{ version: 5 }, { version: 5 }, refusal], [{ version: 6 }, refusal, refusal]);
+  assert.deepEqual(
+    outcomes.map((outcome) => outcome.code),
+    [undefined, "outcome_unknown", "no_quorum"],
+  );
 });

@@ -130,3 +130,16 @@ test("converts ordinary values", async () => {
   assert.equal(new URL(requests.at(-1).url, "http://node").searchParams.get("tenant"), "shop 😀");
   assert.deepEqual(await readSentBody(tickets.search({ text: undefined, filter: undefined })), { tokens: [] });
 });
+
+test("sends each argument as it was at the call", async () => {
+  requests.length = 0;
+  const [options, tenants] = [{}, Array.from({ length: 40 }, (_, index) => `t${index}`)];
+  await Promise.all(tenants.map((tenant) => tickets.setSynonyms([], Object.assign(options, { tenant }))));
+  const sentTenants = requests.map(({ url }) => new URL(url, "http://node").searchParams.get("tenant"));
+  assert.deepEqual(sentTenants.sort(), tenants.sort());
+  const lines = [{ id: "1" }, { id: "2" }];
+  const write = tickets.writeBulk(lines);
+  lines.length = 0;
+  await write.catch(() => {}); // The mock answers with one item.
+  assert.equal(requests.at(-1).body.split("\n").length, 2);
+});

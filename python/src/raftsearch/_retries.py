@@ -192,7 +192,8 @@ class Cluster:
             reply, response = yield from self._send_once(request, backoff, key_expiry)
             attempt = [_mark_outcome_unknown(reply)] * count if isinstance(reply, RaftsearchError) else parse(reply)
             attempt = [_convert_indirect_refusal(outcome, response) for outcome in attempt]
-            known = attempt if _has_lost_key(known, attempt) and not isinstance(reply, RaftsearchError) else known
+            if _has_lost_key(known, attempt) and not isinstance(reply, RaftsearchError):
+                known = [_revoke_outcome(old, new) for old, new in zip(known, attempt, strict=True)]
             # A refusal speaks of its own attempt alone, so it never hides an earlier result.
             known = [max(new, old, key=_rank_outcome) for new, old in zip(attempt, known, strict=True)]
             errors = (outcome for outcome in known if isinstance(outcome, RaftsearchError) and outcome.is_transient)
@@ -275,10 +276,16 @@ def _convert_indirect_refusal(outcome: T, response: Reply) -> T | OutcomeUnknown
 def _has_lost_key(earlier: list[Outcome], later: list[Outcome]) -> bool:
     """Return whether `later` has evaluated a committed line again.
 
-    The collection of the `earlier` results was then dropped, and another has taken its name.
+    Another collection has then taken the name, or a forced recovery has lost the writes of some shards.
     """
     pairs = zip(earlier, later, strict=True)
     return any(isinstance(old, WriteResult) and _rank_outcome(new) >= 3 and new != old for old, new in pairs)
+
+
+def _revoke_outcome(old: Outcome, new: Outcome) -> Outcome:
+    """Return what is known after a lost key. The write of an `old` outcome may remain although `new` is a refusal."""
+    may_remain = _rank_outcome(old) in (2, 4) and _rank_outcome(new) < 2
+    return _create_unknown_error(new) if may_remain and isinstance(new, RaftsearchError) else new
 
 
 def _is_certificate_error(error: BaseException | None) -> bool:

@@ -62,6 +62,9 @@ pub struct CollectionRequest {
     /// The recovery epoch in which the shards begin; by default 0. A restore raises it, so that no version is reused.
     #[serde(default, deserialize_with = "deserialize_or_default")]
     pub first_epoch: u64,
+    /// The `initial_shards` of the collection that a restore copies. It needs cluster version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub initial_shards: Option<u32>,
     /// The restore that creates the collection at cluster version 3, which has no restore jobs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<RestoreStatus>,
@@ -109,6 +112,7 @@ impl CollectionRequest {
             analyzer: get_default_analyzer(),
             field_weights: FieldWeights::new(),
             first_epoch: 0,
+            initial_shards: None,
             restore: None,
         }
     }
@@ -166,6 +170,8 @@ pub struct CollectionSettings {
 pub struct CollectionInfo {
     /// The settings.
     pub settings: CollectionSettings,
+    /// The shard count before the splits, with which a repeated creation also succeeds. It is absent if it equals `shards`.
+    pub initial_shards: Option<u32>,
     /// The live documents of all tenants.
     pub document_count: u64,
     /// The reindex in progress.

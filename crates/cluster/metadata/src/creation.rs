@@ -37,6 +37,7 @@ pub fn plan_collection(
         tenant_sizes,
         boundaries,
         max_shard_documents,
+        initial_shards,
         ..
     } = request;
     if state.aliases.contains_key(name) {
@@ -71,7 +72,7 @@ pub fn plan_collection(
     settings.check_max_shard_documents(state.version)?;
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
-    Ok(Collection {
+    let mut collection = Collection {
         id,
         name: name.to_owned(),
         settings,
@@ -80,7 +81,24 @@ pub fn plan_collection(
         is_dropping: false,
         shards,
         shard_map: shard_map.into(),
-    })
+        initial_shard_count: None,
+    };
+    collection.set_initial_shard_count(state, initial_shards);
+    Ok(collection)
+}
+
+impl Collection {
+    /// Returns the shard count that a user has last asked for, without the splits since then.
+    pub fn get_initial_shard_count(&self) -> u32 {
+        // Each split adds two ids and one shard.
+        self.initial_shard_count.unwrap_or((2 * self.settings.shards).saturating_sub(self.shards.len() as u32))
+    }
+
+    /// Lets a new generation keep the initial shard `count` of the one that it copies, if `state` can store that.
+    pub fn set_initial_shard_count(&mut self, state: &ClusterState, count: Option<u32>) {
+        self.initial_shard_count =
+            count.filter(|&count| count != self.settings.shards && state.version >= FormatVersion::V5);
+    }
 }
 
 impl ClusterState {
@@ -104,9 +122,8 @@ pub fn compute_index_offset(id: CollectionId, first_epoch: u64) -> LogIndex {
 pub fn check_equal_settings(existing: &Collection, request: &CollectionRequest) -> Result<()> {
     let settings = &existing.settings;
     let describe = |value: &dyn std::fmt::Debug| format!("{value:?}").to_lowercase();
-    // Each split adds two ids and one shard. The request that created the collection still matches it afterwards.
-    let founding_count = (2 * settings.shards).saturating_sub(existing.shards.len() as u32);
-    let requested_shards = request.get_shard_count().filter(|&count| count != founding_count);
+    // The request that created the collection still matches it after splits.
+    let requested_shards = request.get_shard_count().filter(|&count| count != existing.get_initial_shard_count());
     let fields = [
         ("dimensions", describe(&settings.dimensions), describe(&request.dimensions)),
         ("vector_type", describe(&settings.vector_type), describe(&request.vector_type)),

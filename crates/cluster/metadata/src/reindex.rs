@@ -204,8 +204,17 @@ pub fn plan_reindex(
     let mut shards = place_shards(state, &settings, is_alive);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     let name = source.name.clone();
-    let mut target =
-        Collection { id, name, settings, first_group: 0, first_epoch, is_dropping: false, shards, shard_map };
+    let mut target = Collection {
+        id,
+        name,
+        settings,
+        first_group: 0,
+        first_epoch,
+        is_dropping: false,
+        shards,
+        shard_map,
+        initial_shard_count: None,
+    };
     target.assign_groups(0);
     Ok(target)
 }

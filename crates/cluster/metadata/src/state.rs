@@ -87,6 +87,9 @@ pub struct Collection {
     /// The range and the group of each shard.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "ShardMap::is_implied")]
     pub shard_map: Arc<ShardMap>,
+    /// See [`Self::get_initial_shard_count`]. It is present if the generation has begun with another count, from version 5 on.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
+    pub initial_shard_count: Option<u32>,
 }
 
 impl Serialize for Collection {

@@ -43,6 +43,7 @@ fn create_collection() -> Collection {
         configuration_index: 8,
     }];
     Collection {
+        initial_shard_count: None,
         id: 900,
         name: "tickets".into(),
         settings,

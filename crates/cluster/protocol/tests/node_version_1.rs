@@ -53,6 +53,7 @@ fn create_collection(name: &str, metric: Metric) -> (String, Arc<Collection>) {
         configuration_index: 404,
     }];
     let collection = Collection {
+        initial_shard_count: None,
         id: 405,
         name: name.into(),
         settings,

@@ -12,7 +12,7 @@ use raftsearch_model::{DocumentKey, FormatVersion, Operation};
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::command::{DecodedWrite, Entry};
 use crate::key_table::KeyTable;
-use crate::output::{Output, create_placeholder};
+use crate::output::{Output, create_placeholder, create_repeated_refusal};
 use crate::{Fence, Idempotency, IdempotencyScope, ShardReader, encode_keyed_write, is_lookup_entry};
 
 /// How long [`ShardReader::may_repeat_write`] waits for a thread that reads a file of the tables.
@@ -93,8 +93,12 @@ impl ShardReader {
             // The order of a document's lines is checked, so a placeholder keeps a key that a new line has too.
             let new_lines = write.operations.iter().zip(&earlier.lines).filter(|(_, result)| result.is_none());
             let new_keys = BTreeSet::from_iter(new_lines.map(|(operation, _)| operation.key.clone()));
-            for (operation, _) in write.operations.iter_mut().zip(&earlier.lines).filter(|(_, it)| it.is_some()) {
-                *operation = create_placeholder(new_keys.get(&operation.key).unwrap_or(&DocumentKey::new("", "")));
+            for (operation, result) in write.operations.iter_mut().zip(&earlier.lines) {
+                if result.is_some() {
+                    *operation = create_placeholder(new_keys.get(&operation.key).unwrap_or(&DocumentKey::new("", "")));
+                } else if *operation == create_placeholder(&operation.key) {
+                    *operation = create_repeated_refusal(&operation.key);
+                }
             }
         } else {
             return Ok(entry);

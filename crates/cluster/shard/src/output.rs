@@ -13,9 +13,14 @@ use serde::{Deserialize, Serialize};
 const PLACEHOLDER_VERSION: LogIndex = 0xffff_ffff_9e37_79b9;
 
 /// Returns an operation without effect that stands for a refused line of a bulk request, so that the output which its
-/// idempotency key remembers has an outcome for every line.
+/// idempotency key remembers has an outcome for every line. In a repetition, it stands for a line that has a result.
 pub fn create_placeholder(key: &DocumentKey) -> Operation {
     Operation { key: key.clone(), change: Change::Delete, if_version: Some(PLACEHOLDER_VERSION.into()) }
+}
+
+/// Returns what stands for a refused line in a repetition. It has the outcome of [`create_placeholder`].
+pub(crate) fn create_repeated_refusal(key: &DocumentKey) -> Operation {
+    Operation { change: Change::Put(Default::default()), ..create_placeholder(key) }
 }
 
 /// Variants are only ever appended, here and in [`Outcome`], because checkpoints store outputs.

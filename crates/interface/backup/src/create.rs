@@ -318,6 +318,7 @@ async fn back_up_collection(
         if shards[0].position.issuer == current.issuer {
             return Ok(Some(CollectionBackup {
                 settings,
+                initial_shards: info.initial_shards,
                 aliases: Vec::new(),
                 synonyms,
                 deleted_versions,

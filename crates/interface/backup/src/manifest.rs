@@ -80,6 +80,9 @@ pub(crate) fn build_shard_map(settings: &CollectionSettings, shards: &[ShardBack
 pub struct CollectionBackup {
     /// The collection's settings.
     pub settings: CollectionSettings,
+    /// The shard count before the collection's splits, if it has had any. Release 0.4.0 omits it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) initial_shards: Option<u32>,
     /// The aliases that named the collection.
     #[serde(default)]
     pub aliases: Vec<String>,
@@ -102,6 +105,12 @@ pub struct CollectionBackup {
 }
 
 impl CollectionBackup {
+    /// Returns the shard count before the collection's splits. Each of them adds two ids and one shard.
+    pub(crate) fn get_initial_shard_count(&self) -> u32 {
+        let id_limit = self.shards.iter().map(|shard| shard.position.shard + 1).max().unwrap_or(0);
+        self.initial_shards.unwrap_or((2 * self.settings.shards).saturating_sub(id_limit))
+    }
+
     pub(crate) fn get_collection_id(&self) -> CollectionId {
         self.shards[0].position.issuer
     }

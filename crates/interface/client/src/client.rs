@@ -110,6 +110,7 @@ impl Client {
     pub async fn get_collection(&self, name: &str) -> Result<CollectionInfo> {
         let CollectionJson {
             settings,
+            initial_shards,
             document_count,
             reindex,
             reindex_error,
@@ -120,6 +121,7 @@ impl Client {
         } = self.get(format_collection_path(name)).await?;
         Ok(CollectionInfo {
             settings,
+            initial_shards,
             document_count: document_count.unwrap_or(0),
             reindex,
             reindex_error,
@@ -127,6 +129,11 @@ impl Client {
             restoring_backups,
             restore,
         })
+    }
+
+    /// Returns whether the last successful response has shown a cluster version of at least `version`.
+    pub fn has_seen_version(&self, version: raftsearch_model::FormatVersion) -> bool {
+        self.transport.has_seen_version(version)
     }
 
     /// Returns the unfinished restore jobs.

@@ -194,7 +194,11 @@ fn mark_outcome_unknown(error: ClientError) -> ClientError {
 }
 
 fn create_unknown_error(cause: &ClientError) -> ClientError {
-    ClientError::Api(Error::new(ErrorCode::OutcomeUnknown, format!("the write may have been applied: {cause}")))
+    ClientError::Api(describe_unknown_outcome(cause))
+}
+
+fn describe_unknown_outcome(cause: &dyn std::fmt::Display) -> Error {
+    Error::new(ErrorCode::OutcomeUnknown, format!("the write may have been applied: {cause}"))
 }
 
 /// Combines two attempts. A refusal speaks of its own attempt alone, so it never hides an earlier result.
@@ -203,7 +207,9 @@ fn merge_attempts(earlier: Result<Outcomes>, later: Result<Outcomes>) -> Result<
         if rank_outcome(&earlier) > rank_outcome(&later) { earlier } else { later }
     };
     match (earlier, later) {
-        (Ok(earlier), Ok(later)) if has_lost_key(&earlier, &later) => Ok(later),
+        (Ok(earlier), Ok(later)) if has_lost_key(&earlier, &later) => {
+            Ok(earlier.iter().zip(later).map(revoke_outcome).collect())
+        }
         (Ok(earlier), Ok(later)) => Ok(earlier.into_iter().zip(later).map(|(a, b)| select(a, b)).collect()),
         (Ok(outcomes), Err(ClientError::Api(error))) | (Err(ClientError::Api(error)), Ok(outcomes)) => {
             Ok(outcomes.into_iter().map(|outcome| select(Err(error.clone()), outcome)).collect())
@@ -213,8 +219,17 @@ fn merge_attempts(earlier: Result<Outcomes>, later: Result<Outcomes>) -> Result<
     }
 }
 
-/// Returns whether `later` has evaluated a committed line again. The collection of the `earlier` results was then dropped,
-/// and another has taken its name.
+/// Returns what is known after a lost key. The write of an `earlier` outcome may remain although `later` is a refusal.
+fn revoke_outcome(
+    (earlier, later): (&raftsearch_model::Result<WriteResult>, raftsearch_model::Result<WriteResult>),
+) -> raftsearch_model::Result<WriteResult> {
+    let may_remain = matches!(rank_outcome(earlier), Evidence::Unknown | Evidence::Committed)
+        && rank_outcome(&later) < Evidence::Unknown;
+    later.map_err(|error| if may_remain { describe_unknown_outcome(&error) } else { error })
+}
+
+/// Returns whether `later` has evaluated a committed line again. Another collection has then taken the name, or a forced
+/// recovery has lost the writes of some shards.
 fn has_lost_key(earlier: &Outcomes, later: &Outcomes) -> bool {
     let mut pairs = earlier.iter().zip(later);
     pairs.any(|(earlier, later)| earlier.is_ok() && rank_outcome(later) >= Evidence::Rejected && earlier != later)
@@ -245,5 +260,23 @@ fn rank_error(error: &ClientError) -> Evidence {
         }
         Some(InvalidRequest | NotFound | VersionConflict | IdempotencyConflict | TooLarge) => Evidence::Rejected,
         Some(_) => Evidence::Refused,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_model::{Token, WriteEffect};
+
+    use super::*;
+
+    #[test]
+    fn committed_line_is_not_refused_after_another_shard_has_lost_its_key() {
+        let commit =
+            |index: u64| Ok(WriteResult { token: Token::new(1, 0, index.into()), effect: WriteEffect::Updated });
+        let refusal = || Err(Error::new(ErrorCode::NoQuorum, ""));
+        let merged =
+            merge_attempts(Ok(vec![commit(5), commit(5), refusal()]), Ok(vec![commit(6), refusal(), refusal()]));
+        let codes = Vec::from_iter(merged.unwrap().into_iter().map(|outcome| outcome.err().map(|error| error.code)));
+        assert_eq!(codes, [None, Some(ErrorCode::OutcomeUnknown), Some(ErrorCode::NoQuorum)]);
     }
 }

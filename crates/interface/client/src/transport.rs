@@ -1,6 +1,6 @@
 //! Single HTTP attempts, and the choice of the node that gets the next one.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -72,8 +72,8 @@ pub(crate) struct Transport {
     authorization: Option<HeaderValue>,
     endpoints: Vec<Endpoint>,
     next_endpoint: AtomicUsize,
-    /// Whether the last successful response has shown that every node accepts base64 vectors.
-    accepts_base64: AtomicBool,
+    /// That of the last successful response, or 0.
+    cluster_version: AtomicU8,
     pub options: ClientOptions,
 }
 
@@ -94,7 +94,7 @@ impl Transport {
             authorization,
             endpoints,
             next_endpoint: AtomicUsize::new(0),
-            accepts_base64: false.into(),
+            cluster_version: 0.into(),
             options,
         })
     }
@@ -106,13 +106,18 @@ impl Transport {
             authorization: self.authorization.clone(),
             endpoints: vec![Endpoint { url: endpoint.url.clone(), failed_at: Mutex::new(None) }],
             next_endpoint: AtomicUsize::new(0),
-            accepts_base64: self.accepts_base64.load(Ordering::Relaxed).into(),
+            cluster_version: self.cluster_version.load(Ordering::Relaxed).into(),
             options: ClientOptions { retry_timeout: Duration::ZERO, ..self.options.clone() },
         })
     }
 
+    /// Returns whether the last successful response has shown a cluster version of at least `version`.
+    pub fn has_seen_version(&self, version: FormatVersion) -> bool {
+        self.cluster_version.load(Ordering::Relaxed) >= version.into()
+    }
+
     pub fn get_vector_encoding(&self) -> VectorEncoding {
-        if self.accepts_base64.load(Ordering::Relaxed) { VectorEncoding::TypedBase64 } else { VectorEncoding::Array }
+        if self.has_seen_version(FormatVersion::V4) { VectorEncoding::TypedBase64 } else { VectorEncoding::Array }
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -168,7 +173,7 @@ impl Transport {
         if status.is_success() {
             let version =
                 headers.get(VectorEncoding::CLUSTER_VERSION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-            self.accepts_base64.store(version >= Some(u8::from(FormatVersion::V4)), Ordering::Relaxed);
+            self.cluster_version.store(version.unwrap_or(0), Ordering::Relaxed);
             return decode_body(&body).map_err(|error| describe(error.message).into());
         }
         let retry_after = headers.get(RETRY_AFTER).and_then(parse_retry_after).unwrap_or_default();

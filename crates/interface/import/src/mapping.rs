@@ -234,7 +234,7 @@ impl Mapping {
         // The vectors stay chunks if an option has taken only their texts.
         let has_chunks = self.is_chunks_column(CHUNKS_COLUMN)
             || !self.chunks_as_metadata
-                && self.get_role(CHUNKS_COLUMN) == Role::MetadataEntry
+                && matches!(self.get_role(CHUNKS_COLUMN), Role::MetadataEntry | Role::Text)
                 && columns.contains(&format!("{CHUNKS_COLUMN}.vector"));
         if let Some(index) = columns.find_key(CHUNKS_COLUMN).filter(|_| has_chunks) {
             let chunks = columns.0.remove(index).1;

@@ -2,6 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use encoding_rs::Encoding;
 use proptest::prelude::*;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{
@@ -86,6 +87,41 @@ fn an_address_in_wrapped_or_nested_encodings_makes_a_document_undecided() {
     ] {
         assert_eq!(classify_document(&selection, "1", &text, json!({})), Verdict::Undecided, "{text}");
         assert_eq!(classify_document(&selection, "1", "", json!({"raw": text})), Verdict::Undecided, "{text}");
+    }
+}
+
+#[test]
+fn a_name_in_another_charset_or_order_of_encodings_makes_a_document_undecided() {
+    let encode = |label: &str, text| Encoding::for_label(label.as_bytes()).unwrap().encode(text).0;
+    let mut cases = vec![
+        ("José Müller", STANDARD.encode(encode("latin1", "Hallo, hier ist José Müller aus Berlin"))),
+        ("José Müller", "?state=%7B%22name%22%3A%20%22Jos%5Cu00e9%20M%5Cu00fcller%22%7D".into()),
+        ("José Müller", "{\"name\": \"Jos\\u00=\ne9 M\\u00fcller\"}".into()),
+        ("jo@example.com", "From: =3D?utf-8?q?jo=3D40example=3D2Ecom?=3D".into()),
+    ];
+    for (label, name) in [("gb2312", "王小明"), ("iso-2022-jp", "山田太郎"), ("koi8-r", "Иван Петров")]
+    {
+        let bytes = encode(label, name);
+        let header = format!("Content-Type: text/plain; charset=\"{label}\"\n\n");
+        cases.extend([
+            (name, format!("From: =?{label}?B?{}?=", STANDARD.encode(&bytes))),
+            (name, format!("{header}{}", STANDARD.encode([b"Regards, ", &bytes[..]].concat()))),
+            (name, bytes.iter().fold(header, |text, byte| format!("{text}={byte:02X}"))),
+        ]);
+    }
+    for (name, text) in cases {
+        let selection = parse_selection(&format!("\"{name}\"")).unwrap();
+        assert_eq!(classify_document(&selection, "1", &text, json!({})), Verdict::Undecided, "{text}");
+    }
+}
+
+#[test]
+fn an_excluded_flag_makes_a_document_undecided_if_it_is_set() {
+    for selection in [parse_selection("spam -hold").unwrap(), parse_negation("hold")] {
+        for key in ["hold", "legal_hold"] {
+            let verdicts = [true, false].map(|value| classify_document(&selection, "1", "spam", json!({key: value})));
+            assert_eq!(verdicts, [Verdict::Undecided, Verdict::Selected], "{key}");
+        }
     }
 }
 

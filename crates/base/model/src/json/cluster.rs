@@ -34,6 +34,9 @@ pub struct CollectionJson {
     /// The settings.
     #[serde(flatten)]
     pub settings: CollectionSettings,
+    /// The shard count before the splits, with which a repeated creation also succeeds. It is omitted in the response to a change, and if it equals `shards`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub initial_shards: Option<u32>,
     /// The live documents of all tenants. The response to a change omits it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub document_count: Option<u64>,

@@ -58,6 +58,8 @@ impl Node {
             let reindex_error = state.reindex_errors.get(&current.name).cloned();
             Ok(CollectionInfo {
                 settings: current.settings.clone(),
+                initial_shards: Some(current.get_initial_shard_count())
+                    .filter(|&count| count != current.settings.shards),
                 document_count,
                 reindex,
                 reindex_error,

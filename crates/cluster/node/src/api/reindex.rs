@@ -45,6 +45,7 @@ impl Node {
             settings.check_vector_type(state.version)?;
             settings.routing.check(settings.multi_tenant, state.version)?;
             let running = state.reindexes.get(&source.name);
+            let is_unchanged = settings == source.settings && !renumbers_shards(&request, &source.shard_map);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
                 // The cluster version, and with it the latest analyzer version, may have risen since the reindex began.
                 Some((_, expected))
@@ -59,7 +60,7 @@ impl Node {
                 }
                 Some((reindex, _)) if reindex.max_documents_per_second == max_documents_per_second => return Ok(None),
                 Some((reindex, _)) => ReindexCommand::SetRate(reindex.target, max_documents_per_second),
-                None if settings == source.settings && request.routing != Some(Routing::Tenant) => return Ok(None),
+                None if is_unchanged && request.routing != Some(Routing::Tenant) => return Ok(None),
                 None if state.iter_splits(source.id).next().is_some() => {
                     let message =
                         format!("a shard of collection \"{name}\" is being split; repeat the request after that");
@@ -70,21 +71,25 @@ impl Node {
                         (Routing::Hash, _) => ShardMap::create_hashed(settings.shards),
                         (Routing::Tenant, Some((measured_id, sizes))) if *measured_id == source.id => {
                             let shard_map = sizes.create_shard_map(settings.shards);
-                            if settings == source.settings && !sizes.is_improvement(&source.shard_map, &shard_map) {
+                            if is_unchanged && !sizes.is_improvement(&source.shard_map, &shard_map) {
                                 return Ok(None);
                             }
                             shard_map
                         }
                         // A reindex has finished since `measure_tenants`, so the ranges are new.
-                        (Routing::Tenant, _) if settings == source.settings => return Ok(None),
+                        (Routing::Tenant, _) if is_unchanged => return Ok(None),
                         (Routing::Tenant, _) => {
                             let message = format!("collection \"{name}\" has changed while its tenants were counted");
                             return Err(Error::new(ErrorCode::Overloaded, message));
                         }
                     };
-                    let target = plan_reindex(state, source, id, settings, shard_map.into(), |node| {
+                    let mut target = plan_reindex(state, source, id, settings, shard_map.into(), |node| {
                         member.multiraft.is_node_alive(node)
                     })?;
+                    target.set_initial_shard_count(
+                        state,
+                        request.shards.is_none().then(|| source.get_initial_shard_count()),
+                    );
                     check_replica_memory(&member.runtime.memory, state, &target)?;
                     check_copy_space(member, source, &target)?;
                     ReindexCommand::Begin {
@@ -234,6 +239,12 @@ fn create_no_reindex_error(name: &str) -> Error {
     Error::new(ErrorCode::NotFound, format!("collection \"{name}\" has no reindex that has not switched yet"))
 }
 
+/// Returns whether `request` names a shard count, and `shard_map` has split shards. No reindex leaves such a map, so the
+/// request repeats none.
+fn renumbers_shards(request: &ReindexRequest, shard_map: &ShardMap) -> bool {
+    request.shards.is_some() && shard_map.get_id_limit() > shard_map.count_shards() as usize
+}
+
 impl Context<'_> {
     /// Returns the id and the tenants of the collection or alias `name`, if `request` may have to cut tenant ranges.
     async fn measure_tenants(
@@ -248,7 +259,9 @@ impl Context<'_> {
             let settings = resolve_reindex_settings(current, request, Analyzer::select_version(state.version));
             settings.routing == Routing::Tenant
                 && settings.routing.check(settings.multi_tenant, state.version).is_ok()
-                && (request.routing.is_some() || settings != *current)
+                && (request.routing.is_some()
+                    || settings != *current
+                    || renumbers_shards(request, &entry.routes.shard_map))
                 && !state.reindexes.contains_key(&entry.routes.name)
         };
         if !member.catalog.find_by_name_or_alias(name).is_some_and(|entry| needs_sizes(&entry)) {

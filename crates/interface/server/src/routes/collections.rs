@@ -61,6 +61,7 @@ pub(super) async fn create_collection(
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,
+        initial_shards: None,
         document_count: None,
         reindex: None,
         reindex_error: None,
@@ -83,6 +84,7 @@ pub(super) async fn get_collection(
     let name = resolve_pinned_name(&state.node, &collection, &headers).await?;
     let CollectionInfo {
         settings,
+        initial_shards,
         document_count,
         reindex,
         reindex_error,
@@ -93,6 +95,7 @@ pub(super) async fn get_collection(
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
         settings,
+        initial_shards,
         document_count: Some(document_count),
         reindex,
         reindex_error,

@@ -20,6 +20,7 @@ fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<R
     JsonBody::encode(CollectionJson {
         name,
         settings,
+        initial_shards: None,
         document_count: None,
         reindex,
         reindex_error: None,

@@ -40,7 +40,7 @@ impl<'a> StoredDocument<'a> {
     }
 
     /// Returns whether `is_match` holds for the dotted path and the text of a metadata value. The text of an object or a
-    /// Boolean is empty. A key that may be an address or an id is a text of its object too.
+    /// Boolean is empty. A key is a text of its object too if it may be an address or an id, or is a flag that is set.
     pub(super) fn has_metadata_value(&self, is_match: &mut dyn FnMut(&str, &str) -> bool) -> bool {
         let json = self.content.metadata.as_json();
         json != "{}" && has_value("", json, is_match)
@@ -63,7 +63,8 @@ fn has_value(path: &str, json: &str, is_match: &mut dyn FnMut(&str, &str) -> boo
                 // No condition has a longer name.
                 inner_path.truncate(inner_path.ceil_char_boundary(inner_path.len().min(MAX_FIELD_NAME_BYTES + 1)));
                 has_value(&inner_path, value.get(), is_match)
-                    || key.contains(|next: char| next == '@' || next.is_numeric()) && is_match(path, key)
+                    || (value.get() == "true" || key.contains(|next: char| next == '@' || next.is_numeric()))
+                        && is_match(path, key)
             });
             has_match || is_match(path, "")
         }

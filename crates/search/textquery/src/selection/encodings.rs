@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
+use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
 use raftsearch_analyzer::list_readings;
 use raftsearch_runtime::should_stop;
 
@@ -23,26 +24,56 @@ const MAX_ENCODED_WORD_BYTES: usize = 1000;
 /// How often Base64 is nested, as in the attachment of a forwarded e-mail.
 const MAX_BASE64_DEPTH: usize = 2;
 
+/// In a Base64 run with control bytes, the fewest bytes between them that are text in another charset than UTF-8.
+const MIN_LEGACY_TEXT_BYTES: usize = 64;
+/// The most charsets of one text that are tried.
+const MAX_CHARSET_COUNT: usize = 3;
+
+/// Begins a switch of the character set in ISO-2022.
+const ESCAPE: u8 = 0x1b;
+
+/// The charset of the bytes that are no UTF-8.
+type Charset = &'static Encoding;
 /// A decoder of escapes, and how often its encoding may be nested.
-type Decoder = (fn(&str) -> Option<String>, usize);
-const DECODERS: [Decoder; 3] = [(decode_backslashes, 2), (decode_mail, 1), (decode_percent, MAX_PERCENT_DEPTH)];
+type Decoder = (fn(&str, Charset) -> Option<String>, usize);
+/// From the outside in, as in a log of a forwarded e-mail with a link that has JSON.
+const DECODERS: [Decoder; 4] =
+    [(decode_backslashes, 2), (decode_mail, 2), (decode_percent, MAX_PERCENT_DEPTH), (decode_backslashes, 1)];
 
 /// Returns whether `is_match` holds for `text` under a combination of encodings that changes it. There may be dozens, so
 /// only a few exist at a time.
 pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+    list_charsets(text).into_iter().any(|charset| has_decoding_in_charset(text, charset, is_match))
+}
+
+/// Returns the charsets other than UTF-8 that `text` declares, as the parts of an e-mail do, or else Latin-1.
+fn list_charsets(text: &str) -> Vec<Charset> {
+    let mut charsets = Vec::new();
+    let declarations = ["charset=", "Charset=", "CHARSET="].into_iter().flat_map(|name| text.split(name).skip(1));
+    for rest in declarations.take_while(|_| !should_stop(100)) {
+        let rest = rest.strip_prefix("3D").unwrap_or(rest).trim_start_matches(['"', '\'', '\\']);
+        let label = rest.split(|next: char| !next.is_ascii_alphanumeric() && !matches!(next, '-' | '_')).next();
+        let charset = label.and_then(|label| Encoding::for_label_no_replacement(label.as_bytes()));
+        charsets
+            .extend(charset.filter(|it| *it != UTF_8 && !charsets.contains(it) && charsets.len() < MAX_CHARSET_COUNT));
+    }
+    if charsets.is_empty() { vec![WINDOWS_1252] } else { charsets }
+}
+
+fn has_decoding_in_charset(text: &str, charset: Charset, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
     let mut text = Cow::Borrowed(text);
     for _ in 0..MAX_BASE64_DEPTH {
-        if has_unescaped_form(&text, &DECODERS, is_match) {
+        if has_unescaped_form(&shorten_base64_blocks(&text), charset, &DECODERS, is_match) {
             return true;
         }
         let mut runs = String::new();
-        decode_base64(&text, &mut runs);
+        decode_base64(&text, charset, &mut runs);
         // Escapes and markup may interrupt a run.
-        let unescaped = DECODERS
-            .iter()
-            .fold(Cow::Borrowed(&*text), |form, &decoder| decode_repeatedly(&form, decoder).map_or(form, Cow::Owned));
+        let unescaped = DECODERS.iter().fold(Cow::Borrowed(&*text), |form, &decoder| {
+            decode_repeatedly(&form, charset, decoder).map_or(form, Cow::Owned)
+        });
         if let Some(reading) = list_readings(&unescaped).pop().filter(|it| *it != text) {
-            decode_base64(&reading, &mut runs);
+            decode_base64(&reading, charset, &mut runs);
         }
         if runs.is_empty() {
             return false;
@@ -51,53 +82,74 @@ pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -
         }
         text = Cow::Owned(runs);
     }
-    has_unescaped_form(&text, &DECODERS, is_match)
+    has_unescaped_form(&text, charset, &DECODERS, is_match)
+}
+
+/// Removes the Base64 lines between two others. They have no escapes, so each form would only repeat an attachment.
+fn shorten_base64_blocks(text: &str) -> Cow<'_, str> {
+    let is_base64 = |line: &str| line.len() >= MIN_BASE64_LINE_LENGTH && line.bytes().all(is_in_run);
+    if !text.lines().any(is_base64) {
+        return text.into();
+    }
+    let lines = Vec::from_iter(text.split_inclusive('\n'));
+    let blocks = lines.chunk_by(|earlier, later| is_base64(earlier) && is_base64(later));
+    blocks.flat_map(|block| block.iter().step_by((block.len() - 1).max(1))).copied().collect()
 }
 
 /// Returns whether `is_match` holds for a result of a non-empty subset of `decoders`.
-fn has_unescaped_form(text: &str, decoders: &[Decoder], is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+fn has_unescaped_form(
+    text: &str,
+    charset: Charset,
+    decoders: &[Decoder],
+    is_match: &mut dyn FnMut(&str) -> bool,
+) -> bool {
     let Some((&(decode, max_depth), later_decoders)) = decoders.split_first() else { return false };
-    if has_unescaped_form(text, later_decoders, is_match) {
+    if has_unescaped_form(text, charset, later_decoders, is_match) {
         return true;
     }
-    let mut has_match = |form: &str| is_match(form) || has_unescaped_form(form, later_decoders, is_match);
-    decode(text).is_some_and(|first| {
-        has_match(&first) || decode_repeatedly(&first, (decode, max_depth - 1)).is_some_and(|form| has_match(&form))
+    let mut has_match = |form: &str| is_match(form) || has_unescaped_form(form, charset, later_decoders, is_match);
+    decode(text, charset).is_some_and(|first| {
+        has_match(&first)
+            || decode_repeatedly(&first, charset, (decode, max_depth - 1)).is_some_and(|form| has_match(&form))
     })
 }
 
-fn decode_repeatedly(text: &str, (decode, max_depth): Decoder) -> Option<String> {
+fn decode_repeatedly(text: &str, charset: Charset, (decode, max_depth): Decoder) -> Option<String> {
     let mut form = None;
     for _ in 0..max_depth {
-        let Some(next) = decode(form.as_deref().unwrap_or(text)) else { break };
+        let Some(next) = decode(form.as_deref().unwrap_or(text), charset) else { break };
         form = Some(next);
     }
     form
 }
 
+/// Returns whether `bytes` are UTF-8, and not the escape sequences of ISO-2022.
+fn is_utf8(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_ok() && !bytes.contains(&ESCAPE)
+}
+
 /// Returns `text` with its escapes replaced, if it has any. `read_escape` gets the text after each `sign`. If that is an
-/// escape, it appends its bytes and returns its length. A byte that is no part of UTF-8 is Latin-1.
+/// escape, it appends its bytes and returns its length. A word that is then no UTF-8 is in `charset`.
 fn replace_escapes(
     text: &str,
+    charset: Charset,
     sign: char,
     read_escape: impl Fn(&str, &mut Vec<u8>) -> Option<usize>,
 ) -> Option<String> {
-    let (mut bytes, mut copied_length) = (Vec::new(), 0);
+    let (mut bytes, mut copied_length, mut has_escape) = (Vec::new(), 0, false);
     for (offset, _) in text.match_indices(sign).take_while(|_| !should_stop(50)) {
         if offset >= copied_length {
             bytes.extend_from_slice(&text.as_bytes()[copied_length..offset]);
             copied_length = offset + read_escape(&text[offset + 1..], &mut bytes).map_or(0, |length| length + 1);
+            has_escape |= copied_length > offset;
         }
     }
-    // Every escape is longer than its bytes.
-    if bytes.len() == copied_length || should_stop(text.len()) {
+    if !has_escape || should_stop(text.len()) {
         return None;
     }
     bytes.extend_from_slice(&text.as_bytes()[copied_length..]);
-    Some(String::from_utf8(bytes).unwrap_or_else(|error| {
-        let chunks = error.as_bytes().utf8_chunks();
-        chunks.flat_map(|it| it.valid().chars().chain(it.invalid().iter().copied().map(char::from))).collect()
-    }))
+    let words = bytes.split_inclusive(u8::is_ascii_whitespace);
+    Some(words.map(|word| if is_utf8(word) { UTF_8 } else { charset }.decode_without_bom_handling(word).0).collect())
 }
 
 fn parse_hexadecimal(text: &str, length: usize) -> Option<u16> {
@@ -110,13 +162,13 @@ fn read_hexadecimal_byte(rest: &str, bytes: &mut Vec<u8>) -> Option<usize> {
 }
 
 /// Decodes each `%40`.
-fn decode_percent(text: &str) -> Option<String> {
-    replace_escapes(text, '%', read_hexadecimal_byte)
+fn decode_percent(text: &str, charset: Charset) -> Option<String> {
+    replace_escapes(text, charset, '%', read_hexadecimal_byte)
 }
 
 /// Decodes the escapes of JSON and of string literals, such as `\u0040`, `\x40` and `\n`.
-fn decode_backslashes(text: &str) -> Option<String> {
-    replace_escapes(text, '\\', |rest, bytes| {
+fn decode_backslashes(text: &str, charset: Charset) -> Option<String> {
+    replace_escapes(text, charset, '\\', |rest, bytes| {
         let (character, length) = match rest.as_bytes().first()? {
             b'x' => return read_hexadecimal_byte(&rest[1..], bytes).map(|length| length + 1),
             b'u' => {
@@ -136,8 +188,8 @@ fn decode_backslashes(text: &str) -> Option<String> {
 }
 
 /// Decodes quoted-printable, whose `=` at the end of a line joins it to the next, and the encoded words of headers.
-fn decode_mail(text: &str) -> Option<String> {
-    replace_escapes(text, '=', |rest, bytes| match rest.as_bytes().first()? {
+fn decode_mail(text: &str, charset: Charset) -> Option<String> {
+    replace_escapes(text, charset, '=', |rest, bytes| match rest.as_bytes().first()? {
         b'\r' | b'\n' => {
             let line = rest.trim_start_matches(['\r', '\n']);
             // A reply quotes each line.
@@ -153,14 +205,17 @@ fn read_encoded_word(rest: &str, bytes: &mut Vec<u8>) -> Option<usize> {
     let mut parts = rest[1..rest.floor_char_boundary(MAX_ENCODED_WORD_BYTES)].splitn(4, '?');
     let (charset, encoding, content) = (parts.next()?, parts.next()?, parts.next()?);
     parts.next()?.strip_prefix('=')?;
-    if encoding.eq_ignore_ascii_case("B") {
-        bytes.extend(STANDARD_NO_PAD.decode(content.trim_end_matches('=')).ok()?);
+    let word = if encoding.eq_ignore_ascii_case("B") {
+        STANDARD_NO_PAD.decode(content.trim_end_matches('=')).ok()?
     } else if encoding.eq_ignore_ascii_case("Q") {
-        bytes.extend(percent_encoding::percent_decode_str(
-            &content.replace('_', " ").replace('%', "%25").replace('=', "%"),
-        ));
+        percent_encoding::percent_decode_str(&content.replace('_', " ").replace('%', "%25").replace('=', "%")).collect()
     } else {
         return None;
+    };
+    // A language may follow the charset. A character of UTF-8 may continue in the next word.
+    match Encoding::for_label_no_replacement(charset.split('*').next()?.as_bytes()).filter(|&it| it != UTF_8) {
+        Some(charset) => bytes.extend(charset.decode_without_bom_handling(&word).0.bytes()),
+        None => bytes.extend(word),
     }
     let length = charset.len() + encoding.len() + content.len() + "????=".len();
     let following = rest[length..].trim_start();
@@ -188,7 +243,7 @@ fn find_run(mut bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 /// Appends the texts in the Base64 runs of `text` to `decoded`. A run may begin with a word or a path that is not encoded.
-fn decode_base64(text: &str, decoded: &mut String) {
+fn decode_base64(text: &str, charset: Charset, decoded: &mut String) {
     let mut rest = text.as_bytes();
     while let Some((run, following)) = find_run(rest).filter(|(run, _)| !should_stop(run.len() * 20)) {
         rest = following;
@@ -209,6 +264,12 @@ fn decode_base64(text: &str, decoded: &mut String) {
             let bytes = STANDARD_NO_PAD.decode(groups).expect("the digits form whole groups");
             let texts = bytes.utf8_chunks().map(|chunk| chunk.valid().trim_end_matches('\0'));
             decoded.extend(texts.filter(|text| text.len() >= MIN_DECODED_BYTES).flat_map(|text| [text, " "]));
+            // Any bytes are valid in most other charsets, but only a text has few control bytes.
+            let is_control = |&byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace() && byte != ESCAPE;
+            let min_length = bytes.len().saturating_sub(2).clamp(MIN_DECODED_BYTES, MIN_LEGACY_TEXT_BYTES);
+            for piece in bytes.split(is_control).filter(|piece| piece.len() >= min_length && !is_utf8(piece)) {
+                decoded.extend([&*charset.decode_without_bom_handling(piece).0, " "]);
+            }
         }
     }
 }

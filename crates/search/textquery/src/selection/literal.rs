@@ -40,6 +40,16 @@ impl<'a> StoredField<'a> {
         }
     }
 
+    /// Returns a field whose encodings are ignored. That changes no [`Verdict::Selected`].
+    pub fn without_decodings(source: &'a str) -> Self {
+        let mut alphanumerics = String::new();
+        has_alphanumeric_reading(source, &mut |reading| {
+            alphanumerics.extend([reading, " "]);
+            false
+        });
+        Self { alphanumerics: Some(alphanumerics).into(), ..Self::new(source) }
+    }
+
     fn get_alphanumerics(&self) -> Option<&str> {
         let collect_all = || {
             let mut alphanumerics = String::new();
@@ -84,18 +94,21 @@ pub(super) fn append_alphanumerics(source: &str, output: &mut String, source_byt
     })
 }
 
-/// Returns whether `is_match` holds for the letters and digits of one of the [`list_readings`] of `source` or of a decoding,
-/// also without the `(0)` of `+49 (0)30`.
+/// Like [`has_alphanumeric_reading`], for `source` and its decodings.
 fn has_alphanumeric_form(source: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
-    let mut has_reading = |text: &str| {
-        let mut readings = list_readings(text);
-        for trunk_prefix in ["(0)", "（0）"] {
-            let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
-            readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
-        }
-        readings.iter().any(|reading| is_match(&collect_alphanumerics(reading)))
-    };
+    let mut has_reading = |text: &str| has_alphanumeric_reading(text, is_match);
     !source.is_empty() && (has_reading(source) || has_decoding(source, &mut has_reading))
+}
+
+/// Returns whether `is_match` holds for the letters and digits of one of the [`list_readings`] of `text`, also without the
+/// `(0)` of `+49 (0)30`.
+fn has_alphanumeric_reading(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+    let mut readings = list_readings(text);
+    for trunk_prefix in ["(0)", "（0）"] {
+        let visible_text = readings.last().filter(|text| text.contains(trunk_prefix));
+        readings.extend(visible_text.map(|text| text.replace(trunk_prefix, "").into()));
+    }
+    readings.iter().any(|reading| is_match(&collect_alphanumerics(reading)))
 }
 
 /// A spelling that matches only whole.

@@ -251,7 +251,7 @@ impl TextSelection {
         }
         let mut has_excluded_word = self.create_exclusion_matcher(analyzer, document.content);
         let mut is_sparing = |name: &str, text: &str| {
-            let field = StoredField::new(text);
+            let field = StoredField::without_decodings(text);
             has_excluded_word(name, text)
                 || conditions.iter().any(|it| !should_stop(50) && it.classify_field(name, &field) == Verdict::Selected)
         };

@@ -1,4 +1,4 @@
-"""Open bugs of requests that misread a collection whose shards have split."""
+"""Requests to a collection whose shards have split."""
 
 from collections import Counter
 
@@ -9,10 +9,9 @@ from support.cluster import Cluster
 from support.disks import inject_fault
 from support.requests import encode_lines
 from support.shard_operations import count_documents, create_filled_collection, purge_collection, split_shards
-from support.system import poll_until, wait_until
+from support.system import BINARY, get_release_binary, poll_until, run_checked_command, wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a refused line has the placeholder of a line with a stored result")
 def test_retry_of_a_keyed_bulk_request_with_an_invalid_line_finishes_after_a_split():
     lines = [{"id": str(id), "metadata": {"padding": "x" * 20_000}} for id in range(700)]  # Two log entries.
     body = encode_lines([*lines, {"op": "patch", "id": "0", "append": "", "vector": [1, 0]}])
@@ -33,7 +32,6 @@ def test_retry_of_a_keyed_bulk_request_with_an_invalid_line_finishes_after_a_spl
         assert count_documents(cluster, collection, timeout_ms=30_000) == 700
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="equal settings count as an equal layout")
 def test_reindex_to_the_current_shard_count_renumbers_split_shards():
     with Cluster(1) as cluster:
         collection = create_filled_collection(cluster)
@@ -43,7 +41,6 @@ def test_reindex_to_the_current_shard_count_renumbers_split_shards():
         assert poll_until(lambda: {shard["shard"] for shard in cluster.list_shards(collection)} == {0, 1}, 10)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a backup stores only the current shard count")
 def test_creation_request_stays_valid_after_the_restore_of_a_split_collection(tmp_path):
     settings = {"multi_tenant": True, "routing": "tenant", "dimensions": 2, "shards": 1}
     with Cluster(1) as cluster:
@@ -56,3 +53,25 @@ def test_creation_request_stays_valid_after_the_restore_of_a_split_collection(tm
         restore_backup(cluster, tmp_path)
         response = cluster.send(1, "PUT", collection, settings)
         assert response.status == 200, response
+
+
+@pytest.mark.parametrize(("routing", "backup_release"), [("hash", None), ("tenant", None), ("tenant", 4)])
+def test_initial_shard_count_outlasts_restores_and_reindexes(tmp_path, routing, backup_release):
+    settings = {"multi_tenant": True, "routing": routing, "dimensions": 2, "shards": 2}
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(**settings)
+        cluster.write_bulk(collection, [{"tenant": f"t{id % 10}", "id": id} for id in range(100)])
+        cluster.send_checked(1, "POST", f"{collection}/shards/0/split")
+        for index, binary in enumerate([get_release_binary(backup_release) if backup_release else BINARY, BINARY]):
+            back_up(cluster, tmp_path / str(index), binary=binary)
+            cluster.send_checked(1, "DELETE", collection)
+            restore_backup(cluster, tmp_path / str(index))
+
+        def list_statuses():
+            requests = ({**settings, "analyzer": "english", "shards": count} for count in (1, 2, 3, 4))
+            return [cluster.send(1, "PUT", collection, request).status for request in requests]
+
+        run_checked_command("reindex", "tickets", "--analyzer=english", "--url", cluster.get_url())
+        assert list_statuses() == [409, 200, 200, 409]
+        run_checked_command("reindex", "tickets", "--shards=4", "--url", cluster.get_url())
+        assert list_statuses() == [409, 409, 409, 200]
