@@ -13,6 +13,7 @@ use raftsearch_index::{CombinedIndex, IndexError, View};
 use raftsearch_metadata::{ClusterState, Collection};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, ShardId};
 use raftsearch_multiraft::{GroupMember, ReplicaHandle};
+use raftsearch_routing::ShardMap;
 use raftsearch_shard::{DescriptorExtension, ShardDescriptor, ShardReader};
 
 /// Returns the descriptor of `shard` of `collection`, which is equal in every `state` that has the collection.
@@ -95,6 +96,8 @@ impl LocalReplica {
 pub struct LocalReplicas {
     /// The replicas, indexed by shard.
     pub by_shard: Vec<Option<LocalReplica>>,
+    /// The shard map, if the node knows the collection.
+    pub shard_map: Option<Arc<ShardMap>>,
     /// The views that searches last used. A finished build replaces a view without a new log index, so this is
     /// cleared regularly.
     pub views: ArcSwap<ViewSet>,
@@ -112,6 +115,11 @@ impl LocalReplicas {
     /// Returns the local replica of `shard`.
     pub fn find_replica(&self, shard: ShardId) -> Option<&LocalReplica> {
         self.by_shard.get(shard as usize)?.as_ref()
+    }
+
+    /// Returns whether the shard map has children of `shard`.
+    pub fn is_split(&self, shard: ShardId) -> bool {
+        self.shard_map.as_ref().is_some_and(|map| (shard as usize) < map.get_id_limit() && !map.has_shard(shard))
     }
 
     /// Returns the log index before which a view of `shard` lacks documents that a reindex or a restore has written.

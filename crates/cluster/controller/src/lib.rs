@@ -24,10 +24,13 @@ pub use self::restore_fences::{commit_restore_fence, fence_generations};
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {
     let history = parking_lot::Mutex::default();
     // Splits have no timer of their own, so a node without any does not wake for them.
-    let (split_signal, size_signal) = (Notify::new(), Notify::new());
+    let (split_signal, size_signal, removal_signal) = (Notify::new(), Notify::new(), Notify::new());
     let check_splits = || {
         if split::list_parents(member).next().is_some() {
             split_signal.notify_one();
+        }
+        if !split::list_pending_parents(member, &member.catalog.get_state()).is_empty() {
+            removal_signal.notify_one();
         }
         if !split_policy::plan_splits(member).is_empty() {
             size_signal.notify_one();
@@ -39,6 +42,7 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
         load_survey::update_local_rates(member, check_splits),
         reindex::run_reindexes(member, service),
         split::run_splits(member, service, &split_signal),
+        split::remove_parents(member, &removal_signal),
         split_policy::split_large_shards(member, &size_signal),
         expiry::expire_records(member),
         restore_fences::commit_remaining_fences(member),

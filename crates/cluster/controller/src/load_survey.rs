@@ -70,7 +70,7 @@ async fn collect_reports(member: &MemberContext, state: &ClusterState) -> Report
 
 /// Leaves out a shard of which a running replica has no settled report, as after a move, since its sum would be too low.
 fn sum_replicas(member: &MemberContext, state: &ClusterState, reports: &Reports) -> Vec<(GroupId, ShardLoad)> {
-    let groups = state.collections.values().flat_map(|collection| collection.iter_groups());
+    let groups = state.collections.values().flat_map(|collection| collection.iter_live_groups());
     let loads = groups.filter_map(|(group, placement)| {
         let mut load = None;
         for node in placement.iter_nodes().filter(|&node| member.multiraft.is_node_alive(node)) {

@@ -94,10 +94,9 @@ fn plan_commands(
     let voters = plan_metadata_voters(state, liveness);
     // Moves need the metadata group, so it shrinks only when a running node's drain has no more of them.
     let is_handing_over = |node: &NodeId| {
-        let mut placements = state.collections.values().flat_map(|collection| &collection.shards);
         state.nodes.get(node).is_some_and(|record| record.is_draining)
             && !liveness.down_nodes.contains(node)
-            && placements.any(|placement| placement.current_nodes.contains(node))
+            && state.iter_placements().any(|placement| placement.current_nodes.contains(node))
     };
     let current_voters = &state.metadata_target.voters;
     if voters != *current_voters

@@ -39,7 +39,8 @@ fn list_surplus_voters(state: &ClusterState) -> BTreeSet<NodeId> {
     let collections = state.collections.values().filter(|collection| !collection.is_dropping);
     let placements = collections.flat_map(|collection| {
         let replica_count = collection.settings.replicas as usize;
-        collection.shards.iter().filter(move |it| it.target.voters.len() > replica_count && !it.is_moving())
+        let placements = state.iter_placed_shards(collection).map(|(.., placement)| placement);
+        placements.filter(move |it| it.target.voters.len() > replica_count && !it.is_moving())
     });
     placements.flat_map(|placement| &placement.target.voters).copied().collect()
 }

@@ -45,6 +45,7 @@ pub use deletion::{DeletionProgress, DeletionRecords};
 pub use generation::{Generation, is_fenced};
 pub use leader::{GroupRoute, LeaderFailure};
 pub use probes::AppliedIndexes;
+pub use purge::PurgeProgress;
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;

@@ -45,7 +45,7 @@ pub struct CollectionRoutes {
     pub id: CollectionId,
     /// The collection's name.
     pub name: String,
-    /// The group of shard 0, by which peer messages name the generation.
+    /// The number by which peer messages name the generation. Shard 0 has that group until it is split.
     pub first_group: u64,
     /// The collection's settings.
     pub settings: CollectionSettings,

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{ErrorCode, NodeId, ReplicaState, ReplicaStatus, Result, ShardStatus};
-use raftsearch_routing::Span;
+use raftsearch_model::{ErrorCode, FormatVersion, NodeId, ReplicaState, ReplicaStatus, Result, ShardId, ShardStatus};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ReplicaReport, Request, Response};
@@ -14,17 +13,17 @@ use crate::{CollectionRoutes, Coordinator};
 const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Coordinator {
-    /// Returns the leader and the replicas of each shard of `span`. The replicas of a node that does not answer by
+    /// Returns the leader and the replicas of each of `shards`, which ascend. The replicas of a node that does not answer by
     /// `deadline` are down.
     pub async fn get_shards(
         &self,
         routes: &CollectionRoutes,
-        span: &Span,
+        shards: &[ShardId],
         with_digest: bool,
         deadline: Instant,
     ) -> Result<Vec<ShardStatus>> {
-        let (responders, reports) = self.collect_reports(routes, span, with_digest, deadline).await?;
-        let shards = span.get_shards().iter().map(|&shard| {
+        let (responders, reports) = self.collect_reports(routes, shards, with_digest, deadline).await?;
+        let shards = shards.iter().map(|&shard| {
             let reports = &reports[shard as usize];
             let leaders = reports.iter().filter(|(_, report)| report.is_leader);
             let leader = leaders.max_by_key(|(_, report)| report.applied_index).map(|&(node, _)| node);
@@ -59,7 +58,7 @@ impl Coordinator {
         let span = routes.shard_map.get_full_span();
         let read_indexes = self.get_read_indexes_across_pause(routes, span.get_shards(), deadline).await?;
         loop {
-            let (_, reports) = self.collect_reports(routes, &span, false, deadline).await?;
+            let (_, reports) = self.collect_reports(routes, span.get_shards(), false, deadline).await?;
             let mut document_count = 0;
             let mut unreachable_shards = Vec::new();
             for (&shard, read_index) in span.get_shards().iter().zip(&read_indexes) {
@@ -90,16 +89,21 @@ impl Coordinator {
     async fn collect_reports(
         &self,
         routes: &CollectionRoutes,
-        span: &Span,
+        shards: &[ShardId],
         with_digest: bool,
         deadline: Instant,
     ) -> Result<(BTreeSet<NodeId>, Vec<Vec<(NodeId, ReplicaReport)>>)> {
         let nodes: BTreeSet<_> =
-            span.get_shards().iter().flat_map(|&shard| routes.get_group(shard).get_placement().nodes.clone()).collect();
-        let calls = nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)).map(|node| async move {
-            let request = Request::Describe { collection: routes.first_group, with_digest };
-            (node, self.supervise_call(node, request, deadline, || false).await)
-        });
+            shards.iter().flat_map(|&shard| routes.get_group(shard).get_placement().nodes.clone()).collect();
+        let is_partial = shards.len() < routes.shard_map.count_shards() as usize;
+        let request = &match is_partial && !with_digest && self.get_cluster_version() >= FormatVersion::V5 {
+            true => Request::DescribeShards { collection: routes.first_group, shards: shards.to_vec() },
+            false => Request::Describe { collection: routes.first_group, with_digest },
+        };
+        let calls = nodes
+            .into_iter()
+            .filter(|&node| self.cluster.is_node_alive(node))
+            .map(|node| async move { (node, self.supervise_call(node, request.clone(), deadline, || false).await) });
         let mut responders = BTreeSet::new();
         let mut reports_by_shard = vec![Vec::new(); routes.shards.len()];
         for (node, response) in join_all(calls).await {

@@ -99,13 +99,16 @@ impl Coordinator {
     pub async fn drop_shards(&self, routes: &CollectionRoutes, is_retained: bool, deadline: Instant) -> Result<()> {
         let entry = if is_retained { Command::DropDocuments } else { Command::Drop }.encode();
         let calls = routes
-            .shards
-            .iter()
-            .map(|route| self.call_leader(&route.group, LeaderAction::Propose(entry.clone()), deadline));
+            .iter_placed_shards()
+            .map(|shard| self.call_leader(routes.get_group(shard), LeaderAction::Propose(entry.clone()), deadline));
         let is_open = |result: &Result<_, _>| !matches!(result, Ok(_) | Err(LeaderFailure::Dropped));
         let results = join_all(calls).await;
-        let open_shards: Vec<_> =
-            (0..).zip(&results).filter(|(_, result)| is_open(result)).map(|(shard, _)| shard).collect();
+        let open_shards: Vec<_> = routes
+            .iter_placed_shards()
+            .zip(&results)
+            .filter(|(_, result)| is_open(result))
+            .map(|(shard, _)| shard)
+            .collect();
         if open_shards.is_empty() {
             Ok(())
         } else {

@@ -148,6 +148,24 @@ impl Planner<'_> {
         )))
     }
 
+    /// Returns false if the split `shard` may stay without a majority, because nodes delete it and neither one of `skipped_shards`
+    /// nor a revival in `steps` needs the end of its log.
+    pub(super) fn may_need_ancestor_step(
+        &self,
+        collection: &Collection,
+        shard: ShardId,
+        skipped_shards: &[ShardId],
+        steps: &[Step],
+    ) -> bool {
+        let group = GroupId(collection.shard_map.get_group(shard));
+        let is_needed = || {
+            collection.shard_map.iter_successors(shard).any(|it| skipped_shards.contains(&it))
+                || steps.iter().any(|it| matches!(it.call, Call::Revive { source, .. } if source == group))
+        };
+        !self.state.removes_parents()
+            || (self.inventories.keys().any(|&node| self.may_have_documents(node, group)) && is_needed())
+    }
+
     /// Returns the `step` of the split `shard`, unless it would delete documents that one of `skipped_shards` may need. It orders
     /// it with the revivals in `steps`: a source is recovered before them, which applies its whole log, and replaced after them.
     pub(super) fn order_ancestor_step(
@@ -169,6 +187,7 @@ impl Planner<'_> {
         let mut revivals = Vec::from_iter(steps.iter_mut().filter(is_revival));
         match keeps_documents && revivals.iter().all(|revival| revival.description.node == node) {
             true => revivals.iter_mut().for_each(|revival| revival.defer_after(step.description.epoch)),
+            false if self.state.removes_parents() => return None,
             false => step.is_deferred = !revivals.is_empty(),
         }
         Some(step)

@@ -54,7 +54,8 @@ pub(super) fn find_successor(
         {
             dropped_ids.insert(descriptor.collection);
         } else if extension.name == source.name && extension.first_epoch > source.first_epoch {
-            let (shard, is_founding) = (descriptor.shard, descriptor.shard < descriptor.settings.shards);
+            let (id, shard, is_founding) =
+                (descriptor.collection, descriptor.shard, descriptor.shard < descriptor.settings.shards);
             let (.., counts, survivors) = candidates.entry(descriptor.collection).or_insert((
                 descriptor,
                 extension.first_epoch,
@@ -63,6 +64,13 @@ pub(super) fn find_successor(
             ));
             survivors.extend(is_founding.then_some((shard, (group.0, extension.range))));
             survivors.extend(extension.ancestry.last().map(|&(root, entry)| (root, (entry.group, Some(entry.range)))));
+            // A child of a split of version 4 has no ancestry. A node that has deleted its parent has it in the shard map.
+            if !is_founding && extension.ancestry.is_empty() {
+                let known = inventories.values().filter_map(|it| it.state.find_generation(id));
+                let roots =
+                    known.filter_map(|it| it.shard_map.iter_ancestry(it.shard_map.find_group_shard(group.0)?).last());
+                survivors.extend(roots.map(|(root, entry)| (root, (entry.group, Some(entry.range)))));
+            }
             let count = counts.entry(group).or_insert(0);
             *count = replica.document_count.max(*count);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raftsearch_context::MemberContext;
+use raftsearch_context::{MemberContext, get_shard_reader};
 use raftsearch_model::get_epoch;
 use raftsearch_multiraft::GroupId;
 
@@ -11,21 +11,23 @@ use crate::{Call, Inventory, RecoveryService, Reply, call_all_nodes};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Returns whether `group` is a split shard with a descendant whose nodes are all unreachable. A removed replica of `group` may
-/// then have the last copy of that range, because the members of `group` delete their documents after the split.
-pub(crate) fn has_unreachable_descendant(member: &MemberContext, group: GroupId) -> bool {
+/// Returns whether `group` may confirm removals and add members. Both delete a removed replica, and that of a parent may be the
+/// last copy of a descendant's range.
+pub(crate) fn may_replace_members(member: &MemberContext, group: GroupId) -> bool {
     let state = member.catalog.get_state();
-    state.collections.values().filter(|collection| !collection.is_dropping).any(|collection| {
-        let shard_map = &collection.shard_map;
-        let ancestor = shard_map.find_group_shard(group.0).filter(|&shard| !shard_map.has_shard(shard));
-        ancestor.into_iter().flat_map(|shard| shard_map.iter_successors(shard)).any(|shard| {
-            !collection.shards[shard as usize].current_nodes.iter().any(|&node| member.multiraft.is_node_alive(node))
+    if state.removes_parents() {
+        // Until then, its members have the documents too.
+        return !state.is_obsolete_parent(group);
+    }
+    state.find_parent(group).filter(|(collection, _)| !collection.is_dropping).is_none_or(|(collection, parent)| {
+        collection.shard_map.iter_successors(parent).all(|shard| {
+            collection.shards[shard as usize].current_nodes.iter().any(|&node| member.multiraft.is_node_alive(node))
         })
     })
 }
 
-/// Returns whether this node has an intact replica of an existing shard, and no member reports one that is at least as
-/// new. A node that was drained while it was down still has all of its replicas.
+/// Returns whether this node has an intact replica of an existing shard or of its ancestor, and no member reports one that is at
+/// least as new. A node that was drained while it was down still has all of its replicas.
 pub async fn may_have_last_copy(service: &RecoveryService) -> bool {
     let member = &service.member;
     if member.multiraft.list_groups().iter().all(|&group| group == GroupId::METADATA) {
@@ -54,9 +56,23 @@ pub async fn may_have_last_copy(service: &RecoveryService) -> bool {
             .filter(|it| !it.is_damaged)
             .map(|it| (get_epoch(it.last_index), it.last_term, it.last_index))
     };
-    let collections = state.collections.values().filter(|collection| !collection.is_dropping);
-    collections.flat_map(|collection| collection.iter_groups()).any(|(group, _)| {
-        let member_log_ends = state.nodes.keys().filter_map(|node| find_log_end(inventories.get(node)?, group));
-        find_log_end(&own_inventory, group) > member_log_ends.max()
+    let find_member_log_end =
+        |group| state.nodes.keys().filter_map(|node| find_log_end(inventories.get(node)?, group)).max();
+    let has_documents = |group| {
+        let handle = member.multiraft.get_replica(group).filter(|handle| !handle.is_damaged());
+        handle.is_some_and(|it| get_shard_reader(&it).is_none_or(|reader| reader.get_view().get_document_count() > 0))
+    };
+    state.collections.values().filter(|collection| !collection.is_dropping).any(|collection| {
+        state.iter_placed_shards(collection).any(|(shard, group, _)| match find_member_log_end(group) {
+            None if collection
+                .shard_map
+                .iter_ancestry(shard)
+                .skip(1)
+                .any(|(_, it)| has_documents(GroupId(it.group))) =>
+            {
+                true
+            }
+            member_log_end => find_log_end(&own_inventory, group) > member_log_end,
+        })
     })
 }

@@ -62,7 +62,7 @@ impl RecoveryService {
         register_service(&service);
         let weak_member = Arc::downgrade(&service.member);
         service.member.multiraft.set_removal_check(move |group| {
-            weak_member.upgrade().is_some_and(|member| !last_copy::has_unreachable_descendant(&member, group))
+            weak_member.upgrade().is_some_and(|member| last_copy::may_replace_members(&member, group))
         });
         service
     }

@@ -164,7 +164,7 @@ fn create_plan(
     let metadata_epoch = plan.metadata_step.as_ref().map_or(get_epoch(state.index), |step| step.description.epoch);
     let is_metadata_outdated = plan.metadata_step.is_some() || is_unfinished;
     let mut split_state = ClusterState::clone(state);
-    plan.commands = restore_splits(&mut split_state, progresses, is_metadata_outdated)?;
+    plan.commands = restore_splits(&mut split_state, round, is_metadata_outdated)?;
     let state = &split_state;
     let is_lost = |state: &ClusterState, collection: &Collection| {
         get_epoch(collection.first_group) < metadata_epoch && has_lost_replacement(state, collection, progresses)
@@ -178,7 +178,9 @@ fn create_plan(
     // an id. So every node was prepared for a raise that `state` may have missed.
     let version = match participants.is_empty() {
         true => FormatVersion::V3,
-        false if has_split_ids(progresses) => FormatVersion::V5,
+        false if has_split_ids(progresses) || inventories.values().any(|it| it.state.removes_parents()) => {
+            FormatVersion::V5
+        }
         false => FormatVersion::V4,
     };
     if state.version < version && !(participants.is_empty() && plan.commands.is_empty()) {
@@ -190,7 +192,7 @@ fn create_plan(
         restored_state.apply_command(state.index, command.clone())?;
     }
     // A restored generation may have splits too.
-    plan.commands.extend(restore_splits(&mut restored_state, progresses, is_metadata_outdated)?);
+    plan.commands.extend(restore_splits(&mut restored_state, round, is_metadata_outdated)?);
     if is_metadata_outdated {
         plan.report.deleted_collections = list_unknown_generations(&restored_state, inventories, progresses);
     }
@@ -259,6 +261,10 @@ impl Planner<'_> {
         for shard in shard_map.iter_shards().chain(split_shards) {
             let (group, placement) = (GroupId(shard_map.get_group(shard)), &collection.shards[shard as usize]);
             let is_live = shard_map.has_shard(shard);
+            if !is_live && !self.may_need_ancestor_step(collection, shard, &skipped_shards, &steps) {
+                plan.healthy_shards.insert(group);
+                continue;
+            }
             let result = self.plan_group(group, Some((collection, shard, placement)), excludes_dropped && is_live);
             plan.keeps_outdated_copy |= matches!(&result, Ok(Some(step)) if step.keeps_outdated_copy);
             match result {

@@ -10,13 +10,14 @@ use raftsearch_protocol::recovery::ReplicaProgress;
 use raftsearch_shard::ShardDescriptor;
 
 use super::Progress;
+use super::survey::Round;
 
 /// What shows that a child has existed, by ascending reliability.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
     /// The split in its parent's state, which a forced recovery may have applied although it was not committed.
     Parent,
-    /// The ancestry in a descriptor.
+    /// The ancestry in a descriptor, or the shard map of a node's metadata.
     Descendant,
     /// A replica of its own.
     Replica,
@@ -62,16 +63,38 @@ fn list_children(group: GroupId, replica: &ReplicaProgress) -> Vec<Child> {
     own.into_iter().chain(ancestors).chain(children).collect()
 }
 
+/// Returns the children that `collection` has, and `state` lacks. A node that has deleted a parent has its split in its metadata.
+fn list_recorded_children(state: &ClusterState, collection: &Collection) -> Vec<Child> {
+    let (shard_map, id) = (&collection.shard_map, collection.id);
+    let known_count = state.find_generation(id).map_or(0, |known| known.shards.len());
+    let create_child = |shard: ShardId| {
+        let [first_shard, upper_shard] = shard_map.find_children(shard_map.get_parent(shard)?)?;
+        Some(Child {
+            collection: id,
+            range: shard_map.get_range(shard),
+            first_shard,
+            first_group: shard_map.get_group(first_shard),
+            cut: shard_map.get_range(upper_shard).first,
+            split_id: shard_map.get_split_id(shard),
+            epoch: [first_shard, upper_shard].map(|it| collection.shards[it as usize].get_epoch()).into_iter().min()?,
+            evidence: Evidence::Descendant,
+        })
+    };
+    (known_count as ShardId..collection.shards.len() as ShardId).filter_map(create_child).collect()
+}
+
 /// Routes `state` to every child of which a running node has a replica, and returns the commands that do so. If
 /// `is_outdated`, a recovery may have lost changes of `state`, so the children's ancestors and descendants count too. It fails
 /// if a child does not fit, because the recovery would then delete its documents.
 pub(super) fn restore_splits(
     state: &mut ClusterState,
-    progresses: &BTreeMap<NodeId, Progress>,
+    Round { inventories, progresses, .. }: &Round,
     is_outdated: bool,
 ) -> Result<Vec<Command>> {
     let replicas = progresses.values().flat_map(|progress| &progress.replicas);
     let mut children = Vec::from_iter(replicas.flat_map(|(&group, replica)| list_children(group, replica)));
+    let collections = inventories.values().flat_map(|it| it.state.collections.values()).filter(|_| is_outdated);
+    children.extend(collections.flat_map(|collection| list_recorded_children(state, collection)));
     children.retain(|it| {
         !state.is_group_dropped(GroupId(it.first_group)) && (is_outdated || it.evidence == Evidence::Replica)
     });

@@ -266,6 +266,7 @@ impl ClusterState {
         if self.are_members(&change.voters)
             && !(self.version >= FormatVersion::V5 && self.collections.values().any(is_outdated_removal))
             && !self.splits.contains_key(&change.group.0)
+            && !self.is_unplaced_parent(change.group)
             && let Some(placement) = self.find_placement_mut(change.group)
             && placement.target.version == change.base_version
         {

@@ -23,6 +23,7 @@ mod keys;
 pub mod legacy;
 mod load_history;
 mod load_table;
+mod parents;
 mod placement;
 mod rebalance;
 mod reindex;

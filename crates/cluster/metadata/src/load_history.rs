@@ -75,7 +75,7 @@ impl LoadHistory {
         for (group, load) in loads {
             self.loads.entry(group).or_default().add_sample(load);
         }
-        let groups = state.collections.values().flat_map(|collection| collection.iter_groups());
+        let groups = state.collections.values().flat_map(|collection| collection.iter_live_groups());
         self.loads = groups.filter_map(|(group, _)| self.loads.remove_entry(&group)).collect();
         self.survey_count += 1;
         self.cooldown_ends.retain(|_, end| *end > self.survey_count);

@@ -134,7 +134,7 @@ impl<'a> LoadTable<'a> {
         for collection in collections() {
             let replica_count = collection.settings.replicas as usize;
             let domain_limit = topology.compute_domain_limit(replica_count);
-            for (group, placement) in collection.iter_groups() {
+            for (group, placement) in collection.iter_live_groups() {
                 let (voters, weight) = (&placement.target.voters, weights[&group]);
                 let is_movable = is_placed_by_load(collection)
                     && history.find_load(group).is_some()
@@ -287,8 +287,8 @@ fn compute_weights(state: &ClusterState, history: &LoadHistory, node_count: usiz
                 .find_load(group)
                 .map(|load| Weight { cpu: load.cores / replica_count, bytes: load.byte_count as f64 })
         };
-        let mean = Weight::compute_mean(collection.iter_groups().filter_map(|(group, _)| find_weight(group)));
-        for (group, _) in collection.iter_groups() {
+        let mean = Weight::compute_mean(collection.iter_live_groups().filter_map(|(group, _)| find_weight(group)));
+        for (group, _) in collection.iter_live_groups() {
             let weight = find_weight(group).filter(|_| is_placed_by_load(collection)).unwrap_or(mean);
             let weight = weight + Weight { cpu: 0.0, bytes: REPLICA_OVERHEAD_BYTES };
             total = total + weight * replica_count;

@@ -26,8 +26,8 @@ impl Loads {
         get_nodes: fn(&Target) -> &[NodeId],
     ) -> Self {
         let mut loads = Self::default();
-        let placements = collections.flat_map(|collection| &collection.shards);
-        for &node in placements.flat_map(|placement| get_nodes(&placement.target)) {
+        let groups = collections.flat_map(|collection| collection.iter_live_groups());
+        for &node in groups.flat_map(|(_, placement)| get_nodes(&placement.target)) {
             *loads.total.entry(node).or_default() += 1;
         }
         loads

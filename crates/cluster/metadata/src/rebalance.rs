@@ -30,10 +30,9 @@ impl Liveness {
         nodes.iter().filter(|node| self.down_nodes.contains(node)).count()
     }
 
-    /// Returns whether the shard surely has a running majority. Of its current nodes, any surplus may be learners.
+    /// Returns whether the shard surely has a running majority.
     fn has_majority(&self, placement: &ShardPlacement) -> bool {
-        let voter_count = placement.current_nodes.len().min(placement.target.voters.len());
-        self.count_down_nodes(&placement.current_nodes) * 2 < voter_count
+        self.count_down_nodes(&placement.current_nodes) * 2 < placement.count_voters()
     }
 
     /// Returns whether the running `node` may get a replica that another node could take or keep.
@@ -55,6 +54,8 @@ struct Shard<'a> {
     /// The most replicas that one domain may have.
     domain_limit: usize,
     is_placed_by_load: bool,
+    /// False for a parent below version 5. It is empty, so it is only repaired and adds no load.
+    is_live: bool,
 }
 
 struct Planner<'a> {
@@ -98,7 +99,8 @@ pub fn plan_moves(
         moves: Vec::new(),
     };
     let collections = || state.collections.values().filter(|collection| !collection.is_dropping);
-    for placement in collections().flat_map(|collection| &collection.shards).filter(|placement| placement.is_moving()) {
+    let shards = collections().flat_map(|collection| state.iter_placed_shards(collection));
+    for (.., placement) in shards.filter(|(.., placement)| placement.is_moving()) {
         // A learner cannot be told from the replica that it replaces, so every node of the target counts.
         let is_new = |node: &&NodeId| !placement.current_nodes.contains(node);
         let has_learner = !placement.target.voters.iter().any(|node| is_new(&node));
@@ -116,11 +118,11 @@ pub fn plan_moves(
         collections().for_each(|collection| planner.plan_collection(collection, Planner::choose_transfer));
     }
     if history.needs_review() {
-        let mut placements = collections().filter(|it| is_placed_by_load(it)).flat_map(|it| &it.shards);
+        let mut groups = collections().filter(|it| is_placed_by_load(it)).flat_map(|it| it.iter_live_groups());
         let tolerance = if history.is_balancing() { END_TOLERANCE } else { START_TOLERANCE };
         let nodes =
             planner.load_table.list_unbalanced_nodes(&planner.topology, tolerance, |node| liveness.can_receive(node));
-        history.record_review(nodes, placements.any(ShardPlacement::is_moving));
+        history.record_review(nodes, groups.any(|(_, placement)| placement.is_moving()));
     }
     if planner.moves.is_empty() && history.is_balancing() {
         let transfers = planner.plan_load_transfers();
@@ -152,6 +154,9 @@ impl Planner<'_> {
     }
 
     fn add_replicas(&mut self, shard: Shard, node: NodeId, change: isize) {
+        if !shard.is_live {
+            return;
+        }
         self.load_table.add_replicas(shard.group, node, change);
         if !shard.is_placed_by_load {
             self.replica_loads.add(node, change);
@@ -160,17 +165,19 @@ impl Planner<'_> {
 
     /// `choose` returns a shard's leaving and arriving node.
     fn plan_collection(&mut self, collection: &Collection, choose: impl Fn(&Self, Shard) -> Option<(NodeId, NodeId)>) {
-        let targets = || collection.shards.iter().map(|placement| &placement.target);
+        let targets = || collection.iter_live_groups().map(|(_, placement)| &placement.target);
         self.replica_loads.select_collection(targets().flat_map(get_voters).copied());
         self.leader_loads.select_collection(targets().flat_map(get_leaders).copied());
         let replica_count = collection.settings.replicas as usize;
         let domain_limit = self.topology.compute_domain_limit(replica_count);
-        for (group, placement) in collection.iter_groups() {
+        for (id, group, placement) in self.state.iter_placed_shards(collection) {
             // Its replicas are the source of its children's.
             if self.state.splits.contains_key(&group.0) {
                 continue;
             }
-            let shard = Shard { group, placement, domain_limit, is_placed_by_load: is_placed_by_load(collection) };
+            let is_live = collection.shard_map.has_shard(id);
+            let is_placed_by_load = is_live && is_placed_by_load(collection);
+            let shard = Shard { group, placement, domain_limit, is_placed_by_load, is_live };
             let mut voters = placement.target.voters.clone();
             if self.remaining_count > 0
                 && (placement.is_moving() || self.liveness.has_majority(placement))
@@ -192,7 +199,11 @@ impl Planner<'_> {
             } else if placement.is_moving() {
                 continue;
             }
-            let preferred_leader = self.choose_leader(placement.target.preferred_leader, &voters);
+            let current_leader = placement.target.preferred_leader;
+            let preferred_leader = match is_live {
+                true => self.choose_leader(current_leader, &voters),
+                false => current_leader.filter(|node| voters.contains(node)).unwrap_or(voters[0]),
+            };
             if voters != placement.target.voters || Some(preferred_leader) != placement.target.preferred_leader {
                 self.moves.push(Move { group, base_version: placement.target.version, voters, preferred_leader });
             }
@@ -245,7 +256,7 @@ impl Planner<'_> {
     /// Moves a replica of a hashed shard to a node that has fewer, unless the shard is already short of one.
     fn choose_transfer(&self, shard: Shard) -> Option<(NodeId, NodeId)> {
         let voters = &shard.placement.target.voters;
-        if shard.is_placed_by_load || !self.liveness.is_at_rest(shard.placement) {
+        if shard.is_placed_by_load || !shard.is_live || !self.liveness.is_at_rest(shard.placement) {
             return None;
         }
         let transfers =

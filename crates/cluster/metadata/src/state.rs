@@ -60,6 +60,11 @@ impl ShardPlacement {
             || self.target.voters.iter().any(|node| !self.current_nodes.contains(node))
     }
 
+    /// Returns the number of voters. Of the current nodes, any surplus over the target may be learners.
+    pub fn count_voters(&self) -> usize {
+        self.current_nodes.len().min(self.target.voters.len())
+    }
+
     /// Returns the shard's recovery epoch.
     pub fn get_epoch(&self) -> u64 {
         get_epoch(self.configuration_index)
@@ -76,7 +81,7 @@ pub struct Collection {
     pub name: String,
     /// The settings.
     pub settings: CollectionSettings,
-    /// The group of shard 0, by which peer messages name the generation.
+    /// The number by which peer messages name the generation. Shard 0 has that group until it is split.
     pub first_group: u64,
     /// The recovery epoch in which the shards began.
     pub first_epoch: u64,
@@ -293,9 +298,8 @@ impl ClusterState {
 
     /// Returns whether `node` has, or is about to receive, a shard's replica or a vote in the metadata group.
     pub fn is_node_needed(&self, node: NodeId) -> bool {
-        let mut placements = self.collections.values().flat_map(|collection| &collection.shards);
         self.metadata_target.voters.contains(&node)
-            || placements.any(|placement| placement.iter_nodes().any(|other| other == node))
+            || self.iter_placements().any(|placement| placement.iter_nodes().any(|other| other == node))
     }
 
     pub(crate) fn find_placement_mut(&mut self, group: GroupId) -> Option<&mut ShardPlacement> {

@@ -59,7 +59,7 @@ impl Topology {
     pub fn create_for_searches(state: &ClusterState, collection: &Collection) -> Self {
         let topology = Self::new(state, |_| false);
         let keeps_groups = !topology.search_groups.is_empty()
-            && collection.shards.iter().all(|shard| topology.spans_search_groups(&shard.target.voters));
+            && collection.iter_live_groups().all(|(_, shard)| topology.spans_search_groups(&shard.target.voters));
         if keeps_groups { Self::assign_domains(state.nodes.iter().collect(), true) } else { topology }
     }
 

@@ -331,7 +331,7 @@ impl HealthSnapshot {
     fn list_group_reasons(&self, assess: impl Fn(&ExpectedGroup) -> Option<HealthCode>) -> Vec<HealthReason> {
         let collections = self.state.collections.iter().filter(|(_, collection)| !collection.is_dropping);
         let shard_groups = collections.flat_map(|(name, collection)| {
-            (0..).zip(collection.iter_groups()).map(move |(shard, (id, placement))| ExpectedGroup {
+            self.state.iter_placed_shards(collection).map(move |(shard, id, placement)| ExpectedGroup {
                 id,
                 shard: Some((name, shard)),
                 voters: &placement.target.voters,

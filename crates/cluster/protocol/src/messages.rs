@@ -1,6 +1,7 @@
 //! The requests that a coordinator sends to a node, and their responses.
 //!
-//! A collection is named by the Raft group of its shard 0. Its shards have consecutive group ids, which are never reused.
+//! A collection is named by its *first group*, the group id that its shard 0 began with. That id is never reused, and stays the
+//! name after a split has removed the group.
 
 use std::sync::Arc;
 
@@ -45,7 +46,7 @@ pub enum Request {
     Purge {
         /// The collection's first group.
         collection: u64,
-        /// The log index of each shard's purge entry.
+        /// By shard, the log index of its purge entry or of an ancestor's. From version 5, a parent may have none, and has 0.
         indexes: Vec<LogIndex>,
         /// If false, the node only waits for its rewrites.
         is_final: bool,
@@ -88,6 +89,13 @@ pub enum Request {
     Probe(ProbeCall),
     /// Performs [`LeaderAction::ReadIndex`] on each of these groups. It needs version 4.
     ReadIndexes(Vec<u64>),
+    /// Like [`Request::Describe`] without digests, for some shards. It needs version 5.
+    DescribeShards {
+        /// The collection's first group.
+        collection: u64,
+        /// The shards.
+        shards: Vec<ShardId>,
+    },
 }
 
 /// The arguments of [`Request::TextScan`].

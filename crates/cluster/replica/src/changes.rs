@@ -79,7 +79,8 @@ impl Service {
         read: impl FnOnce(&ShardReader) -> raftsearch_index::Result<Option<T>> + Send + 'static,
     ) -> Result<Option<T>, DroppedError> {
         let replicas = self.get_replicas(collection)?;
-        let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.is_ready()) else {
+        let Some(replica) = crate::find_requested_replica(&replicas, shard)?.filter(|replica| replica.is_ready())
+        else {
             return Ok(None);
         };
         let catch_up = replica.handle.wait_until_applied(minimum_index);

@@ -104,7 +104,7 @@ impl Service {
 
 fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Response, DroppedError> {
     let checks = call.checks.iter().take_while(|check| !should_stop(100 * check.ids.len()));
-    let votes = checks.map(|check| match replicas.find_replica(check.shard) {
+    let votes = checks.map(|check| match crate::find_requested_replica(replicas, check.shard)? {
         Some(replica) => cast_vote(replica, call, check),
         None => Ok(Vote::Abstain),
     });

@@ -14,11 +14,18 @@ use super::{DroppedError, Service};
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Service {
-    pub(super) async fn describe_replicas(&self, collection: u64, with_digest: bool) -> Result<Response, DroppedError> {
+    /// Without `shards`, it describes all.
+    pub(super) async fn describe_replicas(
+        &self,
+        collection: u64,
+        shards: Option<Vec<ShardId>>,
+        with_digest: bool,
+    ) -> Result<Response, DroppedError> {
         let replicas = self.get_replicas(collection)?;
-        let reports = (0..)
-            .zip(&replicas.by_shard)
-            .filter_map(|(shard, replica)| Some(self.describe_replica(shard, replica.as_ref()?, with_digest)));
+        let shards = shards.unwrap_or_else(|| (0..replicas.by_shard.len() as ShardId).collect());
+        let reports = shards
+            .into_iter()
+            .filter_map(|shard| Some(self.describe_replica(shard, replicas.find_replica(shard)?, with_digest)));
         Ok(Response::Describe(try_join_all(reports).await?.into_iter().flatten().collect()))
     }
 

@@ -57,7 +57,9 @@ impl Service {
         let source = match call.start {
             ExportStart::New { .. } if self.exports.0.lock().len() >= MAX_EXPORTS => return Ok(Response::Overloaded),
             ExportStart::New { minimum_index } => {
-                let Some(replica) = replica.filter(|replica| replica.is_ready()) else {
+                let Some(replica) =
+                    crate::find_requested_replica(&replicas, call.shard)?.filter(|replica| replica.is_ready())
+                else {
                     return Ok(Response::Export(None));
                 };
                 let deadline = self.runtime.now() + CATCH_UP_TIMEOUT;
@@ -73,7 +75,9 @@ impl Service {
                 exports.get(&id).filter(|export| export.owner == owner).map(|export| (id, export.view.clone(), row))
             }
         };
-        let Some((id, view, start)) = source else { return Ok(Response::Export(None)) };
+        let Some((id, view, start)) = source else {
+            return crate::find_requested_replica(&replicas, call.shard).map(|_| Response::Export(None));
+        };
         let (position, document_count) = (view.get_log_index(), view.get_document_count());
         // A forced recovery may have lost writes that the earlier export saw, and so brought back older versions.
         let since = if get_epoch(call.since) == get_epoch(position) && call.since <= position { call.since } else { 0 };

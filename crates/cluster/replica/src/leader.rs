@@ -28,7 +28,8 @@ impl Service {
             return Err(DroppedError);
         }
         let Some(handle) = self.multiraft.get_replica(group) else {
-            return if self.catalog.snapshot.load().state.is_group_dropped(group) {
+            let state = self.catalog.get_state();
+            return if state.is_group_dropped(group) || state.is_unplaced_parent(group) {
                 Err(DroppedError)
             } else {
                 Ok(Response::Leader(Err(Refusal::NoQuorum)))

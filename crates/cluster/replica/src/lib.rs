@@ -23,9 +23,10 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use raftsearch_admission::{ExecutionError, SearchExecutor, WriteQuotas};
-use raftsearch_context::{Catalog, LocalReplicas, MemberContext};
+use raftsearch_context::{Catalog, LocalReplica, LocalReplicas, MemberContext};
 use raftsearch_coordinator::protocol::{Request, Response};
 use raftsearch_metadata::ClusterState;
+use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, Runtime};
 use raftsearch_shard::Stamper;
@@ -73,6 +74,14 @@ pub struct Service {
 
 /// The collection of a request was dropped.
 struct DroppedError;
+
+/// Returns the local replica of `shard`. It fails if the node has none because `shard` has been split, as that replica would.
+fn find_requested_replica(replicas: &LocalReplicas, shard: ShardId) -> Result<Option<&LocalReplica>, DroppedError> {
+    match replicas.find_replica(shard).filter(|replica| !replica.handle.is_closed()) {
+        None if replicas.is_split(shard) => Err(DroppedError),
+        replica => Ok(replica),
+    }
+}
 
 /// Returns the response to a call whose step was refused or interrupted.
 fn describe_execution_error(error: ExecutionError) -> Response {
@@ -128,7 +137,10 @@ impl Service {
             }
             Request::TextScan(call) => Box::pin(self.scan_text(call, deadline)).await,
             Request::Describe { collection, with_digest } => {
-                Box::pin(self.describe_replicas(collection, with_digest)).await
+                Box::pin(self.describe_replicas(collection, None, with_digest)).await
+            }
+            Request::DescribeShards { collection, shards } => {
+                Box::pin(self.describe_replicas(collection, Some(shards), false)).await
             }
             // The coordinator answers this request.
             Request::Forward(_)

@@ -1,15 +1,16 @@
 //! Discards the files and the log that precede a collection's purge entries.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use raftsearch_context::{CollectionEntry, LocalReplica, MemberContext};
-use raftsearch_coordinator::GroupRoute;
 use raftsearch_coordinator::protocol::{LeaderAction, Response};
+use raftsearch_coordinator::{CollectionRoutes, GroupRoute};
 use raftsearch_index::View;
-use raftsearch_model::{LogIndex, ShardId};
+use raftsearch_metadata::Collection;
+use raftsearch_model::{CollectionId, EPOCH_SHIFT, LogIndex, ShardId};
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_runtime::{Instant, SpaceLevel};
 use raftsearch_shard::Command;
@@ -43,8 +44,7 @@ impl Service {
             Err(error) => return Response::Purge(Err(format!("{error:#}"))),
         };
         // A generation that the current metadata lacks is dropped, and `remove_dropped_groups` removes its files.
-        let groups = Vec::from_iter(entry.iter().flat_map(|it| it.routes.shard_map.iter_groups()).map(GroupId));
-        let bounds = entry.as_ref().map_or(first_group..first_group, |it| it.routes.shard_map.get_group_bounds());
+        let routes = entry.as_ref().map(|entry| entry.routes.clone());
         let name = entry.as_ref().map(|entry| entry.routes.name.clone());
         // The cursors of shards that a reindex has replaced have expired, so they have no reader to wait for.
         let entry = entry.filter(|entry| !entry.routes.generation.is_retired);
@@ -59,45 +59,24 @@ impl Service {
         let purge = async |awaited: &mut String| {
             *awaited = "the metadata, and the removal of dropped shards".into();
             self.purge_dropped_collections(name.as_deref().filter(|_| is_final), deadline).await?;
-            let mut handles = Vec::new();
-            for ((shard, &index), &group) in (0..).zip(indexes).zip(&groups) {
-                'replica: loop {
-                    *awaited = format!("the purge entry of shard {shard}");
-                    let Some(replica) = self.wait_for_purge_entry(group, index).await? else { break };
-                    let handle = Arc::downgrade(&replica.handle);
-                    // A replica that was opened after the first round repeats the rewrites.
-                    let is_rewritten = is_final
-                        && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
-                    *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
-                    while !is_rewritten && replica.reader.get_view().has_lingering_files() {
-                        self.evict_older_views((first_group, shard), &replica.reader.get_view());
-                        self.runtime.sleep(BUILD_POLL_INTERVAL).await;
-                        // A removed or replaced replica never finishes its rewrites.
-                        if replica.handle.is_closed() {
-                            continue 'replica;
-                        }
-                    }
-                    if !is_final {
-                        self.rewritten_replicas.lock().insert(group, handle);
-                    }
-                    handles.push(replica.handle);
-                    break;
-                }
-            }
-            // Every view that a later combined index is built from follows the purge entries.
-            let combined = self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
-            if let Some(combined) = combined.filter(|_| !is_final) {
+            let Some(routes) = &routes else {
+                return if is_final { self.finish_purge(first_group, Vec::new()).await } else { Ok(()) };
+            };
+            let handles = self.wait_for_rewrites(routes, indexes, is_final, awaited).await?;
+            if !is_final {
                 *awaited = "the removal of the combined index".into();
-                let _suspension = combined.suspend();
-                while combined.has_files() {
-                    self.runtime.sleep(BUILD_POLL_INTERVAL).await;
-                }
+                self.remove_combined_index(first_group).await;
+                return Ok(());
             }
             *awaited = "the checkpoints that truncate the log".into();
-            let groups = GroupId(bounds.start)..GroupId(bounds.end);
-            if is_final { self.finish_purge(groups, handles).await } else { Ok(()) }
+            self.finish_purge(first_group, handles).await
         };
-        let mut entries = Vec::from_iter(groups.iter().copied().zip(indexes.iter().copied()));
+        let mut entries = Vec::from_iter(routes.iter().flat_map(|routes| {
+            routes.iter_placed_shards().filter_map(|shard| {
+                let index = routes.shard_map.iter_ancestry(shard).find_map(|(it, _)| indexes.get(it as usize))?;
+                Some((GroupId(routes.shard_map.get_group(shard)), *index))
+            })
+        }));
         if is_final {
             self.add_emptied_replicas(&mut entries);
         }
@@ -124,6 +103,101 @@ impl Service {
         }
         let result = result.unwrap_or_else(|_| Err(anyhow!("the deadline passed while waiting for {awaited}")));
         Response::Purge(result.map_err(|error| format!("{error:#}")))
+    }
+
+    /// Waits until the local replicas have applied their entries of `indexes`, and have removed the files that these replace.
+    /// Returns those replicas. The children of a shard that is split meanwhile continue its log, and take its place.
+    async fn wait_for_rewrites(
+        &self,
+        routes: &CollectionRoutes,
+        indexes: &[LogIndex],
+        is_final: bool,
+        awaited: &mut String,
+    ) -> anyhow::Result<Vec<Arc<ReplicaHandle>>> {
+        let (mut pending, mut handles) = (VecDeque::from_iter((0..).zip(indexes.iter().copied())), Vec::new());
+        while let Some(&(shard, index)) = pending.front() {
+            let state = self.catalog.get_state();
+            // `remove_dropped_groups` removes the files of a generation that the metadata lacks.
+            let Some(collection) = state.find_generation(routes.id) else { break };
+            if shard as usize >= collection.shards.len() {
+                *awaited = format!("the metadata of shard {shard}");
+                self.catalog.wait_until_applied(state.index + 1).await;
+                continue;
+            }
+            let group = GroupId(collection.shard_map.get_group(shard));
+            if state.is_unplaced_parent(group) {
+                *awaited = format!(
+                    "the deletion of shard {shard}, which needs a majority of each shard that it was split into"
+                );
+                self.wait_for_parent_removal(collection, shard).await?;
+                let children = collection.shard_map.find_children(shard).into_iter().flatten();
+                pending.extend(children.filter(|&child| child as usize >= indexes.len()).map(|child| (child, index)));
+                pending.pop_front();
+                continue;
+            }
+            *awaited = format!("the purge entry of shard {shard}");
+            let Some(replica) = self.wait_for_purge_entry(group, index).await? else {
+                if !self.catalog.get_state().is_unplaced_parent(group) {
+                    pending.pop_front();
+                }
+                continue;
+            };
+            let handle = Arc::downgrade(&replica.handle);
+            // A replica that was opened after the first round repeats the rewrites.
+            let is_rewritten = is_final
+                && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
+            *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
+            // A removed or replaced replica never finishes its rewrites.
+            while !is_rewritten && !replica.handle.is_closed() && replica.reader.get_view().has_lingering_files() {
+                self.evict_older_views((routes.first_group, shard), &replica.reader.get_view());
+                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+            }
+            // The checkpoint of a later split has none of the old files, but that of an earlier one may.
+            if replica.handle.is_closed() || (state.removes_parents() && replica.reader.get_split().is_some()) {
+                *awaited = format!("the end of the split or the replacement of shard {shard}");
+                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                continue;
+            }
+            if !is_final {
+                self.rewritten_replicas.lock().insert(group, handle);
+            }
+            handles.push(replica.handle);
+            pending.pop_front();
+        }
+        Ok(handles)
+    }
+
+    /// Waits until this node has deleted `parent`, which it does after its derivations. It then fetches no snapshot of it.
+    async fn wait_for_parent_removal(&self, collection: &Collection, parent: ShardId) -> anyhow::Result<()> {
+        let group = GroupId(collection.shard_map.get_group(parent));
+        let next_epoch_index = (collection.shards[parent as usize].get_epoch() + 1) << EPOCH_SHIFT;
+        loop {
+            while self.multiraft.get_replica(group).is_some() {
+                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+            }
+            self.multiraft.discard_unused_files(group, next_epoch_index).await?;
+            if self.multiraft.get_replica(group).is_none() {
+                break;
+            }
+        }
+        self.rewritten_replicas.lock().remove(&group);
+        self.evict_views(|owner, _| owner == (collection.first_group, parent));
+        Ok(())
+    }
+
+    /// Every view that a later combined index is built from follows the purge entries.
+    async fn remove_combined_index(&self, first_group: u64) {
+        let find_index = || self.get_replicas(first_group).ok().and_then(|replicas| replicas.combined.clone());
+        // A split replaces the index by one that shares its list of files.
+        while let Some(combined) = find_index() {
+            let _suspension = combined.suspend();
+            while find_index().is_none_or(|current| Arc::ptr_eq(&current, &combined)) {
+                if !combined.has_files() {
+                    return;
+                }
+                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+            }
+        }
     }
 
     /// Returns the generation that `first_group` names, with at least `id_limit` shard ids, or `None` if the current metadata lacks it.
@@ -218,7 +292,7 @@ impl Service {
                 && snapshot.state.is_retained(generation)
                 && let Some(entry) = snapshot.entries.get(&generation.first_group)
             {
-                self.purge_retained_generation(entry).await?;
+                self.purge_retained_generation(generation, entry).await?;
             }
         }
         while self.catalog.has_closed_index_files() {
@@ -229,10 +303,13 @@ impl Service {
 
     /// Waits until the empty shards that remain of a dropped collection for an alias's retries need no earlier file.
     /// The purge of the log then removes those files.
-    async fn purge_retained_generation(&self, entry: &CollectionEntry) -> anyhow::Result<()> {
+    async fn purge_retained_generation(&self, generation: &Collection, entry: &CollectionEntry) -> anyhow::Result<()> {
         self.catalog.close_combined_index(entry);
         let (first_group, shard_map) = (entry.routes.first_group, &entry.routes.shard_map);
         for (shard, group) in (0..).zip(shard_map.iter_groups().map(GroupId)) {
+            if self.catalog.get_state().is_unplaced_parent(group) {
+                self.wait_for_parent_removal(generation, shard).await?;
+            }
             while let Some(handle) = self.multiraft.get_replica(group) {
                 if let Some(replica) = LocalReplica::new(handle).filter(|replica| replica.reader.is_dropped()) {
                     self.evict_older_views((first_group, shard), &replica.reader.get_view());
@@ -275,24 +352,30 @@ impl Service {
         wait_until_applied().await
     }
 
-    /// `handles` has the replicas of `groups` whose rewrites have finished.
-    async fn finish_purge(&self, groups: Range<GroupId>, mut handles: Vec<Arc<ReplicaHandle>>) -> anyhow::Result<()> {
+    /// `handles` has the replicas of the generation `first_group` whose rewrites have finished.
+    async fn finish_purge(&self, first_group: u64, mut handles: Vec<Arc<ReplicaHandle>>) -> anyhow::Result<()> {
         // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
-        let entry = self.catalog.snapshot.load().entries.get(&groups.start.0).cloned();
-        for routes in entry.iter().flat_map(|entry| &entry.routes.generation.retired_routes) {
-            let retired_groups = routes.shard_map.iter_groups();
+        let routes = self.catalog.snapshot.load().entries.get(&first_group).map(|entry| entry.routes.clone());
+        for retired in routes.iter().flat_map(|routes| &routes.generation.retired_routes) {
+            let retired_groups = retired.iter_placed_shards().map(|shard| retired.shard_map.get_group(shard));
             for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
                 ensure!(handle.is_ready(), "the replica of group {} is not ready", handle.get_group());
                 handles.push(handle);
             }
         }
-        self.multiraft.purge_log(groups).await?;
+        let bounds = routes.as_ref().map_or(first_group..first_group, |it| it.shard_map.get_group_bounds());
+        self.multiraft.purge_log(GroupId(bounds.start)..GroupId(bounds.end)).await?;
+        let state = self.catalog.get_state();
         for handle in handles {
+            let is_deleted = handle.is_closed() && state.is_unplaced_parent(handle.get_group());
             ensure!(
-                !handle.is_closed() && !handle.is_damaged(),
+                is_deleted || (!handle.is_closed() && !handle.is_damaged()),
                 "the replica of group {} was replaced or is damaged",
                 handle.get_group()
             );
+        }
+        if let Some(routes) = routes.filter(|_| state.removes_parents()) {
+            self.discard_files_of_splits(routes.id).await?;
         }
         // It may be the last copy of other data, so the operator decides.
         let paths = self.multiraft.get_identity().list_quarantines().await?;
@@ -300,10 +383,29 @@ impl Service {
         Ok(())
     }
 
+    /// Removes what the splits of the generation `id` have left during a purge: the files of parents that are being deleted, and
+    /// the links for children that do not exist. Links that are made from now on are to checkpoints without old files.
+    async fn discard_files_of_splits(&self, id: CollectionId) -> anyhow::Result<()> {
+        let groups = self.multiraft.list_stored_groups().await?;
+        let state = self.catalog.get_state();
+        let Some(shard_map) = state.find_generation(id).map(|it| &it.shard_map) else { return Ok(()) };
+        for group in groups.into_iter().filter(|&group| self.multiraft.get_replica(group).is_none()) {
+            let is_reserved = state.iter_splits(id).any(|it| (it.first_group..it.first_group + 2).contains(&group.0));
+            if is_reserved || shard_map.find_group_shard(group.0).is_some() || state.is_group_dropped(group) {
+                self.multiraft.discard_unused_files(group, 0).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Ends the exports and evicts the pins that keep files of a shard on disk which its `current` view lacks.
     fn evict_older_views(&self, owner: (u64, ShardId), current: &View) {
-        let is_evicted =
-            |collection, shard, view: &View| (collection, shard) == owner && view.retains_replaced_files(current);
+        self.evict_views(|other, view| other == owner && view.retains_replaced_files(current));
+    }
+
+    /// Ends the exports and evicts the pins for whose first group, shard and view `predicate` holds.
+    fn evict_views(&self, predicate: impl Fn((u64, ShardId), &View) -> bool) {
+        let is_evicted = |collection, shard, view: &View| predicate((collection, shard), view);
         self.exports.evict(is_evicted);
         self.pins.evict(self.runtime.now(), is_evicted);
     }

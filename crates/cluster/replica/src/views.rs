@@ -31,7 +31,9 @@ pub(super) fn take_views(
     let mut remaining_minimums = call.minimum_indexes.chunk_by(|left, right| left.0 == right.0).peekable();
     for &shard in call.shards.iter() {
         let minimums = remaining_minimums.next_if(|minimums| minimums[0].0 == shard).unwrap_or_default();
-        let Some(replica) = replicas.find_replica(shard).filter(|replica| replica.accepts_searches()) else {
+        let Some(replica) =
+            crate::find_requested_replica(replicas, shard)?.filter(|replica| replica.accepts_searches())
+        else {
             omissions.push((shard, Omission::Unavailable));
             continue;
         };

@@ -261,6 +261,11 @@ impl MultiRaft {
         self.shared.send(Command::DestroyGroup(group));
     }
 
+    /// Enqueues the removal of the local `replica` and its files, although it may be a member. To `group`, it has crashed for good.
+    pub fn delete_replica(&self, group: GroupId, replica: crate::ReplicaId) {
+        self.shared.send(Command::DeleteReplica(group, replica));
+    }
+
     /// Returns the groups that [`Self::destroy_group`] has removed from this disk, or none if the node has stopped.
     pub async fn list_destroyed_groups(&self) -> Vec<GroupId> {
         let tombstones = self.list_tombstones().await.into_iter();

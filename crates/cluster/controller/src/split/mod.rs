@@ -5,6 +5,7 @@
 
 mod fence;
 mod release;
+mod removal;
 mod routing;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use tokio::sync::Notify;
 
 use self::fence::commit_split;
 use self::release::release_parent;
+pub(super) use self::removal::{list_pending_parents, remove_parents};
 use self::routing::route_to_children;
 
 /// The time between two steps while requests may be waiting for the children.

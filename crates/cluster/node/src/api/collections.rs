@@ -114,7 +114,8 @@ impl Node {
         let describe = |entry: Arc<CollectionEntry>| async move {
             tenant.map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
             let span = entry.routes.shard_map.find_span(tenant);
-            let mut shards = member.coordinator.get_shards(&entry.routes, &span, with_digest, deadline).await?;
+            let mut shards =
+                member.coordinator.get_shards(&entry.routes, span.get_shards(), with_digest, deadline).await?;
             super::shard_loads::add_shard_loads(member, &entry.routes, &mut shards).await;
             // Only a confirmed leader shows that the collection still exists.
             let is_replaced = shards.iter().any(|shard| shard.leader.is_none())
@@ -195,7 +196,7 @@ impl Context<'_> {
         let Self { member, deadline, .. } = *self;
         let (span, mut follower_deadline) = (entry.routes.shard_map.get_full_span(), None);
         loop {
-            let shards = member.coordinator.get_shards(&entry.routes, &span, false, deadline).await?;
+            let shards = member.coordinator.get_shards(&entry.routes, span.get_shards(), false, deadline).await?;
             let now = member.runtime.now();
             let leaderless_count = shards.iter().filter(|shard| shard.leader.is_none()).count();
             if leaderless_count == 0 {

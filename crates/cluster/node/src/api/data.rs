@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
+use raftsearch_coordinator::PurgeProgress;
 use raftsearch_metadata::Command;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
@@ -138,22 +140,39 @@ impl Node {
         let _permit = member.admission.admit_bulk_request()?;
         context.sync_catalog().await?;
         let (context, list_nodes) = (&context, || Vec::from_iter(member.catalog.get_state().nodes.keys().copied()));
+        // The generation and the nodes of the last attempt, with its progress.
+        let last_attempt = &Mutex::new(None);
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
             check_no_reindex(&member.catalog.get_state(), &routes.name)?;
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
-                context.wait_for_releases(routes.id).await?;
+                // Below version 5, a node of release 0.4.0 does not follow a shard to its children.
+                let follows_splits = member.catalog.get_state().removes_parents();
+                if !follows_splits {
+                    context.wait_for_releases(routes.id).await?;
+                }
                 context.check_shard_map(routes)?;
-                let nodes = list_nodes();
-                member.coordinator.purge(routes, &nodes, deadline).await?;
+                let scope = (routes.id, list_nodes());
+                let earlier = last_attempt.lock().take().filter(|(earlier_scope, _)| *earlier_scope == scope);
+                let progress: Arc<PurgeProgress> = earlier.map(|(_, progress)| progress).unwrap_or_default();
+                *last_attempt.lock() = follows_splits.then(|| (scope.clone(), progress.clone()));
+                let (_, nodes) = scope;
+                let result = member.coordinator.purge(routes, &nodes, &progress, deadline).await;
+                // A parent that is deleted leaves the outcome of its entry unknown.
+                if result.as_ref().is_err_and(|error| error.code == ErrorCode::ShardsUnreachable) {
+                    context.check_shard_map(routes)?;
+                }
+                result?;
                 context.sync_catalog().await?;
                 check_no_reindex(&member.catalog.get_state(), &routes.name)?;
                 // The children of a split that has begun meanwhile may have linked old files.
                 let is_splitting = member.catalog.get_state().iter_splits(routes.id).next().is_some();
-                context.check_shard_map(routes)?;
-                if !is_splitting && list_nodes().iter().all(|node| nodes.contains(node)) {
+                if !follows_splits {
+                    context.check_shard_map(routes)?;
+                }
+                if (follows_splits || !is_splitting) && list_nodes().iter().all(|node| nodes.contains(node)) {
                     return Ok(());
                 }
             }

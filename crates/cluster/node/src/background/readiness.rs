@@ -76,7 +76,7 @@ fn list_recovering_shards<'a>(member: &Member, state: &'a ClusterState) -> Vec<(
             nodes.contains(&member.config.id) || (voters.contains(&member.config.id) && nodes.len() < voters.len());
         is_needed && !replica.is_some_and(|replica| replica.is_ready() && replica.is_full_voter())
     };
-    collections.flat_map(|collection| collection.iter_groups()).filter(is_recovering).collect()
+    collections.flat_map(|collection| collection.iter_live_groups()).filter(is_recovering).collect()
 }
 
 /// Returns whether the local replica of `group` votes, but needs a snapshot that does not fit on the disk.

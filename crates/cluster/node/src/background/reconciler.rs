@@ -161,9 +161,10 @@ fn describe_generation(
 ) -> Generation {
     let name = &collection.name;
     let is_closed = state.reindexes.get(name).is_some_and(|reindex| reindex.target == collection.id);
+    let has_parent_groups = state.iter_placed_shards(collection).count() > collection.shard_map.count_shards() as usize;
     if state.find_live_collection(name).is_none_or(|current| current.id != collection.id) {
         let is_retired = state.iter_retired_generations(name).any(|retired| retired.id == collection.id);
-        return Generation { is_closed, is_retired, ..Generation::default() };
+        return Generation { is_closed, is_retired, has_parent_groups, ..Generation::default() };
     }
     let retired = state.iter_retired_generations(name).filter_map(|retired| entries.get(&retired.first_group));
     let retired_routes = retired.map(|entry| entry.routes.clone()).collect();
@@ -172,6 +173,7 @@ fn describe_generation(
         is_closed,
         is_retired: false,
         began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,
+        has_parent_groups,
         lineage: state.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
     }
@@ -228,7 +230,7 @@ fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: 
         placement
     };
     let domain = topology.get_domain(node_id);
-    let nodes = collection.shards.iter().flat_map(ShardPlacement::iter_nodes);
+    let nodes = collection.iter_live_groups().flat_map(|(_, placement)| placement.iter_nodes());
     let is_ascending = topology.get_rank(node_id).is_multiple_of(2);
     let get_offset =
         |&node: &NodeId| if is_ascending { node.wrapping_sub(node_id) } else { node_id.wrapping_sub(node) };
@@ -246,7 +248,10 @@ fn set_placements(routes: &CollectionRoutes, collection: &Collection, topology: 
 fn create_groups(member: &Member, state: &ClusterState, collection: &Collection) {
     let identity = (member.config.id, member.multiraft.get_identity().get_disk_id());
     for (shard, (group, placement)) in (0..).zip(collection.iter_groups()) {
-        if placement.initial_members.contains(&identity) && member.multiraft.get_replica(group).is_none() {
+        if placement.initial_members.contains(&identity)
+            && member.multiraft.get_replica(group).is_none()
+            && !state.is_obsolete_parent(group)
+        {
             let descriptor = create_descriptor(state, collection, shard);
             let preferred_leader = placement.target.preferred_leader;
             member.multiraft.create_group_at_index(
@@ -270,6 +275,7 @@ fn follow_replicas(member: &Member, state: &ClusterState, entry: &CollectionEntr
     let is_restoring = state.find_hidden_collection(&collection.name).is_some_and(|hidden| hidden.id == collection.id);
     entry.replicas.store(Arc::new(LocalReplicas {
         by_shard: replicas.collect(),
+        shard_map: Some(collection.shard_map.clone()),
         views: ArcSwap::default(),
         combined: Some(entry.combined.clone()),
         is_importing: is_restoring || generation.is_closed && generation.lineage.ancestors.is_empty(),

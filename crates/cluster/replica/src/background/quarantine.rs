@@ -1,11 +1,13 @@
 //! Frees the space of quarantined data when the disk is short of it, except for what may be a last copy.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT, create_document_probe, fetch_read_index};
 use raftsearch_model::get_epoch;
+use raftsearch_multiraft::GroupId;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -40,15 +42,27 @@ async fn remove_redundant_files(member: &MemberContext) {
         return;
     }
     let checks = state.collections.values().flat_map(|collection| {
-        collection.iter_groups().map(move |(group, placement)| async move {
+        collection.iter_live_groups().map(move |(group, placement)| async move {
             let index = fetch_read_index(member, group, placement, create_document_probe()).await.ok();
             let index = index.or_else(|| member.multiraft.find_blocked_snapshot_index(group))?;
             (get_epoch(index) == collection.first_epoch).then_some(group)
         })
     });
     let results = join_all(Vec::from_iter(checks)).await;
-    let groups = Vec::from_iter(results.iter().flatten().copied());
-    let is_complete = groups.len() == results.len();
+    let redundant_groups = BTreeSet::from_iter(results.iter().flatten().map(|group| group.0));
+    let is_complete = redundant_groups.len() == results.len();
+    let mut groups = Vec::new();
+    for shard_map in state.collections.values().map(|collection| &collection.shard_map) {
+        // The documents of a parent are in its descendants.
+        let is_redundant =
+            |shard| shard_map.iter_successors(shard).all(|it| redundant_groups.contains(&shard_map.get_group(it)));
+        groups.extend(
+            (0..)
+                .zip(shard_map.iter_groups())
+                .filter(|&(shard, _)| is_redundant(shard))
+                .map(|(_, group)| GroupId(group)),
+        );
+    }
     if member.multiraft.remove_quarantined_files((!is_complete).then_some(&groups)).await.is_ok() && is_complete {
         tracing::warn!("removed the quarantined data; every shard has a majority without it");
     }

@@ -52,7 +52,8 @@ async fn remove_unplaced_groups(
     let is_unplaced = |&group: &GroupId| {
         let state = member.catalog.get_state();
         member.multiraft.get_replica(group).is_none()
-            && state.find_placement(group).is_some_and(|it| it.iter_nodes().all(|node| node != member.config.id))
+            && (state.is_obsolete_parent(group)
+                || state.find_placement(group).is_some_and(|it| it.iter_nodes().all(|node| node != member.config.id)))
     };
     let mut groups = member.multiraft.list_stored_groups().await?;
     groups.retain(is_unplaced);

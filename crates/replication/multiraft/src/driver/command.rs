@@ -71,6 +71,7 @@ pub(crate) enum Command {
         _sender: oneshot::Sender<()>,
     },
     DestroyGroup(GroupId),
+    DeleteReplica(GroupId, ReplicaId),
     ListTombstones(oneshot::Sender<BTreeMap<GroupId, ReplicaId>>),
     HaltSupersededReplica(GroupId, ReplicaId),
     SetTarget(GroupId, Box<Target>),

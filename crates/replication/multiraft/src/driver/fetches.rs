@@ -21,6 +21,8 @@ use crate::{GroupId, ReplicaId};
 /// A request that is not repeated within this many ticks is no longer needed.
 const REQUEST_LIFETIME_TICKS: u64 = QUIESCENT_TICK_INTERVAL + 2;
 const RETRY_DELAY_TICKS: u64 = 2;
+/// A group that asks for no vote during this many quorum timeouts has a leader, or is gone.
+const CAMPAIGN_LIFETIME_QUORUM_TIMEOUTS: u64 = 8;
 /// The delay between a replica's attempts to reopen doubles from one quorum timeout up to this many.
 const MAX_REOPENING_QUORUM_TIMEOUTS: u64 = 8;
 
@@ -50,6 +52,8 @@ pub(super) struct Fetches {
     /// The tick at which each group's last fetch failed.
     failure_ticks: BTreeMap<GroupId, u64>,
     reopenings: BTreeMap<GroupId, Reopening>,
+    /// The ticks of the first and the last request for the vote of a replica that does not exist.
+    vote_request_ticks: BTreeMap<GroupId, (u64, u64)>,
     installations: metrics::Counter,
 }
 
@@ -68,6 +72,7 @@ impl Fetches {
             min_indexes: BTreeMap::new(),
             failure_ticks: BTreeMap::new(),
             reopenings: BTreeMap::new(),
+            vote_request_ticks: BTreeMap::new(),
             installations: metrics::counter!("raftsearch_raft_snapshots_installed_total"),
         }
     }
@@ -105,6 +110,27 @@ impl Driver {
         let is_backing_off = fetches.failure_ticks.get(&id).is_some_and(|failure| tick < failure + RETRY_DELAY_TICKS);
         if !is_backing_off && !fetches.running.contains_key(&id) && !self.tombstones.contains(id, replica) {
             fetches.requests.insert(id, Request { replica, advice, leader, tick });
+        }
+    }
+
+    /// Creates the voter `replica`, which this disk has never had, from a snapshot of `candidate`, who may need its vote. For one
+    /// quorum timeout it waits for the group's creation or derivation, which transfer nothing.
+    pub(super) fn request_fetch_from_candidate(&mut self, id: GroupId, replica: ReplicaId, candidate: NodeId) {
+        if self.groups.contains_key(&id) || self.tombstones.contains(id, replica) {
+            return;
+        }
+        let Context { tick, quorum_ticks, .. } = self.context;
+        let ticks = &mut self.fetches.vote_request_ticks;
+        ticks.retain(|_, (_, last_tick)| tick < *last_tick + CAMPAIGN_LIFETIME_QUORUM_TIMEOUTS * quorum_ticks);
+        let (first_tick, last_tick) = ticks.entry(id).or_insert((tick, tick));
+        *last_tick = tick;
+        if tick >= *first_tick + quorum_ticks {
+            self.request_fetch(
+                id,
+                replica,
+                SnapshotAdvice { min_index: 0, source: candidate, is_required: false },
+                None,
+            );
         }
     }
 

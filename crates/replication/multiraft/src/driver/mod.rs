@@ -252,6 +252,11 @@ impl Driver {
                 self.finish_derivation(group, replica, snapshot, log_proof)
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
+            Command::DeleteReplica(id, replica) => {
+                if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
+                    self.remove_replica(id);
+                }
+            }
             Command::ListTombstones(sender) => _ = sender.send(self.tombstones.get_highest_replicas().clone()),
             Command::HaltSupersededReplica(id, replica) => {
                 if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
@@ -368,6 +373,7 @@ impl Driver {
             {
                 let response = Envelope { from: envelope.to, to: envelope.from, body: Body::ReplicaAbsent, ..envelope };
                 self.context.peers.send_to_member(&sender, Lane::Control, &response);
+                self.request_fetch_from_candidate(envelope.group, envelope.to, sender.node);
             }
             _ => {}
         }

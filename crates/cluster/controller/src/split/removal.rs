@@ -1,0 +1,152 @@
+//! Deletes this node's replicas of parents, from version 5 on. `journal/design/split-parent-removal.md` has the argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT, Snapshot, get_shard_reader};
+use raftsearch_metadata::{ClusterState, Collection, Command, SplitCommand};
+use raftsearch_model::{CollectionId, ReplicaState, ShardId};
+use raftsearch_multiraft::GroupId;
+use raftsearch_runtime::SpaceLevel;
+use tokio::sync::Notify;
+
+/// The pause between two attempts doubles from the first to the second value while the same parents remain.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Parents by generation.
+type Parents = BTreeMap<CollectionId, BTreeSet<ShardId>>;
+
+/// Deletes local parents, and on the metadata leader ends their splits. `signal` reports work that no change of the metadata
+/// has caused.
+pub(crate) async fn remove_parents(member: &MemberContext, signal: &Notify) -> Infallible {
+    let (mut previous_parents, mut interval) = (Parents::new(), MIN_RETRY_INTERVAL);
+    loop {
+        let snapshot = member.catalog.snapshot.load_full();
+        let (parents, index) = (list_pending_parents(member, &snapshot.state), snapshot.state.index);
+        join_all(parents.iter().map(|(&id, shards)| remove_generation_parents(member, &snapshot, id, shards))).await;
+        drop(snapshot);
+        interval = if parents == previous_parents { MAX_RETRY_INTERVAL.min(2 * interval) } else { MIN_RETRY_INTERVAL };
+        if parents.is_empty() {
+            tokio::select! {
+                biased;
+                () = member.catalog.wait_until_applied(index + 1) => {}
+                () = signal.notified() => {}
+            }
+        } else {
+            member.wait_for_metadata_change(index, member.runtime.now() + interval).await;
+        }
+        previous_parents = parents;
+    }
+}
+
+/// Returns the parents that have a local replica, and on the metadata leader those whose splits have not ended.
+pub(crate) fn list_pending_parents(member: &MemberContext, state: &ClusterState) -> Parents {
+    let mut parents = Parents::new();
+    // The recovery decides which children exist, and whether they need a parent's documents.
+    if !state.removes_parents() || state.is_recovering() {
+        return parents;
+    }
+    let unreleased_groups = state.splits.keys().map(|&group| GroupId(group)).filter(|_| is_metadata_leader(member));
+    for group in member.multiraft.list_groups().into_iter().chain(unreleased_groups) {
+        // The drop may still need the parent to found a child, and then removes all groups.
+        if let Some((collection, shard)) = state.find_parent(group).filter(|(it, _)| !it.is_dropping) {
+            parents.entry(collection.id).or_default().insert(shard);
+        }
+    }
+    parents
+}
+
+fn is_metadata_leader(member: &MemberContext) -> bool {
+    member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.is_leader())
+}
+
+/// Makes one attempt for the `parents` of the generation `id`.
+async fn remove_generation_parents(
+    member: &MemberContext,
+    snapshot: &Snapshot,
+    id: CollectionId,
+    parents: &BTreeSet<ShardId>,
+) -> Option<()> {
+    let (state, collection) = (&*snapshot.state, snapshot.state.find_generation(id)?);
+    let shard_map = &collection.shard_map;
+    // No recovery revives a shard of a generation that is replaced or dropped.
+    let is_live = state.find_live_generation(id).is_some();
+    let list_descendants = |&parent: &ShardId| shard_map.iter_successors(parent).filter(move |_| is_live);
+    let descendants = Vec::from_iter(BTreeSet::from_iter(parents.iter().flat_map(list_descendants)));
+    let secured_shards = &list_secured_shards(member, snapshot, collection, &descendants).await?;
+    let removals = parents.iter().map(async |parent| {
+        let group = GroupId(shard_map.get_group(*parent));
+        let is_released = !state.splits.contains_key(&group.0);
+        // A peer offers a newer copy, which may fit only in the parent's space. The shard may need this node for its majority.
+        let needs_space = |shard| {
+            is_released && member.multiraft.find_blocked_snapshot_index(GroupId(shard_map.get_group(shard))).is_some()
+        };
+        if !list_descendants(parent).all(|shard| secured_shards.contains(&shard) || needs_space(shard)) {
+            return;
+        }
+        if !is_released && is_metadata_leader(member) {
+            let command = Command::Split(SplitCommand::Release(group));
+            member.propose_command(command, member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
+        }
+        let missing_children = list_missing_children(member, collection, *parent);
+        if !(is_live && may_derive_children(member, group, &missing_children)) {
+            delete_parent(member, group, &missing_children).await;
+        }
+    });
+    join_all(removals).await;
+    Some(())
+}
+
+/// Returns those of the live `shards` that have a confirmed leader and a majority of ready replicas.
+async fn list_secured_shards(
+    member: &MemberContext,
+    snapshot: &Snapshot,
+    collection: &Collection,
+    shards: &[ShardId],
+) -> Option<BTreeSet<ShardId>> {
+    let (routes, deadline) = (&snapshot.find_by_id(collection.id)?.routes, member.runtime.now() + PROPOSAL_TIMEOUT);
+    let mut statuses = member.coordinator.get_shards(routes, shards, false, deadline).await.ok()?;
+    statuses.retain(|status| {
+        let ready_count = status.replicas.iter().filter(|replica| replica.state == ReplicaState::Ready).count();
+        status.leader.is_some() && 2 * ready_count > collection.shards[status.shard as usize].count_voters()
+    });
+    Some(statuses.iter().map(|status| status.shard).collect())
+}
+
+/// Returns the groups of the live children of `parent` that should have a local replica, and have none.
+fn list_missing_children(member: &MemberContext, collection: &Collection, parent: ShardId) -> Vec<GroupId> {
+    let shard_map = &collection.shard_map;
+    let children = shard_map.find_children(parent).into_iter().flatten().filter(|&child| {
+        shard_map.has_shard(child) && collection.shards[child as usize].target.voters.contains(&member.config.id)
+    });
+    let groups = children.map(|child| GroupId(shard_map.get_group(child)));
+    groups.filter(|&group| member.multiraft.get_replica(group).is_none()).collect()
+}
+
+/// Returns whether the local replica of `parent` may still save the transfer of `children`. If it does not, their snapshots
+/// either arrive or do not fit, so the result does not stay true.
+fn may_derive_children(member: &MemberContext, parent: GroupId, children: &[GroupId]) -> bool {
+    let multiraft = &member.multiraft;
+    let Some(handle) = multiraft.get_replica(parent).filter(|it| !it.is_damaged() && !it.is_halted()) else {
+        return false;
+    };
+    let is_catching_up = handle.get_applied_index() < handle.get_commit_index();
+    let may_have_split = get_shard_reader(&handle)
+        .is_none_or(|reader| reader.get_split().map_or(is_catching_up, |record| !record.is_released));
+    let lacks_space = member.config.tuning.index.disk_budget.get_status().level == SpaceLevel::Exhausted
+        || children.iter().any(|&child| multiraft.is_snapshot_blocked(child));
+    !children.is_empty() && may_have_split && !lacks_space
+}
+
+/// Deletes the local replica of `group`, and the links to its files that `missing_children` have.
+async fn delete_parent(member: &MemberContext, group: GroupId, missing_children: &[GroupId]) {
+    let Some(handle) = member.multiraft.get_replica(group) else { return };
+    member.multiraft.delete_replica(group, handle.get_replica_id());
+    // The disk's scan for unused files repeats a removal that fails or takes too long.
+    let groups = std::iter::once(&group).chain(missing_children);
+    let removals = join_all(groups.map(|&group| member.multiraft.discard_unused_files(group, 0)));
+    member.runtime.timeout_at(member.runtime.now() + PROPOSAL_TIMEOUT, removals).await.ok();
+}
