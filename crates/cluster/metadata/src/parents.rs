@@ -32,6 +32,15 @@ impl ClusterState {
             && self.find_parent(group).is_some_and(|(collection, _)| !collection.is_dropping)
     }
 
+    /// Returns the number of groups for which [`Self::is_obsolete_parent`] holds.
+    pub fn count_obsolete_parents(&self) -> usize {
+        let groups = self
+            .collections
+            .values()
+            .flat_map(|it| it.iter_groups().filter(|_| it.shards.len() > it.shard_map.count_shards() as usize));
+        groups.filter(|&(group, _)| self.is_obsolete_parent(group)).count()
+    }
+
     /// Returns the shards of `collection` whose groups the cluster maintains, by ascending id.
     pub fn iter_placed_shards<'a>(
         &self,

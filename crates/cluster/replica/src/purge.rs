@@ -1,6 +1,5 @@
 //! Discards the files and the log that precede a collection's purge entries.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -114,75 +113,90 @@ impl Service {
         is_final: bool,
         awaited: &mut String,
     ) -> anyhow::Result<Vec<Arc<ReplicaHandle>>> {
-        let (mut pending, mut handles) = (VecDeque::from_iter((0..).zip(indexes.iter().copied())), Vec::new());
-        while let Some(&(shard, index)) = pending.front() {
+        // A child is visited after its parent, from which it may yet be derived.
+        let shards = (0..routes.shard_map.get_id_limit() as ShardId).zip(indexes.iter().copied());
+        let mut pending = Vec::from_iter(shards.filter(|&(shard, _)| routes.shard_map.get_parent(shard).is_none()));
+        let (mut handles, mut deferred) = (Vec::new(), Vec::new());
+        while let Some((shard, index)) = pending.pop() {
             let state = self.catalog.get_state();
             // `remove_dropped_groups` removes the files of a generation that the metadata lacks.
             let Some(collection) = state.find_generation(routes.id) else { break };
-            if shard as usize >= collection.shards.len() {
-                *awaited = format!("the metadata of shard {shard}");
-                self.catalog.wait_until_applied(state.index + 1).await;
-                continue;
-            }
-            let group = GroupId(collection.shard_map.get_group(shard));
-            if state.is_unplaced_parent(group) {
-                *awaited = format!(
-                    "the deletion of shard {shard}, which needs a majority of each shard that it was split into"
-                );
-                self.wait_for_parent_removal(collection, shard).await?;
-                let children = collection.shard_map.find_children(shard).into_iter().flatten();
-                pending.extend(children.filter(|&child| child as usize >= indexes.len()).map(|child| (child, index)));
-                pending.pop_front();
-                continue;
-            }
-            *awaited = format!("the purge entry of shard {shard}");
-            let Some(replica) = self.wait_for_purge_entry(group, index).await? else {
-                if !self.catalog.get_state().is_unplaced_parent(group) {
-                    pending.pop_front();
-                }
-                continue;
+            let (shard_map, is_known) = (&collection.shard_map, collection.shards.len() >= indexes.len());
+            *awaited = format!("the split of shard {shard}, which needs a majority of each new shard");
+            let is_finished = if !is_known || shard as usize >= collection.shards.len() {
+                false
+            } else if !state.is_unplaced_parent(GroupId(shard_map.get_group(shard))) {
+                self.wait_for_rewrite(collection, shard, index, is_final, &mut handles, awaited).await?
+            } else {
+                self.discard_deleted_parent(collection, shard).await?
             };
-            let handle = Arc::downgrade(&replica.handle);
-            // A replica that was opened after the first round repeats the rewrites.
-            let is_rewritten = is_final
-                && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
-            *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
-            // A removed or replaced replica never finishes its rewrites.
-            while !is_rewritten && !replica.handle.is_closed() && replica.reader.get_view().has_lingering_files() {
-                self.evict_older_views((routes.first_group, shard), &replica.reader.get_view());
+            if is_finished {
+                pending.extend(shard_map.find_children(shard).into_iter().flatten().filter_map(|child| {
+                    Some((child, indexes.get(child as usize).copied().or(state.removes_parents().then_some(index))?))
+                }));
+            } else {
+                // The other shards go first, because further splits would otherwise always be ahead.
+                deferred.push((shard, index));
+            }
+            if pending.is_empty() && !deferred.is_empty() {
                 self.runtime.sleep(BUILD_POLL_INTERVAL).await;
+                pending.append(&mut deferred);
             }
-            // The checkpoint of a later split has none of the old files, but that of an earlier one may.
-            if replica.handle.is_closed() || (state.removes_parents() && replica.reader.get_split().is_some()) {
-                *awaited = format!("the end of the split or the replacement of shard {shard}");
-                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
-                continue;
-            }
-            if !is_final {
-                self.rewritten_replicas.lock().insert(group, handle);
-            }
-            handles.push(replica.handle);
-            pending.pop_front();
         }
         Ok(handles)
     }
 
-    /// Waits until this node has deleted `parent`, which it does after its derivations. It then fetches no snapshot of it.
-    async fn wait_for_parent_removal(&self, collection: &Collection, parent: ShardId) -> anyhow::Result<()> {
-        let group = GroupId(collection.shard_map.get_group(parent));
-        let next_epoch_index = (collection.shards[parent as usize].get_epoch() + 1) << EPOCH_SHIFT;
-        loop {
-            while self.multiraft.get_replica(group).is_some() {
-                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
-            }
-            self.multiraft.discard_unused_files(group, next_epoch_index).await?;
-            if self.multiraft.get_replica(group).is_none() {
-                break;
-            }
+    /// Waits until the local replica of `shard` has applied `index`, and has removed the files that this replaces. Adds that
+    /// replica to `handles`. Returns false if it has been split or replaced, so that the caller has to check again.
+    async fn wait_for_rewrite(
+        &self,
+        collection: &Collection,
+        shard: ShardId,
+        index: LogIndex,
+        is_final: bool,
+        handles: &mut Vec<Arc<ReplicaHandle>>,
+        awaited: &mut String,
+    ) -> anyhow::Result<bool> {
+        let group = GroupId(collection.shard_map.get_group(shard));
+        let split_description = std::mem::replace(awaited, format!("the purge entry of shard {shard}"));
+        let Some(replica) = self.wait_for_purge_entry(group, index).await? else {
+            return Ok(!self.catalog.get_state().is_unplaced_parent(group));
+        };
+        let handle = Arc::downgrade(&replica.handle);
+        // A replica that was opened after the first round repeats the rewrites.
+        let is_rewritten =
+            is_final && self.rewritten_replicas.lock().remove(&group).is_some_and(|earlier| earlier.ptr_eq(&handle));
+        *awaited = format!("shard {shard} to rewrite its segments and remove the old files");
+        // A removed or replaced replica never finishes its rewrites.
+        while !is_rewritten && !replica.handle.is_closed() && replica.reader.get_view().has_lingering_files() {
+            self.evict_older_views((collection.first_group, shard), &replica.reader.get_view());
+            self.runtime.sleep(BUILD_POLL_INTERVAL).await;
         }
-        self.rewritten_replicas.lock().remove(&group);
-        self.evict_views(|owner, _| owner == (collection.first_group, parent));
-        Ok(())
+        // The checkpoint of a later split has none of the old files, but that of an earlier one may.
+        if replica.handle.is_closed()
+            || (self.catalog.get_state().removes_parents() && replica.reader.get_split().is_some())
+        {
+            *awaited = split_description;
+            return Ok(false);
+        }
+        if !is_final {
+            self.rewritten_replicas.lock().insert(group, handle);
+        }
+        handles.push(replica.handle);
+        Ok(true)
+    }
+
+    /// Returns false while this node has a replica of `parent`, which it deletes after its derivations. Otherwise removes what
+    /// is left of it, and fetches no snapshot of it any more.
+    async fn discard_deleted_parent(&self, collection: &Collection, parent: ShardId) -> anyhow::Result<bool> {
+        let group = GroupId(collection.shard_map.get_group(parent));
+        if self.multiraft.get_replica(group).is_none() {
+            let next_epoch_index = (collection.shards[parent as usize].get_epoch() + 1) << EPOCH_SHIFT;
+            self.multiraft.discard_unused_files(group, next_epoch_index).await?;
+            self.rewritten_replicas.lock().remove(&group);
+            self.evict_views(|owner, _| owner == (collection.first_group, parent));
+        }
+        Ok(self.multiraft.get_replica(group).is_none())
     }
 
     /// Every view that a later combined index is built from follows the purge entries.
@@ -307,8 +321,10 @@ impl Service {
         self.catalog.close_combined_index(entry);
         let (first_group, shard_map) = (entry.routes.first_group, &entry.routes.shard_map);
         for (shard, group) in (0..).zip(shard_map.iter_groups().map(GroupId)) {
-            if self.catalog.get_state().is_unplaced_parent(group) {
-                self.wait_for_parent_removal(generation, shard).await?;
+            while self.catalog.get_state().is_unplaced_parent(group)
+                && !self.discard_deleted_parent(generation, shard).await?
+            {
+                self.runtime.sleep(BUILD_POLL_INTERVAL).await;
             }
             while let Some(handle) = self.multiraft.get_replica(group) {
                 if let Some(replica) = LocalReplica::new(handle).filter(|replica| replica.reader.is_dropped()) {

@@ -139,6 +139,7 @@ impl Cluster {
             loop {
                 self.simulation.sleep(POLL_INTERVAL).await;
                 self.check_votes();
+                self.check_parent_deletions();
                 self.restart_stopped_processes();
             }
         };

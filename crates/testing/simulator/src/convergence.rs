@@ -22,6 +22,7 @@ impl Client<'_> {
         let check = async || {
             self.cluster.check_redundancy()?;
             self.cluster.check_removed_replicas()?;
+            self.cluster.check_parents_removed()?;
             for member in self.cluster.list_members() {
                 self.check_nodes(&member).await?;
             }

@@ -17,7 +17,7 @@ use crate::{Cluster, SimulatedNode};
 /// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
 const SETTLING_POLL_COUNT: usize = 50;
 
-fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
+pub(crate) fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
     Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state())
 }
 
@@ -135,7 +135,8 @@ impl Cluster {
         let has_stopped_group = configurations.iter().any(|(&group, configuration)| is_stopped(group, configuration));
         // A group without any replica has no current configuration.
         let lacks_shard = |state: Arc<ClusterState>| {
-            let groups = state.collections.values().flat_map(|collection| collection.iter_groups());
+            let groups = state.collections.values().flat_map(|collection| state.iter_placed_shards(collection));
+            let groups = groups.map(|(_, group, placement)| (group, placement));
             groups.filter(|(group, _)| !configurations.contains_key(group)).any(|(group, placement)| {
                 match self.configurations_before_loss.borrow().get(&group) {
                     Some(configuration) => is_stopped(group, configuration),

@@ -25,6 +25,7 @@ mod forced_recovery;
 mod inspection;
 mod majority_loss;
 mod member;
+mod parents;
 mod purging;
 mod reindexing;
 mod restoring;

@@ -87,6 +87,8 @@ pub struct SimulatedNode {
     /// Whether the node is never started again.
     pub(crate) is_retired: Cell<bool>,
     pub(crate) votes: RefCell<Votes>,
+    /// The groups whose replicas a process was last seen with.
+    pub(crate) groups: RefCell<std::collections::BTreeSet<raftsearch_multiraft::GroupId>>,
 }
 
 impl SimulatedNode {
@@ -108,6 +110,7 @@ impl SimulatedNode {
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
             votes: RefCell::default(),
+            groups: RefCell::default(),
         }
     }
 

@@ -5,17 +5,23 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT, Snapshot, get_shard_reader};
 use raftsearch_metadata::{ClusterState, Collection, Command, SplitCommand};
 use raftsearch_model::{CollectionId, ReplicaState, ShardId};
 use raftsearch_multiraft::GroupId;
-use raftsearch_runtime::SpaceLevel;
+use raftsearch_runtime::{Instant, SpaceLevel};
 use tokio::sync::Notify;
 
 /// The pause between two attempts doubles from the first to the second value while the same parents remain.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// How long an observed majority counts. While splits follow each other, some descendant always lacks one.
+const OBSERVATION_LIFETIME: Duration = Duration::from_secs(5);
+
+/// When each group was seen with a majority.
+type Observations = Mutex<BTreeMap<GroupId, Instant>>;
 /// Parents by generation.
 type Parents = BTreeMap<CollectionId, BTreeSet<ShardId>>;
 
@@ -23,10 +29,15 @@ type Parents = BTreeMap<CollectionId, BTreeSet<ShardId>>;
 /// has caused.
 pub(crate) async fn remove_parents(member: &MemberContext, signal: &Notify) -> Infallible {
     let (mut previous_parents, mut interval) = (Parents::new(), MIN_RETRY_INTERVAL);
+    let observations = Observations::default();
     loop {
+        observations.lock().retain(|_, time| member.runtime.now() < *time + OBSERVATION_LIFETIME);
         let snapshot = member.catalog.snapshot.load_full();
         let (parents, index) = (list_pending_parents(member, &snapshot.state), snapshot.state.index);
-        join_all(parents.iter().map(|(&id, shards)| remove_generation_parents(member, &snapshot, id, shards))).await;
+        join_all(
+            parents.iter().map(|(&id, shards)| remove_generation_parents(member, &snapshot, id, shards, &observations)),
+        )
+        .await;
         drop(snapshot);
         interval = if parents == previous_parents { MAX_RETRY_INTERVAL.min(2 * interval) } else { MIN_RETRY_INTERVAL };
         if parents.is_empty() {
@@ -69,14 +80,24 @@ async fn remove_generation_parents(
     snapshot: &Snapshot,
     id: CollectionId,
     parents: &BTreeSet<ShardId>,
+    observations: &Observations,
 ) -> Option<()> {
     let (state, collection) = (&*snapshot.state, snapshot.state.find_generation(id)?);
     let shard_map = &collection.shard_map;
     // No recovery revives a shard of a generation that is replaced or dropped.
     let is_live = state.find_live_generation(id).is_some();
-    let list_descendants = |&parent: &ShardId| shard_map.iter_successors(parent).filter(move |_| is_live);
-    let descendants = Vec::from_iter(BTreeSet::from_iter(parents.iter().flat_map(list_descendants)));
-    let secured_shards = &list_secured_shards(member, snapshot, collection, &descendants).await?;
+    // Returns the live descendants that were not seen with a majority, neither themselves nor as part of a later parent.
+    let list_unsecured_shards = |&parent: &ShardId| {
+        let observations = observations.lock();
+        let is_secured = |shard| {
+            let mut lineage = shard_map.iter_ancestry(shard).take_while(|&(ancestor, _)| ancestor != parent);
+            lineage.any(|(_, entry)| observations.contains_key(&GroupId(entry.group)))
+        };
+        Vec::from_iter(shard_map.iter_successors(parent).filter(|&shard| is_live && !is_secured(shard)))
+    };
+    let (shards, now) = (BTreeSet::from_iter(parents.iter().flat_map(list_unsecured_shards)), member.runtime.now());
+    let secured_shards = list_secured_shards(member, snapshot, collection, &Vec::from_iter(shards)).await?;
+    observations.lock().extend(secured_shards.into_iter().map(|shard| (GroupId(shard_map.get_group(shard)), now)));
     let removals = parents.iter().map(async |parent| {
         let group = GroupId(shard_map.get_group(*parent));
         let is_released = !state.splits.contains_key(&group.0);
@@ -84,7 +105,7 @@ async fn remove_generation_parents(
         let needs_space = |shard| {
             is_released && member.multiraft.find_blocked_snapshot_index(GroupId(shard_map.get_group(shard))).is_some()
         };
-        if !list_descendants(parent).all(|shard| secured_shards.contains(&shard) || needs_space(shard)) {
+        if !list_unsecured_shards(parent).into_iter().all(needs_space) {
             return;
         }
         if !is_released && is_metadata_leader(member) {

@@ -12,14 +12,15 @@ const DROP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause between two scans without a drop.
 const SCAN_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Scans the disk after each drop, and regularly for the transfers that began after it or whose move was redirected.
+/// Scans the disk after each drop and split, and regularly for the transfers that began after it or whose move was redirected.
 pub(super) async fn remove_unused_files(member: &MemberContext) -> Infallible {
-    let (mut drop_index, mut scan_time, mut unplaced_groups) = (0, member.runtime.now(), BTreeSet::new());
+    let (mut removals, mut scan_time, mut unplaced_groups) = ((0, 0), member.runtime.now(), BTreeSet::new());
     loop {
         member.runtime.sleep(DROP_POLL_INTERVAL).await;
         let is_due = member.runtime.now() >= scan_time + SCAN_INTERVAL;
-        let last_drop_index = member.catalog.get_state().last_drop_index;
-        if std::mem::replace(&mut drop_index, last_drop_index) != last_drop_index || is_due {
+        let state = member.catalog.get_state();
+        let current_removals = (state.last_drop_index, state.count_obsolete_parents());
+        if std::mem::replace(&mut removals, current_removals) != current_removals || is_due {
             remove_dropped_groups(member).await.ok();
         }
         if is_due {
@@ -29,13 +30,15 @@ pub(super) async fn remove_unused_files(member: &MemberContext) -> Infallible {
     }
 }
 
-/// Removes all files of the groups that the catalog has dropped, and the derived files of earlier processes.
+/// Removes all files of the groups that the catalog has dropped, those of deleted parents, and the derived files of earlier
+/// processes.
 pub(crate) async fn remove_dropped_groups(member: &MemberContext) -> anyhow::Result<()> {
     let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
     for group in multiraft.list_stored_groups().await? {
+        let is_deleted_parent = multiraft.get_replica(group).is_none() && state.is_obsolete_parent(group);
         if state.is_group_dropped(group) {
             multiraft.destroy_group(group);
-        } else if !multiraft.is_former_scratch_group(group) {
+        } else if !is_deleted_parent && !multiraft.is_former_scratch_group(group) {
             continue;
         }
         multiraft.discard_unused_files(group, 0).await?;
@@ -52,8 +55,7 @@ async fn remove_unplaced_groups(
     let is_unplaced = |&group: &GroupId| {
         let state = member.catalog.get_state();
         member.multiraft.get_replica(group).is_none()
-            && (state.is_obsolete_parent(group)
-                || state.find_placement(group).is_some_and(|it| it.iter_nodes().all(|node| node != member.config.id)))
+            && state.find_placement(group).is_some_and(|it| it.iter_nodes().all(|node| node != member.config.id))
     };
     let mut groups = member.multiraft.list_stored_groups().await?;
     groups.retain(is_unplaced);

@@ -174,6 +174,23 @@ fn follower_stays_full_while_its_headroom_is_too_small_for_its_snapshots() {
 }
 
 #[test]
+fn full_follower_deletes_the_parent_of_a_split_and_catches_up() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        harness.cluster.get_member(3).host.get_disk().set_capacity(CAPACITY_BYTES);
+        create_load_collection(harness, 1).await;
+        harness.sleep_millis(500).await;
+        let first_id = fill_disks(harness).await * BATCH_SIZE;
+        for id in first_id..first_id + 1000 {
+            assert_eq!(put_document(harness, id).await, Ok(()));
+        }
+        call_node(harness, async |node| node.split_shard(COLLECTION, 0).await).await.unwrap();
+        delete_tenants(harness, 1..TENANT_COUNT).await;
+        call_node(harness, async |node| node.purge(COLLECTION, TIMEOUT).await).await.unwrap();
+        harness.wait_for_health(&[]).await;
+    });
+}
+
+#[test]
 fn follower_without_room_for_any_snapshot_discards_stale_files_and_catches_up() {
     run_scenario(0..3, (1, 3), async |harness| {
         create_collection_on_small_disks(harness, 3..4).await;

@@ -40,6 +40,7 @@ mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
 mod split_feed;
+mod split_parents;
 mod split_pause;
 mod split_recovery;
 mod split_rollback;

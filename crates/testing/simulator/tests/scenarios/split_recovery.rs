@@ -61,7 +61,7 @@ impl Harness<'_> {
     }
 
     /// Destroys the disks of all nodes but `survivors`, and keeps these nodes stopped during `scenario`, which gets their ids.
-    async fn lose_other_nodes(&self, survivors: &[Rc<SimulatedNode>], scenario: impl AsyncFnOnce(&[NodeId])) {
+    pub async fn lose_other_nodes(&self, survivors: &[Rc<SimulatedNode>], scenario: impl AsyncFnOnce(&[NodeId])) {
         let mut lost = self.cluster.list_members();
         lost.retain(|member| survivors.iter().all(|survivor| survivor.id != member.id));
         for member in &lost {
@@ -281,10 +281,14 @@ fn recover_with_replaced_node(survivor_count: usize) {
                 let find_replica = |node: &SimulatedNode| cluster.get_multiraft(node.id)?.get_replica(parent);
                 children.into_iter().find_map(|child| {
                     let mut nodes = cluster.list_members();
-                    nodes.retain(|node| find_replica(node).is_some() && !has_shard(std::slice::from_ref(node), child));
-                    nodes.sort_by_key(|node| !find_replica(node).unwrap().is_leader());
+                    // From version 5, no running node has the parent.
+                    let is_deleted = nodes.iter().all(|node| find_replica(node).is_none());
+                    let is_leader = |node: &SimulatedNode| is_deleted || find_replica(node).unwrap().is_leader();
+                    nodes.retain(|node| node.id != replaced.id && (is_deleted || find_replica(node).is_some()));
+                    nodes.retain(|node| !has_shard(std::slice::from_ref(node), child));
+                    nodes.sort_by_key(|node| !is_leader(node));
                     nodes.truncate(survivor_count);
-                    (nodes.len() == survivor_count && find_replica(&nodes[0])?.is_leader()).then_some(nodes)
+                    (nodes.len() == survivor_count && is_leader(&nodes[0])).then_some(nodes)
                 })
             };
             let survivors = splits.iter().find_map(find_survivors).expect("a child has moved away from its parent");

@@ -1,0 +1,317 @@
+//! The deletion of a split's parent.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join;
+use raftsearch_model::{Consistency, FormatVersion, NodeId, RecoveryRequest, WriteOptions};
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::Tuning;
+use raftsearch_runtime::{MemoryUse, Pool};
+use raftsearch_simulation::Exit;
+use raftsearch_simulator::{Cluster, SimulatedNode};
+
+use crate::harness::*;
+use crate::split_support::*;
+
+/// The group of shard 0 of the harness's collection.
+const PARENT: GroupId = GroupId(1);
+
+impl Harness<'_> {
+    fn has_replica(&self, member: &SimulatedNode, group: GroupId) -> bool {
+        self.cluster.list_replicas(member).iter().any(|replica| replica.get_group() == group)
+    }
+
+    async fn wait_for_deletion(&self, member: &SimulatedNode, group: GroupId) {
+        let is_deleted = || !self.has_replica(member, group);
+        assert!(self.cluster.simulation.wait_until(TIMEOUT, is_deleted).await, "{}", self.cluster.describe());
+    }
+}
+
+fn create_cluster(node_count: u64) -> impl Fn(raftsearch_simulation::Simulation) -> Cluster {
+    move |simulation| Cluster::new(simulation, node_count, 0, Tuning::create_for_simulation())
+}
+
+#[test]
+fn many_splits_beside_keyed_writes_leave_no_group_file_or_reservation() {
+    const SPLIT_COUNT: u32 = 30;
+    run_scenario(0..1, (1, 3), async |harness| {
+        let member = harness.cluster.get_member(1);
+        let read_reserved_bytes =
+            |memory_use| member.get_node().unwrap().get_runtime().memory.get_used_bytes(memory_use);
+        let (shard_bytes, is_finished) = (read_reserved_bytes(MemoryUse::Replicas), Cell::new(false));
+        let split = async {
+            for shard in 0..SPLIT_COUNT {
+                harness.split_shard(shard, TIMEOUT).await.unwrap();
+            }
+            is_finished.set(true);
+        };
+        let write = async {
+            for number in (0..).take_while(|_| !is_finished.get()) {
+                let options = WriteOptions { idempotency_key: Some(format!("key-{number}")), ..Default::default() };
+                harness.write(&member, create_put(number % 100, "open"), options).await.unwrap().unwrap();
+                harness.sleep_millis(5).await;
+            }
+        };
+        join(split, write).await;
+        harness.converge().await;
+        harness.sleep_millis(3_000).await;
+        assert_eq!(harness.cluster.list_replicas(&member).len() as u32, SPLIT_COUNT + 2);
+        assert_eq!(read_reserved_bytes(MemoryUse::Replicas) / shard_bytes, u64::from(SPLIT_COUNT + 1));
+    });
+}
+
+#[test]
+fn parent_stays_until_its_children_have_a_majority() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, first, second] = harness.list_roles().await;
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        let set_latency = |latency| [&first, &second].map(|it| it.host.set_pool_latency(Pool::Disk, latency..=latency));
+        let delay_derivations = async {
+            let is_split = || {
+                let replicas = harness.cluster.list_replicas(&leader);
+                replicas.iter().any(|it| {
+                    it.get_reader()
+                        .and_then(|it| it.downcast_ref::<raftsearch_shard::ShardReader>())
+                        .is_some_and(|it| it.get_split().is_some())
+                })
+            };
+            while !is_split() {
+                harness.cluster.simulation.sleep(Duration::from_micros(20)).await;
+            }
+            set_latency(Duration::from_secs(4));
+            harness.sleep_millis(8_000).await;
+            assert!(harness.has_replica(&leader, PARENT));
+            set_latency(Duration::ZERO);
+        };
+        join(harness.split_shard(0, TIMEOUT), delay_derivations).await.0.unwrap();
+        harness.assert_tickets(0..10).await;
+    });
+}
+
+#[test]
+fn slow_replica_derives_its_children_after_the_others_have_deleted_the_parent() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, _, slow] = harness.list_roles().await;
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        let (latency, count) = (Duration::from_millis(300), harness.get_counter("raftsearch_raft_derived_replicas"));
+        slow.host.set_pool_latency(Pool::Disk, latency..=latency);
+        harness.split_shard(0, TIMEOUT).await.unwrap();
+        harness.wait_for_deletion(&leader, PARENT).await;
+        assert!(harness.has_replica(&slow, PARENT));
+        harness.assert_tickets(0..10).await;
+        assert_eq!(harness.get_counter("raftsearch_raft_derived_replicas") - count, 6);
+    });
+}
+
+#[test]
+fn founder_that_missed_the_split_completes_a_majority_of_the_children() {
+    run_scenario(0..4, (1, 3), async |harness| {
+        let [leader, other, late] = harness.list_roles().await;
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        late.host.kill();
+        let split = async {
+            harness.sleep_millis(1_000).await;
+            harness.split_shard(0, TIMEOUT).await.unwrap();
+            harness.commit(&leader, (10..20).map(|id| create_put(id, "open"))).await;
+            harness.wait_for_deletion(&other, PARENT).await;
+            leader.host.kill();
+        };
+        let write_without_leader = async {
+            harness.cluster.keep_stopped(&late, split).await;
+            for id in 20..30 {
+                let write = async || match harness.write(&other, create_put(id, "open"), Default::default()).await {
+                    Some(Ok(_)) => Ok(()),
+                    result => Err(format!("{result:?}")),
+                };
+                harness.cluster.wait_until(Duration::from_secs(8), write).await.unwrap();
+            }
+        };
+        harness.cluster.keep_stopped(&leader, write_without_leader).await;
+        harness.assert_tickets(0..30).await;
+    });
+}
+
+#[test]
+fn crash_at_any_step_of_the_deletion_leaves_no_parent() {
+    for exit in [Exit::Killed, Exit::PowerLoss] {
+        run_scenario(0..1, (1, 3), async |harness| {
+            let member = harness.cluster.get_member(2);
+            harness.commit(&member, (0..20).map(|id| create_put(id, "open"))).await;
+            let mut crash_count = 0;
+            for (shard, (operation_count, is_in_wal)) in (0..).zip((0..4).flat_map(|it| [(it, false), (it, true)])) {
+                let group = GroupId(PARENT.0 + u64::from(shard));
+                let crash = async {
+                    // The tombstone and the removal of the files follow the replica's end.
+                    while harness.has_replica(&member, group) {
+                        harness.cluster.simulation.sleep(Duration::from_micros(20)).await;
+                    }
+                    let path = if is_in_wal { "/wal" } else { "/groups" };
+                    member.host.get_disk().schedule_crash(operation_count, path, exit.clone());
+                    harness.sleep_millis(500).await;
+                    !member.host.get_disk().cancel_crash()
+                };
+                let (result, has_crashed) = join(harness.split_shard(shard, TIMEOUT), crash).await;
+                result.unwrap();
+                crash_count += u32::from(has_crashed);
+                harness.assert_tickets(0..20).await;
+            }
+            assert!(crash_count >= 4, "{crash_count}");
+        });
+    }
+}
+
+#[test]
+fn node_with_an_outdated_map_serves_requests_after_the_parent_is_deleted() {
+    run_scenario_on(0..2, create_cluster(5), (1, 3), async |harness| {
+        let members = harness.cluster.list_members();
+        let leader = harness.cluster.get_member(get_metadata_replica(&members[0]).get_leader().unwrap());
+        let stale = members.iter().find(|it| it.id != leader.id && !harness.has_replica(it, PARENT)).unwrap();
+        harness.commit(stale, (0..10).map(|id| create_put(id, "open"))).await;
+        // The node's catalog stops, while its requests reach all nodes.
+        let latency = Duration::from_millis(1_500);
+        stale.host.set_pool_latency(Pool::Log, latency..=latency);
+        call_node(&leader, async |node| node.split_shard("main", 0).await).await.unwrap();
+        for member in &members {
+            harness.wait_for_deletion(member, PARENT).await;
+        }
+        let (timeout, search) = (Duration::from_secs(10), create_search(Consistency::Local));
+        let search = raftsearch_model::SearchRequest { timeout, ..search };
+        let get = call_node(stale, async move |node| {
+            node.get_documents("main", vec![create_key(0)], |_| true, timeout).await
+        });
+        let (page, documents) = join(call_node(stale, async |node| node.search("main", search).await), get).await;
+        assert_eq!((page.unwrap().hits.len(), documents.unwrap().iter().flatten().count()), (10, 1));
+        stale.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+        harness.split_shard(0, TIMEOUT).await.unwrap();
+    });
+}
+
+#[test]
+fn purge_ends_although_splits_never_pause() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let (member, is_finished) = (harness.cluster.get_member(1), Cell::new(false));
+        harness.commit(&member, (0..40).map(|id| create_put(id, "open"))).await;
+        harness.commit(&member, (20..40).map(create_delete)).await;
+        let latency = Duration::from_millis(3);
+        harness.cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(Pool::Disk, latency..=latency));
+        let split = async {
+            for shard in (0..).take_while(|_| !is_finished.get()) {
+                assert!(shard < 30, "the purge has not ended");
+                call_node(&member, async move |node| node.split_shard("main", shard).await).await.unwrap();
+                harness.split_shard(shard, TIMEOUT).await.unwrap();
+            }
+        };
+        let purge = async {
+            harness.cluster.purge_collection(&member).await.unwrap();
+            is_finished.set(true);
+        };
+        join(split, purge).await;
+        harness.assert_tickets(0..20).await;
+    });
+}
+
+#[test]
+fn drain_ends_while_the_only_node_of_a_child_is_down() {
+    run_scenario_on(0..2, create_cluster(3), (1, 1), async |harness| {
+        let cluster = harness.cluster;
+        harness.commit(&cluster.get_member(1), (0..10).map(|id| create_put(id, "open"))).await;
+        let host = cluster.list_members().into_iter().find(|it| harness.has_replica(it, PARENT)).unwrap();
+        harness.split_shard(0, TIMEOUT).await.unwrap();
+        let find_moved_child = async || {
+            let shards = harness.get_shards(&host).await?;
+            let is_moved = |it: &&raftsearch_model::ShardStatus| it.replicas.iter().all(|it| it.node != host.id);
+            shards.iter().find(is_moved).and_then(|it| it.leader).ok_or(format!("{shards:?}"))
+        };
+        let down = cluster.get_member(cluster.wait_until(TIMEOUT, find_moved_child).await.unwrap());
+        (0..2).for_each(|_| _ = cluster.join_node());
+        harness.converge().await;
+        down.host.kill();
+        let drain = async {
+            harness.sleep_millis(2_000).await;
+            cluster.wait_until(TIMEOUT, async || cluster.drain_member(&host).await).await.unwrap();
+            let has_left = || cluster.list_members().iter().all(|it| it.id != host.id);
+            assert!(cluster.simulation.wait_until(TIMEOUT, has_left).await, "{}", cluster.describe());
+        };
+        cluster.keep_stopped(&down, drain).await;
+        harness.assert_tickets(0..10).await;
+    });
+}
+
+#[test]
+fn replaced_node_keeps_its_parent_while_the_running_nodes_of_a_child_lack_it() {
+    run_scenario_on(0..2, create_cluster(5), (1, 3), async |harness| {
+        let (cluster, parent) = (harness.cluster, GroupId(2));
+        let tokens = harness.create_tenant_collection(1, 3).await;
+        let (holders, others): (Vec<_>, Vec<_>) =
+            cluster.list_members().into_iter().partition(|it| harness.has_replica(it, parent));
+        let (replaced, member) = (&holders[0], &others[0]);
+        replaced.host.kill();
+        let lose_child = async {
+            harness.sleep_millis(20_000).await;
+            split_shard(member, tokens[0].shard).await;
+            put_tickets(member, 0..TENANT_COUNT, "closed").await;
+            harness.sleep_millis(2_000).await;
+            for multiraft in cluster.list_members().iter().filter_map(|it| cluster.get_multiraft(it.id)) {
+                multiraft
+                    .get_replica(GroupId(3))
+                    .inspect(|it| multiraft.delete_replica(GroupId(3), it.get_replica_id()));
+            }
+        };
+        cluster.keep_stopped(replaced, lose_child).await;
+        harness.sleep_millis(20_000).await;
+        assert!(harness.has_replica(replaced, parent));
+        let request = RecoveryRequest { source_node: Some(replaced.id), accept_data_loss: true, ..Default::default() };
+        call_node(member, async move |node| node.force_recovery(&request).await).await.unwrap();
+        assert_eq!(harness.list_tenants(member, 0..TENANT_COUNT, "ticket").await.len(), TENANT_COUNT);
+    });
+}
+
+/// The children of such splits have no ancestry. The recovery keeps the metadata of a node that has missed all of them.
+#[test]
+fn parents_of_version_4_are_deleted_and_no_recovery_needs_them() {
+    let create_cluster = |simulation| {
+        Cluster::with_held_version(simulation, 5, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
+    };
+    run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+        let cluster = harness.cluster;
+        harness.create_tenant_collection(1, 1).await;
+        let members = cluster.list_members();
+        let host = members.iter().find(|it| harness.has_replica(it, GroupId(2))).unwrap();
+        let leader = get_metadata_replica(host).get_leader().unwrap();
+        let stale = members.iter().find(|it| ![host.id, leader].contains(&it.id)).unwrap();
+        // The metadata does not reach the node for about a second.
+        cluster.simulation.get_network().block_link(&cluster.get_member(leader).host, &stale.host);
+        for shard in 0..3 {
+            split_shard(host, shard).await;
+        }
+        assert!(harness.has_replica(host, GroupId(2)));
+        call_node(host, async |node| node.finish_upgrade().await).await.unwrap();
+        stale.host.pause();
+        for group in 2..5 {
+            harness.wait_for_deletion(host, GroupId(group)).await;
+        }
+        let list_ranges = async || Vec::from_iter(list_shards(host).await.into_iter().map(|it| (it.shard, it.range)));
+        let ranges = list_ranges().await;
+        let shards = list_shards(host).await;
+        let tokens = put_tickets(host, 0..TENANT_COUNT, "closed").await;
+        let is_kept = |&id: &usize| shards.iter().any(|it| it.shard == tokens[id].shard && it.leader == Some(host.id));
+        harness.sleep_millis(100).await;
+        // Only the last split has a child left.
+        let multiraft = cluster.get_multiraft(host.id).unwrap();
+        [5, 6].map(GroupId).into_iter().for_each(|group| multiraft.delete_replica(group, 1));
+        let kept_ids = (0..TENANT_COUNT).filter(|id| is_kept(id) && tokens[*id].shard >= 5).collect();
+        harness.sleep_millis(100).await;
+        stale.host.cut_power();
+        let recover = async |lost_nodes: &[NodeId]| {
+            assert!(get_metadata_replica(stale).get_applied_index() < get_metadata_replica(host).get_applied_index());
+            let (lost_nodes, source_node) = (lost_nodes.to_vec(), Some(stale.id));
+            let request = RecoveryRequest { lost_nodes, source_node, accept_data_loss: true, ..Default::default() };
+            let report = call_node(host, async move |node| node.force_recovery(&request).await).await.unwrap();
+            assert_eq!((report.groups[0].node, report.skipped), (stale.id, Vec::new()));
+            assert_eq!(list_ranges().await, ranges);
+            assert_eq!(harness.list_tenants(host, 0..TENANT_COUNT, "closed").await, kept_ids);
+        };
+        harness.lose_other_nodes(&[host.clone(), stale.clone()], recover).await;
+    });
+}
