@@ -6,6 +6,6 @@
 
 **Cause,** from reading. The health counts released parents as shards, and the list of shards omits them.
 
-**Open:** no fix has been tried yet.
+**Fix.** From version 5, [a split now leaves no parent](../design/split-parent-removal.md), and the health lists only live shards. At version 4 it still names parents, because purges and drops need their majorities.
 
-**Test.** `test_health_names_only_listed_shards_after_a_split`, an expected failure.
+**Test.** `test_health_names_only_listed_shards_after_a_split`.

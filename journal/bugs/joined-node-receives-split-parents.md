@@ -6,6 +6,6 @@
 
 **Cause,** from reading. The planner counts released parents as replicas, and moves the lowest group ids first, which are theirs.
 
-**Open:** no fix has been tried yet.
+**Fix.** Only live shards count as load, or move for it. From version 5, [a split now leaves no parent](../design/split-parent-removal.md).
 
-**Test.** `test_joined_node_receives_a_live_shard_after_splits`, an expected failure.
+**Test.** `test_joined_node_receives_a_live_shard_after_splits`.

@@ -14,4 +14,6 @@
 
 **Cost.** Such a parent is not repaired or moved until a node of the descendant returns, or a recovery has decided.
 
-**What remains.** By reading: the check knows which nodes run, and not what their disks have. If the parent has kept its majority and a node of the child runs on an empty directory, the copy is still deleted.
+**A second case,** found by reading. That check knows which nodes run, and not what their disks have. If the parent had kept its majority and a node of the child ran on an empty directory, the copy was still deleted.
+From version 5, a node deletes its copy of a parent only [after it has itself seen the descendants' majorities](../design/split-parent-removal.md), and no message makes it do so.
+The test is `replaced_node_keeps_its_parent_while_the_running_nodes_of_a_child_lack_it`. At that version, the survivors of the two earlier tests have no parent.

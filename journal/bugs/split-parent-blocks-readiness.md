@@ -6,6 +6,6 @@
 
 **Cause,** from reading. `is_leaderless` accepts only `NoQuorum`, but a parent answers every read index with `Dropped`.
 
-**Open:** no fix has been tried yet.
+**Fix.** Readiness considers only live shards. From version 5, [a split now leaves no parent](../design/split-parent-removal.md).
 
-**Test.** `test_restarted_node_becomes_ready_beside_a_parent_without_a_majority`, an expected failure.
+**Test.** `test_restarted_node_becomes_ready_beside_a_parent_without_a_majority`.

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. `reclaim_memtables` selects the parent first, and counts its bytes as freed. The parent ignores that entry, so no other shard is sealed.
 
-**Open:** no fix has been tried yet.
+**Fix.** The reclamation skips parents. From version 5, [a split now leaves no parent](../design/split-parent-removal.md) once its children have majorities, which frees the memory.
 
-**Test.** `test_unreleased_parent_leaves_memory_for_other_collections`, an expected failure.
+**Test.** `test_unreleased_parent_leaves_memory_for_other_collections`.

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. A retired shard returns from `apply_write` before it advances its time, and its release keeps the table of keys.
 
-**Open:** no fix has been tried yet.
+**Fix.** From version 5, [a split now leaves no parent](../design/split-parent-removal.md). At version 4 the keys stay, because entries must apply as in release 0.4.0.
 
-**Test.** `test_idempotency_keys_of_a_parent_expire`, an expected failure.
+**Test.** `test_idempotency_keys_of_a_parent_expire`, and `many_splits_beside_keyed_writes_leave_no_group_file_or_reservation`.

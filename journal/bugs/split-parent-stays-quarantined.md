@@ -6,6 +6,6 @@
 
 **Cause,** from reading. A node deletes a shard's quarantined files once a read shows a majority. A parent answers that read with `Dropped`.
 
-**Open:** no fix has been tried yet.
+**Fix.** Only live shards are asked. A parent's files are deleted if all of its descendants have a majority.
 
-**Test.** `test_node_without_space_deletes_the_quarantined_files_of_a_parent`, an expected failure.
+**Test.** `test_node_without_space_deletes_the_quarantined_files_of_a_parent`.

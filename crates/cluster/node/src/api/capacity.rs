@@ -43,10 +43,10 @@ pub(super) fn check_replica_memory(
 /// Fails if this node's replicas of `target` would not fit its disk, as far as its replicas of `source` show their size.
 pub(super) fn check_copy_space(member: &Member, source: &Collection, target: &Collection) -> Result<()> {
     let mut replicas = member.catalog.list_local_replicas();
-    replicas.retain(|replica| replica.reader.get_descriptor().collection == source.id);
+    replicas.retain(|it| it.reader.get_descriptor().collection == source.id && it.reader.get_split().is_none());
     let sizes = replicas.iter().map(|replica| replica.reader.get_view().estimate_garbage());
     let local_bytes: u64 = sizes.map(|(garbage_bytes, total_bytes)| total_bytes.saturating_sub(garbage_bytes)).sum();
-    let collection_bytes = local_bytes / replicas.len().max(1) as u64 * source.shards.len() as u64;
+    let collection_bytes = local_bytes / replicas.len().max(1) as u64 * u64::from(source.shard_map.count_shards());
     let node = member.config.id;
     let replica_count = target.shards.iter().filter(|placement| placement.target.voters.contains(&node)).count();
     let needed_bytes = collection_bytes / target.shards.len() as u64 * replica_count as u64;

@@ -29,7 +29,9 @@ pub(super) async fn reclaim_memtables(member: &MemberContext) -> Infallible {
             if member.catalog.get_cluster_version() >= FormatVersion::V4 { Command::Seal } else { Command::Compact };
         let mut candidates = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {
-            for replica in entry.replicas.load().by_shard.iter().flatten() {
+            // The parent of a split ignores these entries.
+            for replica in entry.replicas.load().by_shard.iter().flatten().filter(|it| it.reader.get_split().is_none())
+            {
                 let view = replica.reader.get_view();
                 let (memtable_bytes, patch_bytes) = (view.count_memtable_bytes(), view.count_patch_bytes());
                 let command = if patch_bytes > memtable_bytes { Command::Purge } else { seal_command.clone() };

@@ -1,4 +1,4 @@
-"""Open bugs of the parent that a split leaves."""
+"""A split leaves no parent that holds space or memory, or that counts as a shard."""
 
 import glob
 import itertools
@@ -22,7 +22,6 @@ from support.shard_operations import (
 from support.system import poll_until, wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the parent's release and the full follower wait for each other")
 def test_deletions_free_a_full_follower_after_a_split():
     with Cluster(volumes={1: MemoryVolume(1024), 2: MemoryVolume(1024), 3: MemoryVolume(256)}) as cluster:
         collection = cluster.create_collection()
@@ -33,7 +32,6 @@ def test_deletions_free_a_full_follower_after_a_split():
         assert poll_until(lambda: cluster.get_health().get("status") == "green", 20), cluster.get_health()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the parent ignores the entries that would free its memtable")
 def test_unreleased_parent_leaves_memory_for_other_collections():
     with Cluster(arguments=("--cores", "2", "--memory-limit", "256MiB")) as cluster:
         tickets, articles = cluster.create_collection(), cluster.create_collection("articles", shards=16)
@@ -65,7 +63,6 @@ def test_unreleased_parent_leaves_memory_for_other_collections():
 
 
 @pytest.mark.skipif(not glob.glob(FAKETIME_PATTERN), reason="needs libfaketime")
-@pytest.mark.xfail(raises=AssertionError, reason="a released parent keeps its keys, and its time never advances")
 def test_idempotency_keys_of_a_parent_expire():
     with Cluster(1) as cluster:
         collection = cluster.create_collection()
@@ -83,7 +80,6 @@ def test_idempotency_keys_of_a_parent_expire():
         assert poll_until(lambda: read_key_bytes() < initial_bytes / 2, 5), (read_key_bytes(), initial_bytes)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a parent answers with `Dropped`, which readiness does not expect")
 def test_restarted_node_becomes_ready_beside_a_parent_without_a_majority():
     with Cluster(5) as cluster:
         collection = cluster.create_collection(multi_tenant=True, routing="tenant")
@@ -100,7 +96,6 @@ def test_restarted_node_becomes_ready_beside_a_parent_without_a_majority():
         assert poll_until(lambda: cluster.send(restarted_node, "GET", "/ready").status == 200, 30)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a parent answers the probe for a majority with `Dropped`")
 def test_node_without_space_deletes_the_quarantined_files_of_a_parent():
     with Cluster(volumes={3: MemoryVolume(512)}) as cluster:
         collection = cluster.create_collection()
@@ -122,7 +117,6 @@ def test_node_without_space_deletes_the_quarantined_files_of_a_parent():
         assert poll_until(lambda: not list(directory.glob("quarantine-*/**/*.segment")), 20), cluster.get_health()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="released parents count as load, and move first")
 def test_joined_node_receives_a_live_shard_after_splits():
     with Cluster() as cluster:
         collection = create_filled_collection(cluster, shards=3, replicas=1)
@@ -137,7 +131,6 @@ def test_joined_node_receives_a_live_shard_after_splits():
         assert poll_until(lambda: 4 in list_replica_nodes(), 10), list_replica_nodes()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the health counts released parents as shards")
 def test_health_names_only_listed_shards_after_a_split():
     with Cluster() as cluster:
         collection = create_filled_collection(cluster)
