@@ -8,15 +8,18 @@ follower that waited for it, held memory, and counted as a shard in health, read
 ## Steps from version 5
 
 A **parent** is a shard that the map has split. Its range is **secured** once a node has seen, for every live descendant, a leader that a majority has just confirmed,
-and a majority of ready replicas. A ready replica has opened durable files.
+and a majority of ready replicas. A ready replica has opened durable files. An observation counts for 5 s, also for later descendants.
 
 | Step | Who | Condition | Effect |
 |---|---|---|---|
 | `Release` in the metadata | The metadata leader | It has seen the range secured | Ends the split. The children may split, and the collection may be reindexed |
 | Deletion | Each node that has a replica of the parent | Its own catalog has the children, it has itself seen the range secured, and its own derivation has ended or cannot continue | Writes a tombstone, removes the files, and cancels what is left of the derivation |
 
+After `Release`, a descendant also counts if a peer offers this node a snapshot of it that does not fit. That copy is newer, and the shard may need this node for its majority.
+
 The two steps are independent, and the parent's log gets no `Release` entry. Neither runs during a forced recovery of the metadata. The parents that 0.4.0 has left,
 empty or not, meet the same condition, so they need no migration. The parent of a generation that a reindex has replaced, or that only answers an alias's retries, is deleted at once.
+Both states follow an entry in every live shard, so those have had their majorities.
 
 ## Invariants
 
@@ -30,8 +33,10 @@ empty or not, meet the same condition, so they need no migration. The parent of 
 5. **The tombstone is that of one replica, and the group does not count as dropped.** A recovery that finds no trace of the split can thus recreate the shard in a later epoch.
    The number in `first_group` stays in the shard map, and names the generation in the messages that 0.4.0 knows. Nothing needs a group with that number.
 6. **A node without the parent answers a request for it as a split replica does.** The caller then takes a newer map.
+   For a minute, it also keeps the parent's table of attempts in memory. Without that, a write whose response was lost just before the split ended as `outcome_unknown`, which one seed in 120 showed.
 7. **A purge follows splits.** It proposes its entries only to live shards, and to the children of a shard that was split before its entry. Each node first waits until it has deleted
    its parents, and then checks each live shard at the index of the nearest ancestor that has an entry. A replica that is clean and not yet split has clean children.
+   After its last checkpoints, a node removes the links for children that it does not have.
 
 A forced recovery takes a step for a parent only if that keeps its documents, and a lost descendant needs them.
 

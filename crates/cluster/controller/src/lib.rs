@@ -42,7 +42,7 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
         load_survey::update_local_rates(member, check_splits),
         reindex::run_reindexes(member, service),
         split::run_splits(member, service, &split_signal),
-        split::remove_parents(member, &removal_signal),
+        split::remove_parents(member, service, &removal_signal),
         split_policy::split_large_shards(member, &size_signal),
         expiry::expire_records(member),
         restore_fences::commit_remaining_fences(member),

@@ -129,6 +129,8 @@ impl Coordinator {
                     return Ok(reply);
                 }
                 Ok(Response::Leader(Err(refusal))) => refusal,
+                // This node may have deleted a parent whose outputs another one remembers.
+                Ok(Response::Dropped) if is_unresolved && self.choose_leader(route, None, &asked).is_some() => continue,
                 Ok(Response::Dropped) => break LeaderFailure::Dropped,
                 Ok(Response::Overloaded) => Refusal::Overloaded,
                 Err(CallError::NotSent) => Refusal::NoQuorum,

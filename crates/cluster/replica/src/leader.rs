@@ -28,6 +28,11 @@ impl Service {
             return Err(DroppedError);
         }
         let Some(handle) = self.multiraft.get_replica(group) else {
+            if let LeaderAction::Propose(entry) = &action
+                && let Some(reply) = self.deleted_parents.answer_write(group, entry)
+            {
+                return Ok(Response::Leader(Ok(reply)));
+            }
             let state = self.catalog.get_state();
             return if state.is_group_dropped(group) || state.is_unplaced_parent(group) {
                 Err(DroppedError)

@@ -3,6 +3,7 @@
 mod background;
 mod changes;
 mod confirm;
+mod deleted_parents;
 mod describe;
 mod export;
 mod leader;
@@ -32,6 +33,7 @@ use raftsearch_runtime::{HashMap, Instant, Runtime};
 use raftsearch_shard::Stamper;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
+use self::deleted_parents::DeletedParents;
 use self::export::ExportTable;
 use self::pins::PinTable;
 pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
@@ -54,6 +56,7 @@ pub struct Service {
     pub multiraft: MultiRaft,
     pins: Arc<PinTable>,
     exports: ExportTable,
+    deleted_parents: DeletedParents,
     reply_locks: ReplyLocks,
     stamper: Stamper,
     /// The local replicas, by collection.
@@ -98,6 +101,7 @@ impl Service {
         Self {
             pins: PinTable::new(&runtime),
             exports: ExportTable::default(),
+            deleted_parents: DeletedParents::default(),
             reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),
             executor,

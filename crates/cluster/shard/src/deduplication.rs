@@ -32,6 +32,21 @@ pub struct RetiredAnswer {
     pub is_from_earlier_request: bool,
 }
 
+/// The attempts that a shard has applied before its split.
+pub struct FinalAttempts(AttemptTable);
+
+impl FinalAttempts {
+    /// Returns the shard's output for `entry`, if that is a write. A child answers one that only repeats an idempotency key.
+    pub fn find_output(&self, entry: &[u8]) -> Option<Bytes> {
+        let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+        Some(match self.0.get_state(&write.decode().ok()?.attempt) {
+            AttemptState::Applied(output) => output,
+            AttemptState::Abandoned => Output::Abandoned.encode(),
+            AttemptState::New => Output::Dropped.encode(),
+        })
+    }
+}
+
 impl DeduplicationTables {
     pub fn answer_write(&self, write: &DecodedWrite) -> anyhow::Result<RetiredAnswer> {
         let (output, is_keyed) = match self.attempts.get_state(&write.attempt) {
@@ -47,6 +62,11 @@ impl DeduplicationTables {
 }
 
 impl ShardReader {
+    /// Returns `None` unless the shard has applied its split.
+    pub fn copy_final_attempts(&self) -> Option<FinalAttempts> {
+        self.get_split().map(|_| FinalAttempts(self.tables.lock().attempts.clone()))
+    }
+
     /// Returns the output of `entry` if it is a write to a retired shard, or a lookup in a dropped one. Their tables get no
     /// more records, so any replica answers without its log.
     pub fn answer_retired_write(&self, entry: &[u8]) -> Option<anyhow::Result<RetiredAnswer>> {

@@ -39,7 +39,7 @@ pub use command::{
     AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_keyed_write, encode_lookup,
     encode_write, list_written_keys, may_write_key,
 };
-pub use deduplication::RetiredAnswer;
+pub use deduplication::{FinalAttempts, RetiredAnswer};
 pub use descriptor::{DescriptorExtension, ShardDescriptor};
 pub use entry_class::{classify_entry, is_drop_entry, is_lookup_entry, writes_documents};
 pub use external_versions::{DeletedVersion, VersionOrigin};

@@ -87,6 +87,8 @@ pub struct SimulatedNode {
     /// Whether the node is never started again.
     pub(crate) is_retired: Cell<bool>,
     pub(crate) votes: RefCell<Votes>,
+    /// The disk that a process was first seen with.
+    pub(crate) first_disk: Cell<Option<raftsearch_multiraft::DiskId>>,
     /// The groups whose replicas a process was last seen with.
     pub(crate) groups: RefCell<std::collections::BTreeSet<raftsearch_multiraft::GroupId>>,
 }
@@ -110,6 +112,7 @@ impl SimulatedNode {
             is_leaving: Cell::default(),
             is_retired: Cell::default(),
             votes: RefCell::default(),
+            first_disk: Cell::default(),
             groups: RefCell::default(),
         }
     }

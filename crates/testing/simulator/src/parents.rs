@@ -33,14 +33,14 @@ impl Cluster {
 
     /// Reports each replica of a parent that has been deleted since the last call, although a child cannot have had a majority.
     pub(crate) fn check_parent_deletions(&self) {
-        // A node that is down, or has lost data, may have had a replica.
-        let may_have_replica = |node: NodeId, group| {
-            let member = self.get_member(node);
-            member.has_lost_disk.get()
-                || member.is_damaged.get()
-                || self.get_multiraft(node).is_none_or(|multiraft| multiraft.get_replica(group).is_some())
+        let has_all_data = |member: &SimulatedNode| {
+            let disk = self.get_multiraft(member.id).map(|multiraft| multiraft.get_identity().get_disk_id());
+            member.first_disk.set(member.first_disk.get().or(disk));
+            disk.is_some() && disk == member.first_disk.get() && !member.has_lost_disk.get() && !member.is_damaged.get()
         };
-        for member in self.list_members().iter().filter(|it| !it.has_lost_disk.get() && !it.is_damaged.get()) {
+        let may_have_replica =
+            |node: NodeId, group| !has_all_data(&self.get_member(node)) || self.find_replica(node, group).is_some();
+        for member in self.list_members().iter().filter(|member| has_all_data(member)) {
             let Some(state) = self.find_own_state(member) else { continue };
             let groups = BTreeSet::from_iter(self.list_replicas(member).iter().map(|it| it.get_group()));
             for &group in member.groups.replace(groups.clone()).difference(&groups) {

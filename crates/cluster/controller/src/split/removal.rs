@@ -10,6 +10,7 @@ use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT, Snapshot, get_shard_re
 use raftsearch_metadata::{ClusterState, Collection, Command, SplitCommand};
 use raftsearch_model::{CollectionId, ReplicaState, ShardId};
 use raftsearch_multiraft::GroupId;
+use raftsearch_replica::Service;
 use raftsearch_runtime::{Instant, SpaceLevel};
 use tokio::sync::Notify;
 
@@ -27,7 +28,7 @@ type Parents = BTreeMap<CollectionId, BTreeSet<ShardId>>;
 
 /// Deletes local parents, and on the metadata leader ends their splits. `signal` reports work that no change of the metadata
 /// has caused.
-pub(crate) async fn remove_parents(member: &MemberContext, signal: &Notify) -> Infallible {
+pub(crate) async fn remove_parents(member: &MemberContext, service: &Service, signal: &Notify) -> Infallible {
     let (mut previous_parents, mut interval) = (Parents::new(), MIN_RETRY_INTERVAL);
     let observations = Observations::default();
     loop {
@@ -35,7 +36,9 @@ pub(crate) async fn remove_parents(member: &MemberContext, signal: &Notify) -> I
         let snapshot = member.catalog.snapshot.load_full();
         let (parents, index) = (list_pending_parents(member, &snapshot.state), snapshot.state.index);
         join_all(
-            parents.iter().map(|(&id, shards)| remove_generation_parents(member, &snapshot, id, shards, &observations)),
+            parents
+                .iter()
+                .map(|(&id, shards)| remove_generation_parents(member, service, &snapshot, id, shards, &observations)),
         )
         .await;
         drop(snapshot);
@@ -77,6 +80,7 @@ fn is_metadata_leader(member: &MemberContext) -> bool {
 /// Makes one attempt for the `parents` of the generation `id`.
 async fn remove_generation_parents(
     member: &MemberContext,
+    service: &Service,
     snapshot: &Snapshot,
     id: CollectionId,
     parents: &BTreeSet<ShardId>,
@@ -114,7 +118,7 @@ async fn remove_generation_parents(
         }
         let missing_children = list_missing_children(member, collection, *parent);
         if !(is_live && may_derive_children(member, group, &missing_children)) {
-            delete_parent(member, group, &missing_children).await;
+            delete_parent(member, service, group, &missing_children).await;
         }
     });
     join_all(removals).await;
@@ -163,9 +167,9 @@ fn may_derive_children(member: &MemberContext, parent: GroupId, children: &[Grou
 }
 
 /// Deletes the local replica of `group`, and the links to its files that `missing_children` have.
-async fn delete_parent(member: &MemberContext, group: GroupId, missing_children: &[GroupId]) {
+async fn delete_parent(member: &MemberContext, service: &Service, group: GroupId, missing_children: &[GroupId]) {
     let Some(handle) = member.multiraft.get_replica(group) else { return };
-    member.multiraft.delete_replica(group, handle.get_replica_id());
+    service.delete_parent(&handle);
     // The disk's scan for unused files repeats a removal that fails or takes too long.
     let groups = std::iter::once(&group).chain(missing_children);
     let removals = join_all(groups.map(|&group| member.multiraft.discard_unused_files(group, 0)));

@@ -74,6 +74,7 @@ pub(super) async fn maintain_replicas(member: &MemberContext, service: &Service)
     loop {
         member.runtime.sleep(MAINTENANCE_INTERVAL).await;
         service.release_views();
+        service.deleted_parents.remove_expired(member.runtime.now());
         let previous_activities = std::mem::take(&mut activities);
         let mut handles = Vec::new();
         for entry in member.catalog.snapshot.load().entries.values() {

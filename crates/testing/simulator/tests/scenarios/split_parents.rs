@@ -188,6 +188,27 @@ fn node_with_an_outdated_map_serves_requests_after_the_parent_is_deleted() {
 }
 
 #[test]
+fn write_whose_response_was_lost_gets_its_result_after_the_parent_is_deleted() {
+    run_scenario_on(0..4, create_cluster(5), (1, 3), async |harness| {
+        let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+        let is_leader = |member: &SimulatedNode| {
+            harness.cluster.list_replicas(member).iter().any(|it| it.get_group() == PARENT && it.is_leader())
+        };
+        let leader = members.iter().find(|it| is_leader(it)).unwrap();
+        let coordinator = members.iter().find(|it| !harness.has_replica(it, PARENT)).unwrap();
+        network.block_link(&leader.host, &coordinator.host);
+        let split = async {
+            harness.sleep_millis(10).await;
+            call_node(leader, async |node| node.split_shard("main", 0).await).await.unwrap();
+            harness.split_shard(0, TIMEOUT).await.unwrap();
+        };
+        join(harness.commit(coordinator, [create_put(0, "open")]), split).await;
+        network.heal();
+        harness.assert_tickets(0..1).await;
+    });
+}
+
+#[test]
 fn purge_ends_although_splits_never_pause() {
     run_scenario(0..2, (1, 3), async |harness| {
         let (member, is_finished) = (harness.cluster.get_member(1), Cell::new(false));
