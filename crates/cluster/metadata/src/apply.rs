@@ -263,10 +263,10 @@ impl ClusterState {
                 change.voters.len() < voter_count.min(collection.settings.replicas as usize)
             })
         };
+        let is_parent = self.splits.contains_key(&change.group.0) || self.is_unplaced_parent(change.group);
         if self.are_members(&change.voters)
             && !(self.version >= FormatVersion::V5 && self.collections.values().any(is_outdated_removal))
-            && !self.splits.contains_key(&change.group.0)
-            && !self.is_unplaced_parent(change.group)
+            && !is_parent
             && let Some(placement) = self.find_placement_mut(change.group)
             && placement.target.version == change.base_version
         {
