@@ -26,7 +26,6 @@ def test_request_waits_for_the_children_of_a_slow_split():
             assert response.status == 200, response
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the drop waits for children that a dropped parent never derives")
 def test_drop_during_a_slow_split_finishes():
     with Cluster(1) as cluster:
         collection = create_filled_collection(cluster)
