@@ -14,7 +14,7 @@ Code that *dropped* a token as irrelevant trusted both. A token is now dropped o
 
 ## Decisions
 
-- **The id is in the 20 bits of the shard's number that 4,096 shards leave.** The clients of 0.4.0 refuse a fourth number, the issuer has no free bit, and the index has 11. Stored outputs and search messages keep their types.
+- **The id is in the 19 bits of the shard's number that 8,192 numbers leave.** The clients of 0.4.0 refuse a fourth number, the issuer has no free bit, and the index has 11. Stored outputs and search messages keep their types.
   A cursor's hash is in `next_shard` in the same way, because the Rust client decodes and re-encodes cursors.
 - **`unchecked_shards` lists a child under both numbers.** The clients compare it with the number in a token. Those of 0.4.0 would otherwise merge tokens that no search has checked.
 - **A token without an id proves nothing, but is not refused.** `export` makes such tokens from a cursor. If one names a child outside a search's span, that child's leader checks it.

@@ -92,6 +92,6 @@ lower the ratio further. Splits will not help while a tenant fits one shard. An 
 | `FeedCursor` | Its length must equal the id limit. A shorter cursor must give both children their parent's position |
 | Backups | They export the ids below `settings.shards`, and index a manifest's shards by id. Manifests already have the ranges, and are checked to partition the keys |
 | `ShardMap::from_survivors` | It assumes consecutive groups and no parents. Descriptors need the parent |
-| `restrict_first_view` | Its flags end at `MAX_SHARDS` ids |
+| `restrict_first_view` | Its flags end at `MAX_SHARD_IDS` ids |
 | `Lineage` | It keeps each replaced tenant map for ever, about 100 bytes for each shard |
 | The oracle's `KeyClasses` | It tells generations apart by epoch, and children keep their parent's |

@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_SHARDS;
+use crate::limits::MAX_SHARD_IDS;
 use crate::{
     CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId, SplitId,
     VectorEncoding,
@@ -217,7 +217,7 @@ impl FromStr for FeedCursor {
 }
 
 fn decode_cursor(text: &str) -> Option<FeedCursor> {
-    const MAX_CURSOR_BYTES: usize = 1024 + 64 * MAX_SHARDS;
+    const MAX_CURSOR_BYTES: usize = 1024 + 64 * MAX_SHARD_IDS;
     let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
     let (body, checksum) = bytes.split_last_chunk()?;
     let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(body).ok()?;

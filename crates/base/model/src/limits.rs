@@ -55,6 +55,8 @@ pub const MAX_KEY_BYTES: usize = 4096;
 pub const MAX_DIMENSIONS: usize = 4096;
 /// The shards of a collection.
 pub const MAX_SHARDS: usize = 4096;
+/// The shard numbers of a collection. A split takes two and adds one shard, so it never reaches this limit before [`MAX_SHARDS`].
+pub const MAX_SHARD_IDS: usize = 2 * MAX_SHARDS;
 /// The tokens of a search: enough for one per shard.
 pub const MAX_TOKENS: usize = MAX_SHARDS;
 /// The distinct terms of a search's text.

@@ -13,7 +13,7 @@ pub struct SplitId(u32);
 
 impl SplitId {
     /// Tokens and cursors have an id above these bits of a shard number, because clients of release 0.4.0 decode both.
-    const SHARD_BITS: u32 = crate::limits::MAX_SHARDS.ilog2();
+    const SHARD_BITS: u32 = crate::limits::MAX_SHARD_IDS.ilog2();
     const BITS: u32 = u32::BITS - Self::SHARD_BITS;
 
     /// Creates the id of a new split. It is never the default value.

@@ -96,9 +96,14 @@ impl ClusterState {
         if range.first == range.last {
             return Err(Error::invalid_request(format!("`shard` {shard} has only one routing key")));
         }
-        if shard_map.get_id_limit() + 2 > MAX_SHARDS {
+        if shard_map.count_shards() as usize + 1 > MAX_SHARDS {
+            return Err(Error::invalid_request(format!(
+                "collection \"{name}\" has the maximum of {MAX_SHARDS} shards"
+            )));
+        }
+        if self.version < FormatVersion::V5 && shard_map.get_id_limit() + 2 > MAX_SHARDS {
             let message = format!(
-                "collection \"{name}\" has used its {MAX_SHARDS} shard numbers; a reindex renumbers the shards"
+                "collection \"{name}\" has used the {MAX_SHARDS} shard numbers of cluster version 4; finish the upgrade"
             );
             return Err(Error::invalid_request(message));
         }
@@ -195,6 +200,27 @@ impl ClusterState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn splits_reach_the_limit_of_shards_from_version_5() {
+        for (version, expected_count) in [(FormatVersion::V4, 3), (FormatVersion::V5, 6)] {
+            let mut state = ClusterState { version, ..ClusterState::create_initial([(1, String::new(), 1)]) };
+            let request = raftsearch_model::CollectionRequest {
+                shards: Some(MAX_SHARDS as u32 - 6),
+                ..raftsearch_model::CollectionRequest::new(1)
+            };
+            let mut collection = crate::plan_collection(&state, 1, "tickets", request, 1, |_| true).unwrap();
+            let mut split_count = 0;
+            while state.check_split(&collection, split_count).is_ok() {
+                let cut = collection.shard_map.get_range(split_count).last;
+                collection = collection.split_at(cut, state.next_group + 5000, SplitId::from_random(7), 0).unwrap();
+                (split_count, state.next_group) = (split_count + 1, state.next_group + 2);
+            }
+            assert_eq!(split_count, expected_count);
+            let token = collection.shard_map.create_token(1, collection.shards.len() as ShardId - 1, 9.into());
+            assert_eq!(token.to_string().parse(), Ok(token));
+        }
+    }
 
     #[test]
     fn restart_drops_the_children_of_an_unrouted_split_only() {

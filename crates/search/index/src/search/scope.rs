@@ -9,7 +9,7 @@ use std::sync::Arc;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_columns::{CompiledFilter, ParsedRow};
-use raftsearch_model::limits::MAX_SHARDS;
+use raftsearch_model::limits::MAX_SHARD_IDS;
 use raftsearch_model::{Filter, FormatVersion, ShardId};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
@@ -303,7 +303,7 @@ impl<'a> Scopes<'a> {
     pub fn restrict_first_view(&mut self, shard_map: &ShardMap, shards: &[bool]) -> Result<(), Corruption> {
         let router = shard_map.select_tenant(self.tenant.name);
         self.has_hidden_rows = true;
-        let mut flags = [false; MAX_SHARDS];
+        let mut flags = [false; MAX_SHARD_IDS];
         flags[..shards.len()].copy_from_slice(shards);
         for scope in self.scopes.iter_mut().take_while(|scope| scope.view == 0 && !should_stop(scope.rows.len())) {
             let (word_count, row_count) = (scope.get_word_count(), scope.rows.len() as u32);
@@ -492,11 +492,11 @@ impl<'a> Scopes<'a> {
 
 /// Returns the flags of at most 64 `shards` as bits. The lookups have no bounds checks and do not depend on each other.
 #[inline]
-fn look_up_flags(flags: &[bool; MAX_SHARDS], shards: &[ShardId]) -> u64 {
+fn look_up_flags(flags: &[bool; MAX_SHARD_IDS], shards: &[ShardId]) -> u64 {
     /// The product with this moves the lowest bit of each byte into the highest byte.
     const PACKING_FACTOR: u64 = 0x0102_0408_1020_4080;
     let mut bytes = [0; 64];
-    bytes.iter_mut().zip(shards).for_each(|(byte, &shard)| *byte = u8::from(flags[shard as usize % MAX_SHARDS]));
+    bytes.iter_mut().zip(shards).for_each(|(byte, &shard)| *byte = u8::from(flags[shard as usize % MAX_SHARD_IDS]));
     let groups = bytes.as_chunks().0.iter().map(|&group| u64::from_le_bytes(group).wrapping_mul(PACKING_FACTOR) >> 56);
     groups.rev().fold(0, |word, group| word << 8 | group)
 }
