@@ -146,7 +146,7 @@ impl Service {
             Request::DescribeShards { collection, shards } => {
                 Box::pin(self.describe_replicas(collection, Some(shards), false)).await
             }
-            // The coordinator answers this request.
+            // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.
             Request::Forward(_)
             | Request::ForwardAfter(..)
             | Request::ForwardAtVersion(..)
