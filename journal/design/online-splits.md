@@ -14,7 +14,7 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 | `Split` | Parent, at index S | Its leader | Records the cut, both descriptors and the founding voters. Retires the parent, whose documents then stay unchanged |
 | Derivation | None | Each founding disk | Checkpoints the parent, hard-links the files into each child's incoming directory, and installs them as a snapshot at S |
 | `Finish` | Metadata | Any replica whose children have applied an entry, or after 5 s | Puts the children into the shard map |
-| `Release` | Parent, then metadata | Its leader, once all replicas of both children are ready | Empties the parent. Purges, reindexes and splits of the children wait for it |
+| `Release` | Metadata | Its leader, once each child has a majority | Ends the split. Each node [deletes its parent](split-parent-removal.md) by itself. Reindexes and splits of the children wait for it |
 
 ## Decisions
 
@@ -104,11 +104,11 @@ Paths that refuse:
 
 6. Between `Split` and a node's learning of `Finish`, the range needs the metadata majority. A read whose deadline passes then names the metadata group, whatever delays the split.
 7. A forced recovery uses an ancestor's documents only on request. See [its rule](../bugs/rule-recovery-of-splits.md).
-8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429. A collection has at most `MAX_SHARDS` ids.
+8. A split during a reindex or restore is a 409. A reindex before `Release` is a 429.
 
 Not built:
 
 9. Splits by load, the console's splits in progress, and a CLI command.
-10. Removal of a released parent. Its empty group stays until a reindex or drop, keeps its idempotency table, and counts in health, placement and purges. `first_group` must stop naming a generation first.
+10. Below version 5, the [removal of a parent](split-parent-removal.md).
 11. Cancelling a split, and reserving disk space and memory for one. Only a split by size checks the space, and only on the leader's node.
 12. An incremental first backup of a child.

@@ -47,3 +47,9 @@ and the limit of 4,096 applies to the live shards.
 
 Nodes of 0.4.0 send purges and drops to parents, and cannot fetch from a candidate. So a parent stays a group, and its leader empties it once all replicas of both children are ready.
 It counts in health, repairs, drains, purges and drops, but not in readiness, load or the quarantine. Invariants 3, 4 and 6 need no new format, and hold there too.
+
+## Measurement
+
+One run on 3 nodes of a debug build, which shared 3 cores with the client: a shard of 10,000 documents under `tenant` routing was split 2,000 times in 139 s, beside 9,688 keyed writes, none of which failed.
+Each node then had 2,002 groups and group directories, those of the metadata and of the 2,001 live shards. Its memory for replicas was exactly 2,001 times that of the first shard, and the idempotency keys took 4.6 MiB. A purge took 8.4 s.
+`many_splits_beside_keyed_writes_leave_no_group_file_or_reservation` repeats this with 30 splits.
