@@ -13,7 +13,7 @@ and a majority of ready replicas. A ready replica has opened durable files. An o
 | Step | Who | Condition | Effect |
 |---|---|---|---|
 | `Release` in the metadata | The metadata leader | It has seen the range secured | Ends the split. The children may split, and the collection may be reindexed |
-| Deletion | Each node that has a replica of the parent | Its own catalog has the children, it has itself seen the range secured, and its own derivation has ended or cannot continue | Writes a tombstone, removes the files, and cancels what is left of the derivation |
+| Deletion | Each node that has a replica of the parent | Its own committed metadata has `Finish` or `Release`, it has itself seen the range secured, and its own derivation has ended or cannot continue | Writes a tombstone, removes the files, and cancels what is left of the derivation |
 
 After `Release`, a descendant also counts if a peer offers this node a snapshot of it that does not fit. That copy is newer, and the shard may need this node for its majority.
 

@@ -29,7 +29,7 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
         if split::list_parents(member).next().is_some() {
             split_signal.notify_one();
         }
-        if !split::list_pending_parents(member, &member.catalog.get_state()).is_empty() {
+        if !split::list_pending_parents(member, &member.catalog.get_committed_state()).is_empty() {
             removal_signal.notify_one();
         }
         if !split_policy::plan_splits(member).is_empty() {

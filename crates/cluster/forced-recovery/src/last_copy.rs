@@ -14,7 +14,7 @@ const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Returns whether `group` may confirm removals and add members. Both delete a removed replica, and that of a parent may be the
 /// last copy of a descendant's range.
 pub(crate) fn may_replace_members(member: &MemberContext, group: GroupId) -> bool {
-    let state = member.catalog.get_state();
+    let state = member.catalog.get_committed_state();
     if state.removes_parents() {
         // Until then, its members have the documents too.
         return !state.is_obsolete_parent(group);

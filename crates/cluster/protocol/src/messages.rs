@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use compact_str::CompactString;
 use raftsearch_index::{Candidates, DocumentParts, Query, RowAddress, TextScanPage, TextScanQuery};
+pub use raftsearch_metadata::SplitRoute;
 use raftsearch_model::{
     ChangeQuery, Document, DocumentChange, DocumentKey, ExportedDocuments, ExportedVersion, FeedExpiry, FeedHistory,
     FormatVersion, HistoryHash, Hit, LeadershipId, LogIndex, NodeId, Position, SearchRequest, SearchResponse,
@@ -89,6 +90,13 @@ pub enum Request {
     Probe(ProbeCall),
     /// Performs [`LeaderAction::ReadIndex`] on each of these groups. It needs version 4.
     ReadIndexes(Vec<u64>),
+    /// Lists the decided splits of a collection that the node knows of. It needs version 5.
+    ListSplits {
+        /// The collection's first group.
+        collection: u64,
+        /// The splits whose children have lower ids are left out.
+        min_shard: ShardId,
+    },
     /// Like [`Request::Describe`] without digests, for some shards. It needs version 5.
     DescribeShards {
         /// The collection's first group.
@@ -156,6 +164,8 @@ pub enum Response {
     /// A response to [`Request::Search`]: the node's catalog or data shows that the cluster has reached this version, which
     /// is later than the query's. It needs version 4.
     NeedsVersion(FormatVersion),
+    /// The response to [`Request::ListSplits`], with the recovery epoch of the node's metadata.
+    Splits(u64, Vec<SplitRoute>),
 }
 
 impl Response {

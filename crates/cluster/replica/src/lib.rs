@@ -146,6 +146,7 @@ impl Service {
             Request::DescribeShards { collection, shards } => {
                 Box::pin(self.describe_replicas(collection, Some(shards), false)).await
             }
+            Request::ListSplits { collection, min_shard } => Ok(self.list_splits(collection, min_shard)),
             // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.
             Request::Forward(_)
             | Request::ForwardAfter(..)

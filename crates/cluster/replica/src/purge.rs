@@ -186,17 +186,20 @@ impl Service {
         Ok(true)
     }
 
-    /// Returns false while this node has a replica of `parent`, which it deletes after its derivations. Otherwise removes what
+    /// Returns false until the split of `parent` has ended and this node has deleted its replica. Then removes what
     /// is left of it, and fetches no snapshot of it any more.
     async fn discard_deleted_parent(&self, collection: &Collection, parent: ShardId) -> anyhow::Result<bool> {
         let group = GroupId(collection.shard_map.get_group(parent));
-        if self.multiraft.get_replica(group).is_none() {
+        let is_deleted = || {
+            self.multiraft.get_replica(group).is_none() && self.catalog.get_committed_state().is_obsolete_parent(group)
+        };
+        if is_deleted() {
             let next_epoch_index = (collection.shards[parent as usize].get_epoch() + 1) << EPOCH_SHIFT;
             self.multiraft.discard_unused_files(group, next_epoch_index).await?;
             self.rewritten_replicas.lock().remove(&group);
             self.evict_views(|owner, _| owner == (collection.first_group, parent));
         }
-        Ok(self.multiraft.get_replica(group).is_none())
+        Ok(is_deleted())
     }
 
     /// Every view that a later combined index is built from follows the purge entries.

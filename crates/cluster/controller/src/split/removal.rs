@@ -34,7 +34,7 @@ pub(crate) async fn remove_parents(member: &MemberContext, service: &Service, si
     loop {
         observations.lock().retain(|_, time| member.runtime.now() < *time + OBSERVATION_LIFETIME);
         let snapshot = member.catalog.snapshot.load_full();
-        let (parents, index) = (list_pending_parents(member, &snapshot.state), snapshot.state.index);
+        let (parents, index) = (list_pending_parents(member, &snapshot.committed_state), snapshot.state.index);
         join_all(
             parents
                 .iter()
@@ -86,7 +86,7 @@ async fn remove_generation_parents(
     parents: &BTreeSet<ShardId>,
     observations: &Observations,
 ) -> Option<()> {
-    let (state, collection) = (&*snapshot.state, snapshot.state.find_generation(id)?);
+    let (state, collection) = (&*snapshot.committed_state, snapshot.committed_state.find_generation(id)?);
     let shard_map = &collection.shard_map;
     // No recovery revives a shard of a generation that is replaced or dropped.
     let is_live = state.find_live_generation(id).is_some();
@@ -117,7 +117,9 @@ async fn remove_generation_parents(
             member.propose_command(command, member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
         }
         let missing_children = list_missing_children(member, collection, *parent);
-        if !(is_live && may_derive_children(member, group, &missing_children)) {
+        // This node's metadata must show a forced recovery that the split was committed.
+        let is_finished = state.splits.get(&group.0).is_none_or(|split| split.decision.is_none());
+        if is_finished && !(is_live && may_derive_children(member, group, &missing_children)) {
             delete_parent(member, service, group, &missing_children).await;
         }
     });

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
+use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{SpaceAccount, SpaceLevel, SpaceUsage};
 use raftsearch_wal::Sequence;
 use tokio::sync::oneshot::{self, error::TryRecvError};
@@ -13,6 +14,7 @@ use super::disk_monitor::DiskMonitor;
 use super::wal_limits::WalLimits;
 use crate::GroupId;
 use crate::group::{CompactionLimits, Context, Group, QUIESCENCE_DELAY_TICKS};
+use crate::log_reports::send_log_queries;
 use crate::log_writer::BatchNumber;
 use crate::shared::Shared;
 use crate::wire::ReportedHealth;
@@ -52,6 +54,8 @@ pub(super) struct Maintenance {
     probe_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
     disk: DiskMonitor,
     space_account: SpaceAccount,
+    /// The writer's byte count up to which the budget has a reservation.
+    reserved_wal_bytes: u64,
     /// The writer's byte count after the last pass that was allowed to write records again.
     rewrite_bytes: Option<u64>,
     rewrite_tick: u64,
@@ -99,6 +103,7 @@ impl Maintenance {
             probe_waiters: Vec::new(),
             disk: DiskMonitor::new(&shared.tuning),
             space_account: shared.disk_budget.open_account(Default::default()),
+            reserved_wal_bytes: 0,
             rewrite_tick: 0,
             rewrite_bytes: None,
             pending_release: None,
@@ -132,6 +137,7 @@ impl Driver {
         }
         self.registry.is_network_congested.store(self.context.peers.is_network_congested, Relaxed);
         self.update_all_groups(Group::tick);
+        send_log_queries(&mut self.context);
         let writer = &self.context.writer;
         let durable_waiters = self.maintenance.sync_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
         durable_waiters.for_each(|(_, sender)| _ = sender.send(()));
@@ -162,6 +168,7 @@ impl Driver {
         self.maintenance.is_requested |= self.context.tick.is_multiple_of(interval);
         if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
             self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
+            self.context.write_throttle.remove_idle_tenants(self.context.now);
             self.update_gauges();
             self.update_problems();
         }
@@ -179,8 +186,14 @@ impl Driver {
         self.answer_log_probes();
     }
 
-    /// It runs after each append, so that a probe does not wait for the next tick.
-    pub(super) fn answer_log_probes(&mut self) {
+    /// Does at once what would otherwise wait for the next tick.
+    pub(super) fn handle_finished_append(&mut self) {
+        self.maintenance.disk.record_finished_append();
+        self.answer_log_probes();
+        self.update_own_health();
+    }
+
+    fn answer_log_probes(&mut self) {
         let writer = &self.context.writer;
         let durable_waiters = self.maintenance.probe_waiters.extract_if(.., |(batch, _)| writer.is_durable(*batch));
         durable_waiters.for_each(|(_, sender)| _ = sender.send(()));
@@ -209,8 +222,14 @@ impl Driver {
         let is_disk_full = context.writer.get_log().is_disk_full();
         let append_ticks = context.writer.count_tick();
         maintenance.disk.record_tick(if is_disk_full { 0 } else { append_ticks }, context.writer.get_written_bytes());
+        maintenance.disk.record_operation_count(context.writer.get_log().count_other_operations());
         context.has_slow_appends = maintenance.disk.has_slow_appends();
         maintenance.disk.record_oldest_read(context.shared.runtime.disk.get_oldest_pending_read());
+    }
+
+    /// Reports the WAL to the budget, and returns whether the entries since its last measurement have left any headroom.
+    fn reserve_wal_space(&mut self) -> bool {
+        let (context, maintenance) = (&mut self.context, &mut self.maintenance);
         let wal_bytes = context.writer.get_log().get_byte_count();
         // A follower that has no space for its next entries must count as full for as long as its leader repeats them.
         context.oversized_append.take_if(|(_, tick)| context.tick > *tick + context.quorum_ticks);
@@ -222,13 +241,17 @@ impl Driver {
             pending_bytes: STATE_BYTES_PER_ENTRY_BYTE * entry_bytes,
             ..SpaceUsage::default()
         });
+        let written_bytes = context.writer.get_written_bytes();
+        let new_bytes = written_bytes - std::mem::replace(&mut maintenance.reserved_wal_bytes, written_bytes);
+        let factor = context.writer.get_log().count_copies() + STATE_BYTES_PER_ENTRY_BYTE;
+        context.shared.disk_budget.reserve_writes(factor * new_bytes)
     }
 
     fn report_blocked_replicas(&self) {
         let (shared, now) = (&self.context.shared, self.context.now);
         // A replica that has given up its files has freed their space for the others.
         let has_files = |id: &_| self.groups.get(id).is_some_and(|group| !group.handle.is_damaged());
-        let has_blocked_replica = shared.blocked_snapshots.has_current_offer(now, has_files);
+        let has_blocked_replica = shared.blocked_snapshots.list_blocked_groups(now).iter().any(has_files);
         shared.disk_budget.set_has_blocked_replica(has_blocked_replica);
     }
 
@@ -239,7 +262,8 @@ impl Driver {
     pub(super) fn update_own_health(&mut self) {
         let space = self.context.shared.disk_budget.get_status();
         self.context.space = space;
-        let delays_bulk_writes = space.level >= SpaceLevel::Throttled || self.compute_wal_limits().is_exceeded;
+        let delays_bulk_writes =
+            !self.reserve_wal_space() || space.level >= SpaceLevel::Throttled || self.compute_wal_limits().is_exceeded;
         let context = &mut self.context;
         let allowance_bytes = context
             .write_allowance_bytes
@@ -250,7 +274,11 @@ impl Driver {
         let own_node = declines_leadership.then_some(context.shared.node);
         *self.registry.degraded_nodes.lock() = context.peers.iter_degraded_peers().chain(own_node).collect();
         *self.registry.full_peers.lock() = context.peers.iter_full_peers().collect();
-        let health = ReportedHealth { declines_leadership, is_disk_full, delays_bulk_writes };
+        let is_disk_hung =
+            self.maintenance.disk.is_hung() && context.peers.get_identity().get_cluster_version() >= FormatVersion::V5;
+        let own_node = is_disk_hung.then_some(context.shared.node);
+        *self.registry.hung_nodes.lock() = context.peers.iter_hung_peers().chain(own_node).collect();
+        let health = ReportedHealth { declines_leadership, is_disk_full, delays_bulk_writes, is_disk_hung };
         if std::mem::replace(&mut context.peers.own_health, health) != health {
             context.disturbance_tick = context.tick;
         }
