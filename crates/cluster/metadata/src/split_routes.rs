@@ -69,7 +69,15 @@ impl ClusterState {
                 split_id: shard_map.get_split_id(first_shard),
                 epoch: collection.shards[first_shard as usize..][..2].iter().map(|it| it.get_epoch()).min()?,
             };
-            let index = self.splits.get(&shard_map.get_group(parent)).and_then(|split| split.index);
+            // After the split's end, no parent is left to ask. A child that is still on the parent's nodes has that index.
+            let find_child_index = || {
+                let children = &collection.shards[first_shard as usize..][..2];
+                let child = children.iter().min_by_key(|it| it.configuration_index)?;
+                (child.current_nodes == collection.shards[parent as usize].current_nodes)
+                    .then_some(child.configuration_index)
+            };
+            let index =
+                self.splits.get(&shard_map.get_group(parent)).map_or_else(find_child_index, |split| split.index);
             Some(SplitRoute {
                 collection: id,
                 first_shard,
