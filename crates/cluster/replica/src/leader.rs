@@ -28,7 +28,13 @@ impl Service {
             return Err(DroppedError);
         }
         let Some(handle) = self.multiraft.get_replica(group) else {
-            return if self.catalog.snapshot.load().state.is_group_dropped(group) {
+            if let LeaderAction::Propose(entry) = &action
+                && let Some(reply) = self.deleted_parents.answer_write(group, entry)
+            {
+                return Ok(Response::Leader(Ok(reply)));
+            }
+            let state = self.catalog.get_state();
+            return if state.is_group_dropped(group) || state.is_unplaced_parent(group) {
                 Err(DroppedError)
             } else if self.is_being_derived(group) {
                 Ok(Response::Leader(Err(Refusal::NotLeader(None))))
