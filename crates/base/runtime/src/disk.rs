@@ -8,8 +8,9 @@
 use std::any::Any;
 use std::io;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::sync::Arc;
 
 /// The size of a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,30 +77,18 @@ pub trait File: Send + Sync {
     /// Makes the content and the length durable (`fdatasync`).
     fn sync(&self) -> io::Result<()>;
 
-    /// Returns whether the file, after the removal of the name that it was opened by, has another. See [`Disk::link_file`].
-    fn has_remaining_links(&self) -> io::Result<bool> {
-        Ok(false)
+    /// Returns the number of the file's names. See [`Disk::link_file`].
+    fn count_links(&self) -> io::Result<u64> {
+        Ok(1)
     }
 
     /// Gives `advice` on the bytes in `range`. It changes no content, and may be ignored.
     fn advise_cache(&self, _advice: CacheAdvice, _range: Range<u64>) {}
 
     /// Returns a descriptor whose reads bypass the page cache, for [`crate::read_batch`], if the file can have one.
-    fn get_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
+    fn get_direct_descriptor(&self) -> Option<Arc<OwnedFd>> {
         None
     }
-}
-
-/// Writes the content of `source` to `target`, and syncs that.
-pub(crate) fn copy_file(source: &dyn File, target: &dyn File) -> io::Result<()> {
-    const CHUNK_BYTES: u64 = 1 << 20;
-    let (length, mut buffer) = (source.get_length()?, Vec::new());
-    for offset in (0..length).step_by(CHUNK_BYTES as usize) {
-        buffer.resize(CHUNK_BYTES.min(length - offset) as usize, 0);
-        source.read_with_retries(&mut buffer, offset)?;
-        target.write_all_at(&buffer, offset)?;
-    }
-    target.sync()
 }
 
 /// An open directory.
@@ -122,10 +111,10 @@ pub trait Disk: Send + Sync {
     /// Renames a file or directory atomically, replacing a file at `target`.
     fn rename(&self, source: &Path, target: &Path) -> io::Result<()>;
 
-    /// Creates `target` with the content of the immutable, durable file at `source`. Only [`Disk::sync_directory`] remains to
-    /// be called. The result is a hard link or a copy.
-    fn link_file(&self, source: &Path, target: &Path) -> io::Result<()> {
-        copy_file(&*self.open_file(source)?, &*self.create_file(target)?)
+    /// Creates `target` as a hard link to the file at `source`. File systems and security policies refuse that with many
+    /// different errors.
+    fn link_file(&self, _source: &Path, _target: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
     }
 
     /// Returns the identity of a file.

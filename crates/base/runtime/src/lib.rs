@@ -10,6 +10,7 @@
 
 mod batch_read;
 mod clock;
+mod closable_file;
 mod cpu_meter;
 mod disk;
 mod interruption;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 pub use batch_read::{BatchRead, DIRECT_READ_ALIGNMENT, read_batch};
 pub use clock::{Clock, Instant, TimeoutError};
+pub use closable_file::ClosableFile;
 pub use cpu_meter::{CpuMeter, CpuTimer};
 pub use disk::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;

@@ -74,6 +74,10 @@ impl StateMachineFactory for Factory {
         reader.downcast_ref::<ShardReader>().and_then(|reader| reader.get_view().scrub().ok());
     }
 
+    fn close_open_files(&self, reader: &Reader) {
+        reader.downcast_ref::<ShardReader>().inspect(|reader| reader.get_view().close_files());
+    }
+
     fn verify_file(&self, _group: GroupId, path: &Path) -> anyhow::Result<()> {
         Ok(raftsearch_shard::verify_file(&self.runtime, path)?)
     }

@@ -250,6 +250,12 @@ impl MultiRaft {
         self.shared.send(Command::CreateGroup { group, descriptor, configuration });
     }
 
+    /// Links or copies the files of the newest checkpoint of `parent` for a later [`Self::derive_group`] of `child`. Returns
+    /// `None` if `parent` is not intact, or `child` exists or is receiving files.
+    pub async fn prepare_derivation(&self, parent: GroupId, child: GroupId) -> Option<std::io::Result<()>> {
+        self.call_driver(|sender| Command::PrepareDerivation { parent, child, sender }).await.ok()
+    }
+
     /// Makes one attempt to create the local replica of `derivation.group`. It may be repeated at any time, and does nothing
     /// unless this disk is a founding voter that never had the replica, and has an intact replica of the parent.
     pub async fn derive_group(&self, derivation: crate::Derivation) {

@@ -165,6 +165,9 @@ pub trait StateMachineFactory: Send + Sync {
     /// Verifies the files that the state machine of `reader` has open, and repairs what their redundancy allows. It blocks.
     fn repair_open_files(&self, _reader: &Reader) {}
 
+    /// Closes the files that the discarded state machine of `reader` has open, so that their removal frees space. It blocks.
+    fn close_open_files(&self, _reader: &Reader) {}
+
     /// Verifies every checksum of the checkpoint file at `path`, whose file name may differ from the checkpoint's. It is
     /// called for each received file, and for the local files of a damaged replica.
     fn verify_file(&self, _group: GroupId, _path: &Path) -> anyhow::Result<()> {

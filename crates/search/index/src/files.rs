@@ -7,12 +7,12 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption, FileLayout};
-use raftsearch_runtime::{DiskSpace, HashSet, Pool, Runtime};
+use raftsearch_runtime::{ClosableFile, DiskSpace, File, HashSet, Pool, Runtime};
 
 use crate::Result;
 
@@ -24,16 +24,13 @@ const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Verifies every byte of one of a checkpoint's files.
 pub fn verify_file(runtime: &Runtime, path: &Path) -> Result<()> {
-    Ok(open_named_file(runtime, path)?.verify_all_blocks()?)
-}
-
-fn open_named_file(runtime: &Runtime, path: &Path) -> Result<BlockReader> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    check_content_hash(&name, BlockReader::open(&name, runtime.disk.open_file(path)?)?)
+    Ok(create_reader(&name, runtime.disk.open_file(path)?)?.verify_all_blocks()?)
 }
 
-/// Returns `reader`, unless `name` starts with the content hash of another file.
-fn check_content_hash(name: &str, reader: BlockReader) -> Result<BlockReader> {
+/// Returns the reader of `file`, unless `name` starts with the content hash of another file.
+fn create_reader(name: &str, file: Box<dyn File>) -> Result<BlockReader> {
+    let reader = BlockReader::open(name, file)?;
     let content_hash = reader.get_content_hash();
     if name
         .split_once('.')
@@ -76,10 +73,14 @@ impl Directory {
 
     /// Opens the checkpoint file called `name`.
     pub fn open_file(&self, name: &str) -> Result<BlockReader> {
+        create_reader(name, self.open_raw_file(name)?)
+    }
+
+    fn open_raw_file(&self, name: &str) -> Result<Box<dyn File>> {
         if name.contains(['/', '\\']) {
             return Err(Corruption::new(format!("file name \"{name}\" is a path")).into());
         }
-        open_named_file(&self.runtime, &self.path.join(name))
+        Ok(self.runtime.disk.open_file(&self.path.join(name))?)
     }
 
     /// Writes and syncs a file of one section. Returns its name, which is durable after [`Directory::sync`].
@@ -178,23 +179,54 @@ pub(crate) struct SegmentFile {
     name: String,
     /// It is `None` only during the drop.
     blocks: Option<BlockFile>,
+    /// The file of `blocks`. It is `None` only during the drop.
+    file: Option<ClosableFile>,
     temporary: Option<TemporaryFile>,
+    /// Whether the file had another link at the last check.
+    was_shared: AtomicBool,
 }
 
 impl SegmentFile {
     /// Opens a checkpoint's file.
     pub fn open(directory: &Arc<Directory>, name: String) -> Result<Self> {
-        let blocks = Some(BlockFile::new(directory.open_file(&name)?, &directory.cache));
-        Ok(Self { directory: directory.clone(), name, blocks, temporary: None })
+        let segment_file = Self::new(directory.clone(), directory.open_raw_file(&name)?, name, None)?;
+        segment_file.check_links();
+        Ok(segment_file)
     }
 
     /// Completes and opens a new file.
     pub fn finish(temporary: TemporaryFile, writer: BlockFileWriter) -> Result<Self> {
         let (file, content_hash) = writer.finish()?;
         let (directory, name) = (temporary.directory.clone(), format!("{content_hash:032x}{SEGMENT_SUFFIX}"));
-        let blocks =
-            Some(BlockFile::new(check_content_hash(&name, BlockReader::open(&name, file)?)?, &directory.cache));
-        Ok(Self { directory, name, blocks, temporary: Some(temporary) })
+        Self::new(directory, file, name, Some(temporary))
+    }
+
+    fn new(
+        directory: Arc<Directory>,
+        file: Box<dyn File>,
+        name: String,
+        temporary: Option<TemporaryFile>,
+    ) -> Result<Self> {
+        let file = ClosableFile::new(file);
+        let blocks = Some(BlockFile::new(create_reader(&name, Box::new(file.clone()))?, &directory.cache));
+        Ok(Self { directory, name, blocks, file: Some(file), temporary, was_shared: AtomicBool::new(false) })
+    }
+
+    /// Returns whether the file has another link, so that its removal frees nothing. It asks the file system.
+    pub fn check_links(&self) -> bool {
+        let is_shared = self.file.as_ref().is_some_and(|file| file.count_links().is_ok_and(|count| count > 1));
+        self.was_shared.store(is_shared, Ordering::Relaxed);
+        is_shared
+    }
+
+    /// Like [`Self::check_links`], but misses a link that is newer than that call and than the opening of the file.
+    pub fn is_shared(&self) -> bool {
+        self.was_shared.load(Ordering::Relaxed) && self.check_links()
+    }
+
+    /// Makes every later read of the file fail. It blocks.
+    pub fn close(&self) {
+        self.file.iter().for_each(ClosableFile::close);
     }
 
     /// Returns the name that the file has in checkpoints.
@@ -228,7 +260,7 @@ impl SegmentFile {
 impl Drop for SegmentFile {
     /// Freeing the blocks of a large file takes milliseconds, and the last holder of a segment may be a search.
     fn drop(&mut self) {
-        let blocks = self.blocks.take();
-        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(blocks)));
+        let handles = (self.blocks.take(), self.file.take());
+        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(handles)));
     }
 }

@@ -124,6 +124,12 @@ impl View {
         Ok(self.iterate_files().try_for_each(BlockFile::verify_all_blocks)?)
     }
 
+    /// Closes the view's files, so that their removal frees their space. Every later read that misses the cache fails, also
+    /// in the other views of this index. It blocks.
+    pub fn close_files(&self) {
+        self.snapshots.iter().filter_map(Snapshot::as_segment).for_each(|segment| segment.file.close());
+    }
+
     /// Returns the names of the view's segment files that a checkpoint has named.
     pub fn list_named_files(&self) -> Vec<String> {
         let files = self.snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| &segment.file);

@@ -7,6 +7,7 @@
 //! The last two terms are the reserve, with which a node can always log deletions, truncate its log, and rewrite a
 //! segment without the deleted documents. See `journal/design/disk-budget.md`.
 
+mod commitment;
 mod reserve_file;
 
 use std::collections::BTreeMap;
@@ -104,6 +105,8 @@ pub struct SpaceUsage {
     pub stored_bytes: u64,
     /// The bytes that accepted writes will add.
     pub pending_bytes: u64,
+    /// The bytes that the rewrites of a split will add before they free any. Only builds may use them.
+    pub committed_bytes: u64,
     /// The bytes that rewrites or truncation can free.
     pub garbage_bytes: u64,
     /// The bytes that the next checkpoint frees.
@@ -207,7 +210,7 @@ impl DiskBudget {
         self.capacity_bytes.store(space.total_bytes, Relaxed);
         let mut state = self.state.lock();
         let (free_bytes, margin_bytes) = (self.count_free_bytes(space), compute_margin(space));
-        let pending_bytes = state.sum_usages(|usage| usage.pending_bytes);
+        let pending_bytes = state.sum_usages(|usage| usage.pending_bytes + usage.committed_bytes);
         let rewrite_bytes =
             state.iterate_usages().map(|usage| usage.rewrite_bytes).fold(state.reserved_bytes, u64::max);
         let transient_bytes = state.reserved_bytes + state.sum_obsolete_bytes();
@@ -309,7 +312,9 @@ impl DiskBudget {
         let mut state = self.state.lock();
         let own_rewrite_bytes = growth_bytes.min(self.get_max_file_bytes());
         let rewrite_bytes = state.iterate_usages().map(|usage| usage.rewrite_bytes).fold(own_rewrite_bytes, u64::max);
-        let needed_bytes = state.sum_usages(|usage| usage.pending_bytes) + rewrite_bytes + state.reserved_bytes
+        let needed_bytes = state.sum_usages(|usage| usage.pending_bytes + usage.committed_bytes)
+            + rewrite_bytes
+            + state.reserved_bytes
             - byte_count
             + growth_bytes;
         let fits = needed_bytes as i64 + (3 + margin_count) * compute_margin(space) as i64

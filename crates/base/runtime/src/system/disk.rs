@@ -2,10 +2,11 @@
 
 use std::any::Any;
 use std::collections::BTreeSet;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 use std::{fs, io};
 
@@ -20,7 +21,7 @@ static PENDING_READS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 pub(super) struct SystemDisk;
 
 /// The file, and from its first batched read on, a second descriptor of it with `O_DIRECT`.
-struct SystemFile(fs::File, #[cfg_attr(not(target_os = "linux"), expect(dead_code))] OnceLock<Option<fs::File>>);
+struct SystemFile(fs::File, #[cfg_attr(not(target_os = "linux"), expect(dead_code))] OnceLock<Option<Arc<OwnedFd>>>);
 
 struct SystemDirectory(fs::File, PathBuf);
 
@@ -70,8 +71,8 @@ impl File for SystemFile {
         Ok(self.0.metadata()?.len())
     }
 
-    fn has_remaining_links(&self) -> io::Result<bool> {
-        Ok(self.0.metadata()?.nlink() > 0)
+    fn count_links(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.nlink())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
@@ -93,12 +94,12 @@ impl File for SystemFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn get_direct_descriptor(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
-        use std::os::fd::{AsFd, AsRawFd};
+    fn get_direct_descriptor(&self) -> Option<Arc<OwnedFd>> {
+        use std::os::fd::AsRawFd;
         // This path also reaches a file that was renamed or removed.
         let get_path = || format!("/proc/self/fd/{}", self.0.as_raw_fd());
         let open = || fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(get_path()).ok();
-        self.1.get_or_init(open).as_ref().map(AsFd::as_fd)
+        self.1.get_or_init(|| open().map(|file| Arc::new(file.into()))).clone()
     }
 }
 
@@ -129,13 +130,7 @@ impl Disk for SystemDisk {
     }
 
     fn link_file(&self, source: &Path, target: &Path) -> io::Result<()> {
-        match fs::hard_link(source, target) {
-            // These are the errors of a file system without hard links.
-            Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::EOPNOTSUPP)) => {
-                crate::disk::copy_file(&*self.open_file(source)?, &*self.create_file(target)?)
-            }
-            result => result.map_err(add_path(source)),
-        }
+        fs::hard_link(source, target).map_err(add_path(source))
     }
 
     fn get_file_identity(&self, path: &Path) -> io::Result<FileIdentity> {

@@ -43,7 +43,7 @@ pub(crate) fn read_directly(reads: &mut [BatchRead<'_>]) {
 }
 
 fn submit_and_wait(ring: &mut IoUring, reads: &mut [BatchRead<'_>]) {
-    let mut pending_count = 0;
+    let (mut pending_count, mut descriptors) = (0, Vec::new());
     for (index, BatchRead { file, offset, buffer, .. }) in reads.iter_mut().enumerate() {
         let is_aligned =
             (*offset as usize | buffer.len() | buffer.as_ptr().addr()).is_multiple_of(DIRECT_READ_ALIGNMENT);
@@ -52,7 +52,9 @@ fn submit_and_wait(ring: &mut IoUring, reads: &mut [BatchRead<'_>]) {
         {
             let read =
                 opcode::Read::new(types::Fd(descriptor.as_raw_fd()), buffer.as_mut_ptr(), length).offset(*offset);
-            // SAFETY: `reads` borrows the buffer and the file, and this function returns only after the completion.
+            descriptors.push(descriptor);
+            // SAFETY: `reads` borrows the buffer, `descriptors` keeps the file open, and this function returns only after
+            // the completion.
             let result = unsafe { ring.submission().push(&read.build().user_data(index as u64)) };
             pending_count += usize::from(result.is_ok());
         }

@@ -60,6 +60,11 @@ pub(crate) enum Command {
         descriptor: Bytes,
         configuration: Arc<Configuration>,
     },
+    PrepareDerivation {
+        parent: GroupId,
+        child: GroupId,
+        sender: oneshot::Sender<io::Result<()>>,
+    },
     /// The sender is dropped once the attempt has ended.
     DeriveGroup(Box<super::Derivation>, oneshot::Sender<()>),
     /// `snapshot` is `None` if its files could not be linked.

@@ -2,7 +2,7 @@
 //!
 //! The files are linked into the incoming directory, and the checkpoint is then installed like a fetched snapshot.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,10 +10,11 @@ use bytes::Bytes;
 use raftsearch_runtime::Pool;
 use tokio::sync::oneshot;
 
+use super::forced_recovery::start_verification;
 use super::{Command, Driver};
 use crate::record::StoredCheckpoint;
-use crate::snapshot::{Snapshot, link_files};
-use crate::{Checkpoint, Configuration, GroupId, ReplicaId};
+use crate::snapshot::{CopySpace, Snapshot, link_files};
+use crate::{Checkpoint, Configuration, GroupId, ReplicaHandle, ReplicaId};
 
 /// A new group that continues the log of `parent`. It must be equal on all nodes.
 pub struct Derivation {
@@ -29,7 +30,44 @@ pub struct Derivation {
     pub is_usable: fn(&Checkpoint) -> bool,
 }
 
+/// Links the files of `checkpoint`, which `parent` keeps as long as it is referenced, into the incoming directory of `child`.
+async fn link_checkpoint(
+    parent: Arc<ReplicaHandle>,
+    checkpoint: Arc<StoredCheckpoint>,
+    child: GroupId,
+    copy_space: CopySpace,
+) -> io::Result<()> {
+    let (shared, source, linked_checkpoint) = (parent.shared.clone(), parent.get_group(), checkpoint.clone());
+    let link = move || link_files(&shared, source, child, linked_checkpoint.get_files(), copy_space);
+    let Err(error) = parent.shared.runtime.run_blocking(Pool::Disk, link).await else { return Ok(()) };
+    tracing::warn!(group = %child, "cannot link or copy the files of group {source}: {error}");
+    if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) && !parent.is_closed() {
+        let _ = start_verification(parent, checkpoint).await;
+    }
+    Err(error)
+}
+
 impl Driver {
+    /// See [`crate::MultiRaft::prepare_derivation`].
+    pub(super) fn prepare_derivation(
+        &mut self,
+        parent: GroupId,
+        child: GroupId,
+        sender: oneshot::Sender<io::Result<()>>,
+    ) {
+        let is_vacant = !self.groups.contains_key(&child) && !self.fetches.running.contains_key(&child);
+        let parent = self.groups.get(&parent).filter(|it| !it.handle.is_damaged() && it.handle.get_reader().is_some());
+        let Some(parent) = parent.filter(|_| is_vacant) else { return };
+        let link = link_checkpoint(parent.handle.clone(), parent.get_checkpoint().clone(), child, CopySpace::Headroom);
+        self.fetches.running.insert(child, Arc::default());
+        let shared = self.context.shared.clone();
+        self.context.shared.runtime.spawn(async move {
+            let result = link.await;
+            shared.send(Command::FinishDiscard(child));
+            let _ = sender.send(result);
+        });
+    }
+
     pub(super) fn begin_derivation(&mut self, derivation: Derivation, sender: oneshot::Sender<()>) {
         let (shared, id, index) = (self.context.shared.clone(), derivation.group, derivation.configuration.index);
         let mut voters = derivation.configuration.voters.iter();
@@ -69,19 +107,10 @@ impl Driver {
         let Some(state) = source.state.clone().filter(derivation.is_usable) else { return };
         let log_proof = parent.find_log_proof(index);
         self.fetches.running.insert(id, Arc::default());
-        let Derivation { parent, descriptor, configuration, .. } = derivation;
+        let Derivation { descriptor, configuration, .. } = derivation;
         let checkpoint = Arc::new(StoredCheckpoint { index, term: 1, configuration, state: Some(state) });
         self.context.shared.runtime.spawn(async move {
-            // The parent keeps the files as long as `source` is referenced.
-            let job_shared = shared.clone();
-            let link = move || link_files(&job_shared, parent, id, source.get_files());
-            let result = shared.runtime.run_blocking(Pool::Disk, link).await;
-            if let Err(error) = &result {
-                tracing::warn!(group = %id, "cannot link the files of group {parent}: {error}");
-                if error.kind() == ErrorKind::NotFound && !handle.is_closed() {
-                    handle.report_corruption();
-                }
-            }
+            let result = link_checkpoint(handle, source, id, CopySpace::Reserve).await;
             let snapshot = result.is_ok().then_some(Snapshot { descriptor, checkpoint });
             shared.send(Command::FinishDerivation {
                 group: id,

@@ -23,7 +23,8 @@ pub(super) struct ForcedRecovery {
     verification: Option<oneshot::Receiver<()>>,
 }
 
-/// Starts to verify the files of `checkpoint`. The new epoch deletes all other replicas, so none could repair them later.
+/// Starts to verify the files of `checkpoint`, and reports the replica as damaged if that fails. A forced recovery needs it,
+/// because the new epoch deletes all other replicas, so none could repair the files later.
 pub(super) fn start_verification(
     handle: Arc<ReplicaHandle>,
     checkpoint: Arc<StoredCheckpoint>,
@@ -33,7 +34,7 @@ pub(super) fn start_verification(
         let (shared, group) = (&handle.shared, handle.get_group());
         let mut paths = checkpoint.get_files().iter().map(|name| shared.get_group_directory(group).join(name));
         if let Err(error) = paths.try_for_each(|path| shared.factory.verify_file(group, &path)) {
-            tracing::error!(%group, "a forced recovery cannot keep this replica: {error:#}");
+            tracing::error!(%group, "the replica's checkpoint fails its verification: {error:#}");
             handle.report_corruption();
         }
         drop(sender);

@@ -247,6 +247,7 @@ impl Driver {
             Command::CreateGroup { group, descriptor, configuration } => {
                 self.create_group(group, descriptor, configuration);
             }
+            Command::PrepareDerivation { parent, child, sender } => self.prepare_derivation(parent, child, sender),
             Command::DeriveGroup(derivation, sender) => self.begin_derivation(*derivation, sender),
             Command::FinishDerivation { group, replica, snapshot, log_proof, _sender } => {
                 self.finish_derivation(group, replica, snapshot, log_proof)

@@ -11,7 +11,7 @@ use super::forced_recovery::start_verification;
 use super::{Command, Driver};
 use crate::group::{check_next_epoch, create_epoch_checkpoint};
 use crate::record::StoredCheckpoint;
-use crate::snapshot::link_files;
+use crate::snapshot::{CopySpace, link_files};
 use crate::{EpochStart, ForcedRecoveryError, GroupId, Target};
 
 pub(crate) struct Recreation {
@@ -103,7 +103,7 @@ impl Driver {
             if handle.is_damaged() {
                 return Err(ForcedRecoveryError::Damaged);
             }
-            let job = move || link_files(&handle.shared, source, id, kept.get_files());
+            let job = move || link_files(&handle.shared, source, id, kept.get_files(), CopySpace::Reserve);
             let result = shared.runtime.run_blocking(Pool::Disk, job).await;
             result.map(|()| checkpoint).map_err(|error| {
                 tracing::warn!(group = %id, "cannot link the files of group {source}: {error}");

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::files::{
     PARTIAL_SUFFIX, discard_files, is_plain_file_name, open_partial_file, prepare_incoming_directory, sum_file_lengths,
+    sum_unshared_lengths,
 };
 use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_message, encode_message};
 use crate::record::StoredCheckpoint;
@@ -197,6 +198,7 @@ impl Fetcher {
             let is_replaced = |name: &String| !checkpoint.get_files().contains(name);
             let directory = shared.get_group_directory(group);
             let replaced_bytes = sum_file_lengths(disk, &directory, is_replaced)?;
+            // A shared file counts here, because only the removal of each link frees it.
             let mut would_fit = false;
             if status.level == SpaceLevel::Exhausted && !is_damaged {
                 if missing_bytes > replaced_bytes {
@@ -215,7 +217,7 @@ impl Fetcher {
                     .any(|voter| voter.node == shared.node && voter.disk != shared.disk),
             };
             let byte_count = missing_bytes.saturating_sub(received_bytes);
-            let growth_bytes = byte_count.saturating_sub(replaced_bytes);
+            let growth_bytes = byte_count.saturating_sub(sum_unshared_lengths(disk, &directory, is_replaced)?);
             let reservation = match is_repair || growth_bytes == 0 || group == GroupId::METADATA {
                 true => budget.reserve_space(byte_count, space),
                 // A follower may take the one margin that it would have taken by storing the entries.
@@ -245,8 +247,11 @@ impl Fetcher {
         tracing::warn!(group = %fetch.group, "discarding the files of a lagging replica to make room for its snapshot");
         handle.discard_state();
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
-        let discard =
-            move || discard_files(&*shared.runtime.disk, &shared.get_group_directory(group), checkpoint.get_files());
+        let reader = handle.get_reader().cloned();
+        let discard = move || {
+            reader.iter().for_each(|reader| shared.factory.close_open_files(reader));
+            discard_files(&*shared.runtime.disk, &shared.get_group_directory(group), checkpoint.get_files())
+        };
         Ok(self.run_on_disk(discard).await?)
     }
 

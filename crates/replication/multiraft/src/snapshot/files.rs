@@ -35,6 +35,18 @@ pub(super) fn sum_file_lengths(
     names.map(|name| disk.open_file(&directory.join(name))?.get_length()).sum()
 }
 
+/// Like [`sum_file_lengths`], without the files that have another link, and whose removal thus frees nothing.
+pub(super) fn sum_unshared_lengths(
+    disk: &dyn Disk,
+    directory: &Path,
+    is_included: impl Fn(&String) -> bool,
+) -> io::Result<u64> {
+    let is_shared = |name: &String| {
+        disk.open_file(&directory.join(name)).and_then(|it| it.count_links()).is_ok_and(|count| count > 1)
+    };
+    sum_file_lengths(disk, directory, |name| is_included(name) && !is_shared(name))
+}
+
 /// Creates the incoming directory and removes what does not belong to `files`. Returns the names that remain.
 pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files: &[String]) -> io::Result<Vec<String>> {
     let (disk, directory) = (&shared.runtime.disk, shared.get_incoming_directory(group));
@@ -44,23 +56,6 @@ pub(super) fn prepare_incoming_directory(shared: &Shared, group: GroupId, files:
     let (needed, unneeded): (Vec<_>, Vec<_>) = disk.list_directory(&directory)?.into_iter().partition(is_needed);
     unneeded.iter().try_for_each(|name| disk.remove_file(&directory.join(name)))?;
     Ok(needed)
-}
-
-/// Makes `files` of `source` the only, durable content of the incoming directory of `target`.
-pub(crate) fn link_files(shared: &Shared, source: GroupId, target: GroupId, files: &[String]) -> io::Result<()> {
-    // The requests of a splitting shard wait for each sync.
-    if files.is_empty()
-        && list_directory_if_present(&*shared.runtime.disk, &shared.get_incoming_directory(target))?.is_empty()
-    {
-        return Ok(());
-    }
-    prepare_incoming_directory(shared, target, &[])?;
-    let (disk, source, target) =
-        (&shared.runtime.disk, shared.get_group_directory(source), shared.get_incoming_directory(target));
-    std::collections::BTreeSet::from_iter(files)
-        .into_iter()
-        .try_for_each(|name| disk.link_file(&source.join(name), &target.join(name)))?;
-    disk.sync_directory(&target)
 }
 
 /// Opens or creates a partly received file, and returns it with its length. Its last `unsynced_bytes` are written again,
@@ -109,16 +104,11 @@ pub(crate) fn move_received_files(shared: &Shared, group: GroupId, files: &[Stri
     disk.sync_directory(&source)
 }
 
-/// Frees the space of the files in `directory` that are not in `retained_names`, even while views hold them open.
+/// Removes the files in `directory` that are not in `retained_names`. It truncates none, because the views of another group
+/// may read it, even after that group has removed its own link.
 pub(super) fn discard_files(disk: &dyn Disk, directory: &Path, retained_names: &[String]) -> io::Result<()> {
     for name in disk.list_directory(directory)?.iter().filter(|name| !retained_names.contains(name)) {
-        let path = directory.join(name);
-        let discard = |file: Box<dyn File>| {
-            disk.remove_file(&path)?;
-            // A derived group may share the file.
-            if file.has_remaining_links()? { Ok(()) } else { file.set_length(0) }
-        };
-        match disk.open_file(&path).and_then(discard) {
+        match disk.remove_file(&directory.join(name)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }

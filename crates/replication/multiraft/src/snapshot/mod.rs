@@ -7,6 +7,7 @@
 mod blocked;
 mod fetcher;
 mod files;
+mod links;
 mod server;
 #[cfg(test)]
 mod version_1_tests;
@@ -25,7 +26,8 @@ pub(crate) use self::blocked::BlockedSnapshots;
 pub(crate) use self::fetcher::{Fetch, Fetcher, LocalFiles};
 #[cfg(test)]
 pub(crate) use self::files::is_plain_file_name;
-pub(crate) use self::files::{link_files, move_received_files};
+pub(crate) use self::files::move_received_files;
+pub(crate) use self::links::{CopySpace, link_files};
 pub(crate) use self::server::register_snapshot_service;
 use crate::record::StoredCheckpoint;
 use crate::{DiskId, GroupId, ReplicaId};

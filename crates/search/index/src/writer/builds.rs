@@ -12,7 +12,7 @@ use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
 
 use super::deferral::Deferral;
-use super::space::estimate_output_bytes;
+use super::space::{estimate_output_bytes, is_shared};
 use super::state::{PendingBuild, State};
 use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
 use crate::IndexError;
@@ -257,7 +257,10 @@ impl BuildJob {
             true => FileLayout { has_parity: true, has_padding: false }.compute_max_file_bytes(output_bytes),
             false => output_bytes,
         };
-        let reservation = space.map(|space| options.disk_budget.reserve_space(file_bytes, space));
+        let may_start =
+            |space| !inputs.iter().any(is_shared) || options.disk_budget.leaves_rewrite_space(file_bytes, space);
+        let reservation =
+            space.map(|space| may_start(space).then(|| options.disk_budget.reserve_space(file_bytes, space))?);
         if matches!(reservation, Some(None)) {
             state.lock().is_disk_full |= !is_large && space.is_some_and(|space| space.available_bytes < output_bytes);
             // The inputs keep serving, so writes go on until their memtables fill the backlog.

@@ -25,7 +25,17 @@ fn estimate_garbage_bytes(snapshot: &Snapshot) -> u64 {
     snapshot.get_byte_count() * (row_count - snapshot.count_live_rows()) / row_count.max(1)
 }
 
+/// Returns whether `snapshot` is a file that another shard of a split links too, so that its rewrite frees nothing.
+pub(super) fn is_shared(snapshot: &Snapshot) -> bool {
+    snapshot.as_segment().is_some_and(|segment| segment.file.is_shared())
+}
+
 impl View {
+    /// Returns about how many bytes a rewrite of all documents takes.
+    pub fn estimate_rewrite_bytes(&self) -> u64 {
+        self.snapshots.iter().map(estimate_output_bytes).sum()
+    }
+
     /// Returns about how many bytes deleted and replaced documents take, and the bytes of all documents.
     pub fn estimate_garbage(&self) -> (u64, u64) {
         let sum_bytes = |get_bytes: fn(&Snapshot) -> u64| self.snapshots.iter().map(get_bytes).sum();
@@ -47,9 +57,10 @@ impl State {
                 pending_bytes += output_bytes;
             } else {
                 stored_bytes += snapshot.get_byte_count();
-                garbage_bytes += snapshot.get_byte_count() - output_bytes;
+                garbage_bytes += if is_shared(snapshot) { 0 } else { snapshot.get_byte_count() - output_bytes };
             }
         }
+        let committed_bytes = self.iterate_pending_inputs().filter(|it| is_shared(it)).map(estimate_output_bytes).sum();
         let sizes = self.layout.segments.iter().map(|segment| segment.size);
         let merge_bytes = (live_bytes as f64 * self.policy.compute_max_build_share(sizes)) as u64;
         let step_bytes = merge_bytes.min(self.options.disk_budget.get_max_file_bytes());
@@ -60,6 +71,7 @@ impl State {
         self.space_account.set_usage(SpaceUsage {
             stored_bytes: round_down(stored_bytes + self.saved_memtable_bytes),
             pending_bytes: round_down(pending_bytes.saturating_sub(self.saved_memtable_bytes)),
+            committed_bytes: round_down(committed_bytes),
             garbage_bytes: round_down(garbage_bytes),
             obsolete_bytes: self.obsolete_bytes,
             expiring_bytes: self.expiring_bytes,

@@ -339,7 +339,7 @@ impl State {
         self.iterate_pending_inputs().map(Snapshot::count_heap_bytes).sum()
     }
 
-    fn iterate_pending_inputs(&self) -> impl Iterator<Item = &Snapshot> {
+    pub(super) fn iterate_pending_inputs(&self) -> impl Iterator<Item = &Snapshot> {
         let is_pending = |segment: &LogicalSegment| {
             std::iter::repeat_n(
                 segment.build.as_ref().is_some_and(|build| !build.is_settled),
@@ -360,9 +360,13 @@ impl State {
         self.saved_memtable_bytes = self.saved_memtable_bytes.saturating_sub(sum_memtable_bytes(saved_snapshots));
         let budget = &self.builder.directory.runtime.memory;
         self.snapshots[indexes.clone()].iter().for_each(|snapshot| snapshot.charge_as_replaced(budget));
-        let replaced = self.snapshots.splice(indexes, replacement);
-        self.obsolete_bytes +=
-            replaced.filter(Snapshot::is_checkpointed).map(|snapshot| snapshot.get_byte_count()).sum::<u64>();
+        for replaced in self.snapshots.splice(indexes, replacement).filter(Snapshot::is_checkpointed) {
+            match replaced.as_segment().is_some_and(|segment| segment.file.check_links()) {
+                // This link frees nothing, but keeps the last one from freeing the file.
+                true => self.checkpoint_request.store(true, Ordering::Relaxed),
+                false => self.obsolete_bytes += replaced.get_byte_count(),
+            }
+        }
         let needed_bytes: u64 = self.snapshots.iter().map(Snapshot::get_byte_count).sum();
         if self.obsolete_bytes >= self.options.large_build_bytes.max(needed_bytes / 16) {
             self.checkpoint_request.store(true, Ordering::Relaxed);
