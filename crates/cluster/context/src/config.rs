@@ -53,6 +53,8 @@ pub struct Tuning {
     pub slot_mode: SlotMode,
     /// The documents that a reindex sends from one shard at a time.
     pub reindex_batch_size: usize,
+    /// A shard of at least this size is checkpointed and linked once before the fence of its split.
+    pub min_prepared_split_bytes: u64,
     /// How long replaced shards and the results of metadata requests answer retries. The promise for idempotency keys is 10 minutes.
     pub retired_shard_retention: Duration,
     /// The memory for the results of metadata requests.
@@ -73,6 +75,7 @@ impl Default for Tuning {
             search_time_slice: SearchExecutor::DEFAULT_TIME_SLICE,
             slot_mode: SlotMode::default(),
             reindex_batch_size: 128,
+            min_prepared_split_bytes: 4 << 20,
             retired_shard_retention: Duration::from_secs(15 * 60),
             request_log_bytes: 8 << 20,
             uses_relays: true,
@@ -100,6 +103,7 @@ impl Tuning {
             scrub_interval: Duration::from_secs(10),
             search_time_slice: Duration::from_nanos(1900),
             reindex_batch_size: 1,
+            min_prepared_split_bytes: 8 << 10,
             // A cut link then keeps a node outdated for as long as a test needs.
             uses_relays: false,
             ..Self::default()

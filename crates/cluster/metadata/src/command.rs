@@ -231,6 +231,7 @@ impl Command {
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
             Self::Restore(crate::RestoreCommand::FinishFence(_)) => FormatVersion::V5,
+            Self::Split(crate::SplitCommand::Abort { .. }) => FormatVersion::V5,
             Self::Restore(_) | Self::Split(_) => FormatVersion::V4,
             Self::RegisterUnadoptedNode { .. } => FormatVersion::V5,
             Self::ConfirmKey(_) | Self::ReadmitNode { .. } => FormatVersion::V4,

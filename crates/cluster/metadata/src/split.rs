@@ -57,6 +57,13 @@ pub enum SplitCommand {
     /// Gives other groups to the unrouted split whose lower child has this group. Its children, which no request has reached,
     /// are dropped.
     Restart(GroupId),
+    /// Ends a split whose parent cannot have been fenced. It needs version 5.
+    Abort {
+        /// The group of the lower child.
+        first_group: u64,
+        /// The error of the request that has asked for the split.
+        cause: Error,
+    },
 }
 
 impl Collection {
@@ -124,6 +131,7 @@ impl ClusterState {
                 self.finish_split(collection, first_shard, first_group, cut, split_id, epoch)
             }
             SplitCommand::Restart(group) => self.restart_split(group, index),
+            SplitCommand::Abort { first_group, cause } => self.abort_split(first_group, cause, index),
             SplitCommand::Release(group) => {
                 self.splits.extract_if(group.0..=group.0, |_, it| it.is_routed).next().map(drop)
             }
@@ -140,7 +148,22 @@ impl ClusterState {
         let collection = self.find_live_generation(id).filter(|it| self.check_split(it, parent) == Ok(None))?;
         let group = collection.shard_map.get_group(parent);
         let first_group = self.reserve_child_groups(index);
+        self.split_errors.remove(&group);
         self.splits.insert(group, Split { collection: id, parent, first_group, is_routed: false });
+        Some(())
+    }
+
+    /// Returns whether [`SplitCommand::Abort`] would end `split`.
+    pub fn may_abort_split(&self, split: &Split) -> bool {
+        self.version >= FormatVersion::V5 && !split.is_routed
+    }
+
+    fn abort_split(&mut self, first_group: u64, cause: Error, index: LogIndex) -> Option<()> {
+        let (&group, _) =
+            self.splits.iter().find(|(_, it)| it.first_group == first_group && self.may_abort_split(it))?;
+        self.splits.remove(&group);
+        self.split_errors.insert(group, cause);
+        self.last_drop_index = index;
         Some(())
     }
 
@@ -189,6 +212,9 @@ impl ClusterState {
         let mut splits = std::mem::take(&mut self.splits);
         splits.retain(|_, split| self.find_live_generation(split.collection).is_some());
         self.splits = splits;
+        let mut errors = std::mem::take(&mut self.split_errors);
+        errors.retain(|&group, _| self.find_placement(GroupId(group)).is_some());
+        self.split_errors = errors;
     }
 }
 

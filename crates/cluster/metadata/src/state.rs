@@ -216,6 +216,9 @@ pub struct ClusterState {
     pub reindex_errors: BTreeMap<String, String>,
     /// The splits whose parents have not been released, by the parent's group.
     pub splits: BTreeMap<u64, crate::Split>,
+    /// Why the last split of a shard was aborted, by the shard's group, from version 5 on.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub split_errors: BTreeMap<u64, raftsearch_model::Error>,
     /// The generations of the latest dropped collections, from version 5 on.
     #[serde(skip_serializing_if = "crate::DroppedGenerations::is_empty")]
     pub dropped_generations: crate::DroppedGenerations,

@@ -71,6 +71,7 @@ impl Member {
             multiraft,
             catalog,
             metadata_route: GroupRoute::new(GroupId::METADATA.0),
+            split_readinesses: Default::default(),
             is_metadata_disputed: AtomicBool::new(false),
             initial_state: Arc::new(initial_state),
             replay_index,
@@ -88,6 +89,7 @@ impl Member {
         peers::register_services(&member);
         crate::health::register_service(&member);
         member.register_load_service();
+        member.context.register_split_admission_service();
         crate::text_settings::register_service(&member);
         crate::upgrade::register_service(&member);
         member

@@ -15,6 +15,7 @@ mod messages;
 mod probe;
 pub mod recovery;
 pub mod services;
+pub mod splits;
 mod upgrade;
 mod views;
 

@@ -250,6 +250,13 @@ impl MultiRaft {
         self.shared.send(Command::CreateGroup { group, descriptor, configuration });
     }
 
+    /// Waits for a new checkpoint of `group`, unless its local replica is absent, closed or damaged first.
+    pub async fn checkpoint_group(&self, group: GroupId) {
+        if let Ok(checkpoint) = self.call_driver(|sender| Command::CheckpointGroup(group, sender)).await {
+            let _ = checkpoint.await;
+        }
+    }
+
     /// Links or copies the files of the newest checkpoint of `parent` for a later [`Self::derive_group`] of `child`. Returns
     /// `None` if `parent` is not intact, or `child` exists or is receiving files.
     pub async fn prepare_derivation(&self, parent: GroupId, child: GroupId) -> Option<std::io::Result<()>> {

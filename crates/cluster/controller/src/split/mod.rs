@@ -3,7 +3,9 @@
 //! The parent's leader commits the split and later the release. Every replica derives the children and reports the split to
 //! the metadata group. All of them resume from the metadata and the parent's state alone.
 
+mod admission;
 mod fence;
+mod preparation;
 mod release;
 mod routing;
 
@@ -22,7 +24,9 @@ use raftsearch_replica::Service;
 use raftsearch_shard::{ShardDescriptor, SplitRecord};
 use tokio::sync::Notify;
 
+use self::admission::admit_split;
 use self::fence::commit_split;
+use self::preparation::{may_derive, prepare_splits};
 use self::release::release_parent;
 use self::routing::route_to_children;
 
@@ -42,8 +46,11 @@ pub(super) async fn run_splits(member: &MemberContext, service: &Service, signal
         for group in list_parents(member) {
             if running_groups.insert(group) {
                 tasks.push(async move {
-                    run_split(member, service, group).await;
-                    group
+                    tokio::select! {
+                        biased;
+                        never = prepare_splits(member, group) => match never {},
+                        () = run_split(member, service, group) => group,
+                    }
                 });
             }
         }
@@ -80,7 +87,7 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
                 && collection.is_none_or(|it| !record.contradicts(&it.shard_map))
         };
         let record = replica.reader.get_split().filter(|record| is_current(record) && !replica.reader.is_disputed());
-        if let Some(record) = record.as_ref().filter(|record| !record.is_released) {
+        if let Some(record) = record.as_ref().filter(|record| !record.is_released && may_derive(member, record)) {
             let derivations = record.list_derivations(group).map(|it| member.multiraft.derive_group(it));
             runtime.timeout_at(runtime.now() + STEP_INTERVAL, join_all(derivations)).await.ok();
         }
@@ -103,7 +110,9 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
                 let deadline = *election_deadline.get_or_insert(runtime.now() + ELECTION_TIMEOUT);
                 route_to_children(member, split, &record, deadline).await;
             }
-            (Some(split), None) if is_leader => _ = commit_split(member, service, &replica, split).await,
+            (Some(split), None) if is_leader && admit_split(member, &replica, split).await => {
+                _ = commit_split(member, service, &replica, split).await
+            }
             (None, _) if is_leader && !replica.reader.is_disputed() => {
                 _ = repeat_lost_step(member, service, &replica).await
             }

@@ -1,44 +1,17 @@
-//! Refuses collections and API keys for which the nodes have no memory or disk space.
+//! Refuses reindexes and API keys for which the nodes have no disk space or memory.
 //!
 //! A node knows only its own memory limit, and takes it for that of every node.
 
-use std::collections::BTreeMap;
-
+use raftsearch_context::check_replica_share;
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{Error, ErrorCode, NodeId, Result};
-use raftsearch_runtime::{MemoryBudget, MemoryUse};
-use raftsearch_shard::estimate_replica_bytes;
+use raftsearch_model::{Error, ErrorCode, Result};
+use raftsearch_runtime::MemoryBudget;
 
 use crate::member::Member;
 
 const KEY_SAMPLE_COUNT: usize = 64;
 /// The heap bytes for each encoded byte of a key: the decoded key, and its copies in a checkpoint or a listing.
 const KEY_EXPANSION_FACTOR: usize = 6;
-
-/// Fails if a node that `new_collection` is placed on has no memory for its replicas. It replaces a collection of its id.
-pub(super) fn check_replica_memory(
-    memory: &MemoryBudget,
-    state: &ClusterState,
-    new_collection: &Collection,
-) -> Result<()> {
-    let new_nodes = new_collection.shards.iter().flat_map(|placement| &placement.target.voters);
-    let mut totals: BTreeMap<NodeId, u64> = new_nodes.map(|&node| (node, 0)).collect();
-    let others = state.collections.values().map(AsRef::as_ref).filter(|other| other.id != new_collection.id);
-    let mut remedy = "use fewer `shards`, drop collections, add nodes";
-    for collection in others.chain([new_collection]) {
-        let is_retained = state.is_retained(collection);
-        if is_retained {
-            remedy = "wait about 15 minutes until the dropped collections of aliases have expired, use fewer `shards`, \
-                      add nodes";
-        }
-        for &node in collection.shards.iter().flat_map(|placement| &placement.target.voters) {
-            totals.entry(node).and_modify(|total| *total += estimate_replica_bytes(&collection.settings, is_retained));
-        }
-    }
-    totals.into_iter().try_for_each(|(node, byte_count)| {
-        check_share(memory, &format!("the replicas of node {node}"), byte_count, remedy)
-    })
-}
 
 /// Fails if this node's replicas of `target` would not fit its disk, as far as its replicas of `source` show their size.
 pub(super) fn check_copy_space(member: &Member, source: &Collection, target: &Collection) -> Result<()> {
@@ -67,17 +40,5 @@ pub(super) fn check_key_memory(memory: &MemoryBudget, state: &ClusterState) -> R
     let sample: Vec<_> = state.api_keys.values().take(KEY_SAMPLE_COUNT).collect();
     let sample_bytes = postcard::experimental::serialized_size(&sample).expect("keys have a known length");
     let byte_count = sample_bytes * KEY_EXPANSION_FACTOR * state.api_keys.len() / sample.len().max(1);
-    check_share(memory, "the API keys", byte_count as u64, "revoke keys")
-}
-
-fn check_share(memory: &MemoryBudget, subject: &str, byte_count: u64, remedy: &str) -> Result<()> {
-    let share_bytes = memory.get_share_bytes(MemoryUse::Replicas);
-    if byte_count <= share_bytes {
-        return Ok(());
-    }
-    let message = format!(
-        "{subject} would need {byte_count} bytes of memory, more than their share of {share_bytes}; {remedy} or raise \
-         `--memory-limit`"
-    );
-    Err(Error::new(ErrorCode::TooLarge, message))
+    check_replica_share(memory, "the API keys", byte_count as u64, "revoke keys")
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_context::CollectionEntry;
+use raftsearch_context::check_replica_memory;
 use raftsearch_metadata::{
     ClusterState, Collection, Command, Phase, ReindexCommand, plan_reindex, resolve_reindex_settings,
 };
@@ -14,7 +15,7 @@ use raftsearch_model::{
 };
 use raftsearch_routing::{ShardMap, TenantSizes};
 
-use super::capacity::{check_copy_space, check_replica_memory};
+use super::capacity::check_copy_space;
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;

@@ -1,31 +1,46 @@
 //! Splits shards on request, and carries other requests across a split.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::CollectionRoutes;
-use raftsearch_metadata::{ClusterState, Command, SplitCommand};
+use raftsearch_metadata::{ClusterState, Collection, Command, SplitCommand};
 use raftsearch_model::{CollectionId, Error, ErrorCode, ExpectedVersion, Operation, Result, ShardId, Token};
 use raftsearch_routing::{ShardMap, StaleRoute};
 
-use super::requests::create_committed_error;
+use super::requests::{RequestScope, create_committed_error};
 use super::{
     ADMINISTRATION_TIMEOUT, Access, Context, SWITCH_RETRY_INTERVAL, create_not_found_error, create_unavailable_error,
 };
 use crate::Node;
 
+/// How long a refusal of a split's nodes is checked again.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+
 impl Node {
     /// Splits `shard` near its median, and returns its children once requests are routed to them. If `shard` has been split
-    /// already, it returns the same children again.
+    /// already, it returns the same children again. If its nodes lack the resources, it fails without any effect.
     pub async fn split_shard(&self, name: &str, shard: ShardId) -> Result<[ShardId; 2]> {
         let context @ Context { member, deadline, .. } =
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
-        let id = context.begin_split(name, shard).await?;
+        context.sync_catalog().await?;
+        let id = member.catalog.find_by_name_or_alias(name).map(|entry| entry.routes.id);
+        let is_repetition = context.find_request_result().is_some();
+        let id = context.begin_split(name, id, shard).await?;
+        // The split of the first attempt may have been aborted.
+        if is_repetition && find_abort_cause(&member.catalog.get_state(), id, shard).is_some() {
+            let scope = &RequestScope { request_id: None, ..context.scope.clone() };
+            Context { scope, ..context }.begin_split(name, Some(id), shard).await?;
+        }
         loop {
             let state = member.catalog.get_state();
             let shard_map = find_shard_map(&state, id).ok_or_else(|| create_not_found_error(name))?;
             if let Some(children) = shard_map.find_children(shard) {
                 return Ok(children);
+            }
+            if let Some(cause) = find_abort_cause(&state, id, shard) {
+                return Err(cause);
             }
             if member.runtime.now() >= deadline {
                 let cause = format!("the split of `shard` {shard} still waits for a majority of its replicas");
@@ -34,6 +49,18 @@ impl Node {
             member.wait_for_metadata_change(state.index, deadline).await;
         }
     }
+}
+
+/// Returns why no split of `shard` of the generation `id` is in progress, if one has been aborted.
+fn find_abort_cause(state: &ClusterState, id: CollectionId, shard: ShardId) -> Option<Error> {
+    let Some(collection) = state.find_live_generation(id) else {
+        let message = format!("`shard` {shard} was not split, and a reindex has replaced it");
+        return find_shard_map(state, id)?.has_shard(shard).then(|| Error::new(ErrorCode::AlreadyExists, message));
+    };
+    state
+        .split_errors
+        .get(&collection.shard_map.has_shard(shard).then(|| collection.shard_map.get_group(shard))?)
+        .cloned()
 }
 
 /// Returns the map of the generation `id`, which a reindex may have replaced, unless its collection has been dropped.
@@ -57,13 +84,14 @@ pub(super) fn has_unknown_shard<'a>(routes: &CollectionRoutes, tokens: impl Into
 }
 
 impl Context<'_> {
-    /// Begins the split of `shard` unless that has happened. Returns the generation on which the first attempt has acted.
-    async fn begin_split(&self, name: &str, shard: ShardId) -> Result<CollectionId> {
+    /// Begins the split of `shard` of the generation `id` unless that has happened. Returns the generation on which the first
+    /// attempt has acted.
+    async fn begin_split(&self, name: &str, id: Option<CollectionId>, shard: ShardId) -> Result<CollectionId> {
         let Self { member, deadline, .. } = *self;
-        self.sync_catalog().await?;
-        let id = member.catalog.find_by_name_or_alias(name).map(|entry| entry.routes.id);
+        // The result of the last `check_admission`.
+        let mut admission = None::<Result<()>>;
         loop {
-            let mut blocked_index = None;
+            let (mut blocked_index, mut unchecked_collection) = (None, None);
             let plan = |state: &ClusterState| {
                 let collection = id.and_then(|id| state.find_live_generation(id));
                 let collection = collection.ok_or_else(|| create_not_found_error(name))?;
@@ -72,21 +100,48 @@ impl Context<'_> {
                 {
                     return Ok(None);
                 }
-                if let Some(obstacle) = state.check_split(collection, shard)? {
-                    blocked_index = Some(state.index);
-                    let message = format!("the split of `shard` {shard} has to wait for {obstacle}; it has not begun");
-                    return Err(Error::new(ErrorCode::Overloaded, message));
+                let obstacle = state.check_split(collection, shard)?;
+                if let (None, Some(admission)) = (obstacle, &admission) {
+                    let command = Command::Split(SplitCommand::Begin { collection: collection.id, parent: shard });
+                    return admission.clone().map(|()| Some(command));
                 }
-                Ok(Some(Command::Split(SplitCommand::Begin { collection: collection.id, parent: shard })))
+                blocked_index = Some(state.index);
+                unchecked_collection = obstacle.is_none().then(|| collection.clone());
+                let obstacle = obstacle.unwrap_or("the answers of its nodes");
+                let message = format!("the split of `shard` {shard} has to wait for {obstacle}; it has not begun");
+                Err(Error::new(ErrorCode::Overloaded, message))
             };
             let result = self.finish_request(id.unwrap_or_default(), None, plan).await;
             let is_open = result.as_ref().is_err_and(|error| error.code == ErrorCode::Overloaded)
                 && self.find_request_result().is_none();
             let Some(index) = blocked_index.filter(|_| is_open) else { return result };
-            member.wait_for_metadata_change(index, deadline).await;
+            admission = match unchecked_collection {
+                Some(collection) => Some(self.check_admission(&collection, shard).await),
+                None => {
+                    member.wait_for_metadata_change(index, deadline).await;
+                    None
+                }
+            };
             if member.runtime.now() >= deadline {
                 return result;
             }
+        }
+    }
+
+    /// Fails unless the nodes of `shard` admit its split. It waits for replicas that are just opening, and for the end of
+    /// other splits, whose parents free resources.
+    async fn check_admission(&self, collection: &Collection, shard: ShardId) -> Result<()> {
+        let Self { member, deadline, .. } = *self;
+        let end_time = deadline.min(member.runtime.now() + ADMISSION_TIMEOUT);
+        loop {
+            let has_other_splits = !member.catalog.get_state().splits.is_empty();
+            let result = member.check_split_admission(collection, shard).await;
+            let is_transient =
+                result.as_ref().is_err_and(|error| error.code == ErrorCode::NoQuorum || has_other_splits);
+            if !is_transient || member.runtime.now() + SWITCH_RETRY_INTERVAL >= end_time {
+                return result;
+            }
+            member.runtime.sleep(SWITCH_RETRY_INTERVAL).await;
         }
     }
 

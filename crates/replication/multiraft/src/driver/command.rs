@@ -60,6 +60,8 @@ pub(crate) enum Command {
         descriptor: Bytes,
         configuration: Arc<Configuration>,
     },
+    /// Answers with the receiver of the group's next checkpoint.
+    CheckpointGroup(GroupId, oneshot::Sender<oneshot::Receiver<()>>),
     PrepareDerivation {
         parent: GroupId,
         child: GroupId,

@@ -247,6 +247,10 @@ impl Driver {
             Command::CreateGroup { group, descriptor, configuration } => {
                 self.create_group(group, descriptor, configuration);
             }
+            Command::CheckpointGroup(id, sender) => {
+                self.maintenance.is_requested = true;
+                self.groups.get_mut(&id).map(|group| sender.send(group.request_new_checkpoint()));
+            }
             Command::PrepareDerivation { parent, child, sender } => self.prepare_derivation(parent, child, sender),
             Command::DeriveGroup(derivation, sender) => self.begin_derivation(*derivation, sender),
             Command::FinishDerivation { group, replica, snapshot, log_proof, _sender } => {

@@ -1,0 +1,193 @@
+//! A voter's part in the admission of a split: it reserves disk space, and does the slow work before the fence.
+
+use std::convert::Infallible;
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use futures::future::join_all;
+use raftsearch_context::{LocalReplica, MemberContext};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, Result};
+use raftsearch_multiraft::{Configuration, GroupId};
+use raftsearch_protocol::splits::{ReadinessRequest, SplitReadiness};
+use raftsearch_runtime::{SpaceAccount, SpaceUsage};
+use raftsearch_shard::SplitRecord;
+
+use super::{STEP_INTERVAL, find_parent};
+
+/// The pause after a failed preparation.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns whether this node derives the children of `record`. Otherwise it has no space for them, and receives snapshots.
+pub(super) fn may_derive(member: &MemberContext, record: &SplitRecord) -> bool {
+    member.catalog.get_cluster_version() < FormatVersion::V5
+        || !matches!(
+            member.split_readinesses.lock().get(&record.plan.children[0].0.0),
+            Some(SplitReadiness::Refused(_))
+        )
+}
+
+/// Prepares each split of the local replica of `group`, and holds its reservation. Dropping the future releases that.
+pub(super) async fn prepare_splits(member: &MemberContext, group: GroupId) -> Infallible {
+    loop {
+        let Some(first_group) = find_first_group(member, group) else {
+            member.runtime.sleep(STEP_INTERVAL).await;
+            continue;
+        };
+        let mut preparation = Preparation { member, group, first_group, reservation: None };
+        let wait_for_other_children = async {
+            while find_first_group(member, group) == Some(first_group) {
+                member.runtime.sleep(STEP_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            never = preparation.run_steps() => match never {},
+            () = wait_for_other_children => {}
+        }
+    }
+}
+
+/// Returns the group of the lower child of the newest split of `parent`.
+fn find_first_group(member: &MemberContext, parent: GroupId) -> Option<u64> {
+    let (replica, split) = find_parent(member, parent)?;
+    split.map(|it| it.first_group).or_else(|| Some(replica.reader.get_split()?.plan.children[0].0.0))
+}
+
+/// This node's state of one split.
+struct Preparation<'a> {
+    member: &'a MemberContext,
+    group: GroupId,
+    first_group: u64,
+    reservation: Option<SpaceAccount>,
+}
+
+impl Preparation<'_> {
+    async fn run_steps(&mut self) -> Infallible {
+        let runtime = &self.member.runtime;
+        loop {
+            let result = match self.member.find_splittable_replica(self.group) {
+                Ok(replica) => match replica.reader.get_split() {
+                    Some(record) => self.reserve_after_fence(&replica, &record).await,
+                    None => self.prepare_fence(&replica).await,
+                },
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
+                self.reservation = None;
+                self.set_readiness(SplitReadiness::Refused(error));
+            }
+            runtime.sleep(STEP_INTERVAL).await;
+        }
+    }
+
+    fn set_readiness(&self, readiness: SplitReadiness) {
+        self.member.split_readinesses.lock().insert(self.first_group, readiness);
+    }
+
+    async fn prepare_fence(&mut self, parent: &LocalReplica) -> Result<()> {
+        let (member, byte_count) = (self.member, parent.reader.get_view().estimate_rewrite_bytes());
+        if let Some(reservation) = &mut self.reservation {
+            reservation.set_usage(SpaceUsage { committed_bytes: byte_count, ..SpaceUsage::default() });
+            return Ok(());
+        }
+        if !parent.is_ready() {
+            return Ok(());
+        }
+        member.check_split_resources(parent)?;
+        self.reservation = Some(member.reserve_split_space(parent)?);
+        // The derivation repeats every sync, so only many bytes are worth an earlier checkpoint.
+        if byte_count >= member.config.tuning.min_prepared_split_bytes {
+            self.set_readiness(SplitReadiness::Preparing);
+            let wait_for_fence = async {
+                while parent.reader.get_split().is_none() {
+                    member.runtime.sleep(STEP_INTERVAL).await;
+                }
+            };
+            let result = tokio::select! {
+                biased;
+                result = self.link_files() => result,
+                () = wait_for_fence => Ok(()),
+            };
+            if let Err(error) = result {
+                self.reservation = None;
+                self.set_readiness(SplitReadiness::Refused(error));
+                self.discard_links().await;
+                member.runtime.sleep(RETRY_DELAY).await;
+                return Ok(());
+            }
+        }
+        self.set_readiness(SplitReadiness::Ready);
+        Ok(())
+    }
+
+    fn list_children(&self) -> [GroupId; 2] {
+        [self.first_group, self.first_group + 1].map(GroupId)
+    }
+
+    /// Syncs the parent's files, and gives them to both children.
+    async fn link_files(&self) -> Result<()> {
+        let MemberContext { multiraft, config, .. } = self.member;
+        multiraft.checkpoint_group(self.group).await;
+        for child in self.list_children() {
+            // Without a result, the derivation does the work.
+            if let Some(Err(error)) = multiraft.prepare_derivation(self.group, child).await {
+                let code =
+                    if error.kind() == ErrorKind::StorageFull { ErrorCode::DiskFull } else { ErrorCode::NoQuorum };
+                return Err(Error::new(
+                    code,
+                    format!("node {} cannot give the children its files: {error}", config.id),
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    async fn discard_links(&self) {
+        join_all(self.list_children().map(|child| self.member.multiraft.discard_unused_files(child, 0))).await;
+    }
+
+    /// Holds or takes the reservation until the children are open. Without one, it fails only if they can do without this node.
+    async fn reserve_after_fence(&mut self, parent: &LocalReplica, record: &SplitRecord) -> Result<()> {
+        let (member, founders) = (self.member, &record.plan.configuration);
+        let own_disk = (member.config.id, member.multiraft.get_identity().get_disk_id());
+        let is_founder = founders.voters.iter().any(|voter| (voter.node, voter.disk) == own_disk);
+        if record.is_released || !is_founder || member.has_split_children(self.first_group) {
+            self.reservation = None;
+            member.split_readinesses.lock().remove(&self.first_group);
+            return Ok(());
+        }
+        match self.reservation.take().map_or_else(|| member.reserve_split_space(parent), Ok) {
+            Ok(reservation) => {
+                self.reservation = Some(reservation);
+                self.set_readiness(SplitReadiness::Ready);
+            }
+            Err(error) => {
+                member
+                    .split_readinesses
+                    .lock()
+                    .entry(self.first_group)
+                    .or_insert(SplitReadiness::Refused(error.clone()));
+                if self.has_other_majority(founders).await {
+                    return Err(error);
+                }
+                self.set_readiness(SplitReadiness::Preparing);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a majority of `founders` without this node has the children, or the space for them.
+    async fn has_other_majority(&self, founders: &Configuration) -> bool {
+        let request = ReadinessRequest { parent: self.group, first_group: Some(self.first_group) };
+        let nodes = founders.voters.iter().map(|voter| voter.node).filter(|&node| node != self.member.config.id);
+        let fetch = async |node| (node, self.member.fetch_split_readiness(node, request).await);
+        let readinesses = join_all(nodes.map(fetch)).await;
+        founders.has_quorum(|voter| readinesses.contains(&(voter.node, SplitReadiness::Ready)))
+    }
+}
+
+impl Drop for Preparation<'_> {
+    fn drop(&mut self) {
+        self.member.split_readinesses.lock().remove(&self.first_group);
+    }
+}
