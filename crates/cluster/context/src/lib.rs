@@ -23,7 +23,7 @@ pub use crate::catalog::*;
 pub use crate::config::{NodeConfig, Tuning};
 pub use crate::read_index::{create_document_probe, fetch_read_index};
 pub use crate::replica_memory::{check_replica_memory, check_replica_share};
-pub use crate::split_readiness::{SplitReadinesses, combine_split_refusals};
+pub use crate::split_readiness::{SplitPreparations, combine_split_refusals};
 
 /// How long a background task waits for one proposal.
 pub const PROPOSAL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
@@ -45,7 +45,7 @@ pub struct MemberContext {
     /// Admits or refuses clients' requests.
     pub admission: Admission,
     /// How far this node is with the splits that have begun.
-    pub split_readinesses: SplitReadinesses,
+    pub split_preparations: SplitPreparations,
     /// Whether the local metadata differs from a voter's, and no majority confirms either.
     pub is_metadata_disputed: AtomicBool,
     /// The metadata before its first entry, which stands in until the local replica has more.

@@ -20,8 +20,14 @@ use crate::{LocalReplica, MemberContext};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// This node's readiness for each split that has begun, by the group of the lower child.
-pub type SplitReadinesses = Mutex<BTreeMap<u64, SplitReadiness>>;
+/// What this node knows of the splits that have begun.
+#[derive(Default)]
+pub struct SplitPreparations {
+    /// Its readiness for each, by the group of the lower child.
+    pub readinesses: Mutex<BTreeMap<u64, SplitReadiness>>,
+    /// The requests for the splits that its catalog lacked, by their parents.
+    early_requests: Mutex<BTreeMap<GroupId, ReadinessRequest>>,
+}
 
 impl MemberContext {
     /// Starts answering [`Self::fetch_split_readiness`].
@@ -61,7 +67,11 @@ impl MemberContext {
 
     /// Fails unless the nodes of `shard` have the resources to split it now. It reserves nothing.
     pub async fn check_split_admission(&self, collection: &Collection, shard: ShardId) -> Result<()> {
-        let request = ReadinessRequest { parent: GroupId(collection.shard_map.get_group(shard)), first_group: None };
+        let request = ReadinessRequest {
+            parent: GroupId(collection.shard_map.get_group(shard)),
+            first_group: None,
+            metadata_index: 0,
+        };
         let nodes = &collection.shards[shard as usize].target.voters;
         let readinesses = join_all(nodes.iter().map(|&node| self.fetch_split_readiness(node, request))).await;
         let mut errors = Vec::new();
@@ -84,12 +94,25 @@ impl MemberContext {
         if errors.len() * 2 < nodes.len() { Ok(()) } else { Err(combine_split_refusals(shard, errors)) }
     }
 
-    fn get_split_readiness(&self, ReadinessRequest { parent, first_group }: ReadinessRequest) -> SplitReadiness {
+    /// Returns the lower child's group in a split of `parent` that its leader has announced, and that the catalog has not reached.
+    pub fn find_announced_split(&self, parent: GroupId) -> Option<u64> {
+        let mut requests = self.split_preparations.early_requests.lock();
+        requests.retain(|_, request| request.metadata_index > self.catalog.snapshot.load().state.index);
+        requests.get(&parent)?.first_group
+    }
+
+    fn get_split_readiness(&self, request: ReadinessRequest) -> SplitReadiness {
+        let ReadinessRequest { parent, first_group, metadata_index } = request;
+        if metadata_index > self.catalog.get_state().index && first_group > self.find_announced_split(parent) {
+            self.split_preparations.early_requests.lock().insert(parent, request);
+        }
         if first_group.is_some_and(|group| self.has_split_children(group)) {
             return SplitReadiness::Ready;
         }
         let readiness = self.find_splittable_replica(parent).and_then(|replica| match first_group {
-            Some(group) => Ok(self.split_readinesses.lock().get(&group).cloned().unwrap_or(SplitReadiness::Undecided)),
+            Some(group) => {
+                Ok(self.split_preparations.readinesses.lock().get(&group).cloned().unwrap_or(SplitReadiness::Undecided))
+            }
             None => self.check_split_resources(&replica).map(|()| SplitReadiness::Ready),
         });
         readiness.unwrap_or_else(SplitReadiness::Refused)

@@ -65,6 +65,7 @@ impl Node {
     pub async fn start(runtime: Runtime, mut config: NodeConfig) -> anyhow::Result<Self> {
         let disk_budget = raftsearch_runtime::DiskBudget::default();
         config.tuning.index.disk_budget = disk_budget.clone();
+        config.tuning.index.routing_key_cache = Default::default();
         let identity = IdentityConfig {
             disk_budget,
             node_id: config.id,
@@ -107,6 +108,11 @@ impl Node {
     /// Returns the node's Raft groups, for diagnosis, once it has founded or joined its cluster.
     pub fn get_multiraft(&self) -> Option<MultiRaft> {
         self.0.member.get().map(|member| member.multiraft.clone())
+    }
+
+    /// Returns the disk space that the node holds for splits, for diagnosis.
+    pub fn sum_split_reservations(&self) -> u64 {
+        self.0.member.get().map_or(0, |member| member.config.tuning.index.disk_budget.sum_committed_bytes())
     }
 
     /// Returns the cluster version by whose rules this node coordinates requests, once it has joined its cluster.

@@ -71,7 +71,7 @@ impl Member {
             multiraft,
             catalog,
             metadata_route: GroupRoute::new(GroupId::METADATA.0),
-            split_readinesses: Default::default(),
+            split_preparations: Default::default(),
             is_metadata_disputed: AtomicBool::new(false),
             initial_state: Arc::new(initial_state),
             replay_index,

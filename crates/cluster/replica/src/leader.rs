@@ -8,9 +8,9 @@ use raftsearch_admission::{StepKind, WriteQuotas};
 use raftsearch_context::{LocalReplica, get_shard_reader, has_disputed_results};
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
-use raftsearch_multiraft::{GroupId, ProposeError, ReadError, ReplicaHandle};
+use raftsearch_multiraft::{EntryClass, GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::{Instant, Pool};
-use raftsearch_shard::{RetiredAnswer, ShardReader, writes_documents};
+use raftsearch_shard::{RetiredAnswer, ShardReader, classify_entry, writes_documents};
 
 use super::{DroppedError, Service};
 
@@ -123,6 +123,9 @@ impl Service {
                 Refusal::Overloaded
             });
         }
+        if !is_exempt && self.would_prolong_split(handle, &entry) && !handle.lacks_majority() {
+            return Err(Refusal::Overloaded);
+        }
         let entry = match handle.get_group() {
             GroupId::METADATA => {
                 raftsearch_metadata::Command::decode(&entry, FormatVersion::LATEST).is_ok().then_some(entry)
@@ -140,6 +143,14 @@ impl Service {
             Err(ProposeError::DiskFull) => Err(Refusal::DiskFull),
             Err(ProposeError::Unknown) => Err(Refusal::Unknown),
         }
+    }
+
+    /// Returns whether `entry` is a bulk write that should wait for a build, because its shard is about to split. Both children
+    /// index the parent's memtables again while all its requests wait.
+    fn would_prolong_split(&self, handle: &ReplicaHandle, entry: &[u8]) -> bool {
+        self.may_be_split(handle)
+            && get_shard_reader(handle).is_some_and(|it| !it.is_dropped() && it.get_view().count_memtables() > 1)
+            && classify_entry(entry) == EntryClass::BulkWrite
     }
 
     fn describe_missing_majority(&self, handle: &ReplicaHandle) -> Refusal {

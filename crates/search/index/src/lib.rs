@@ -55,6 +55,7 @@ pub use error::{IndexError, Result};
 pub use fetch::{DocumentParts, HitLocation, prefetch_hits};
 pub use files::{STATE_SUFFIX, verify_file};
 pub use raftsearch_blockfile::BlockCache;
+pub use routing_keys::{RoutingKeyCache, SegmentRoutingKeys};
 pub use search::{
     Bm25, Candidate, Candidates, Extension, HitDetails, HitIdentity, KeywordCandidate, KeywordQuery, Neighbor, Query,
     RankingOptions, SearchPlan, SortQuery, Statistics, Summary, TenantQuery, VectorQuery, compute_node_limit,

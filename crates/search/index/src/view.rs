@@ -124,6 +124,11 @@ impl View {
         Ok(self.iterate_files().try_for_each(BlockFile::verify_all_blocks)?)
     }
 
+    /// Returns the number of memtables, which are the active one and those that wait for their builds.
+    pub fn count_memtables(&self) -> usize {
+        self.snapshots.iter().filter_map(Snapshot::as_memtable).count()
+    }
+
     /// Closes the view's files, so that their removal frees their space. Every later read that misses the cache fails, also
     /// in the other views of this index. It blocks.
     pub fn close_files(&self) {

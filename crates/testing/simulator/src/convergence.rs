@@ -37,6 +37,9 @@ impl Client<'_> {
         if member.count_pinned_files() > 0 {
             return Err(format!("node {} has read a segment outside of a `ReadScope`", member.id));
         }
+        if let Some(byte_count @ 1..) = member.get_node().map(|node| node.sum_split_reservations()) {
+            return Err(format!("node {} holds {byte_count} bytes for a split", member.id));
+        }
         let request = |node: Node| async move { node.get_nodes().await };
         let nodes = require_success(member.call(ADMINISTRATION_TIMEOUT, request).await)?;
         let up_nodes = nodes.iter().filter(|node| node.state == NodeState::Up).map(|node| node.id);

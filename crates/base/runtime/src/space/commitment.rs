@@ -28,6 +28,11 @@ impl DiskBudget {
         fits.then_some(account)
     }
 
+    /// Returns the sum of all [`SpaceUsage::committed_bytes`].
+    pub fn sum_committed_bytes(&self) -> u64 {
+        self.state.lock().sum_usages(|usage| usage.committed_bytes)
+    }
+
     /// Returns whether `byte_count` bytes that free nothing leave enough of `space` for the largest rewrite.
     pub fn leaves_rewrite_space(&self, byte_count: u64, space: DiskSpace) -> bool {
         let state = self.state.lock();

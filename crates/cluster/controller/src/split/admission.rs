@@ -11,8 +11,12 @@ use raftsearch_model::{Error, ErrorCode, NodeId};
 use raftsearch_multiraft::Configuration;
 use raftsearch_protocol::splits::{ReadinessRequest, SplitReadiness};
 
+use super::preparation::has_slow_work;
+
 /// The pauses after the surveys of one step. The voters of a small shard are ready once their catalogs have the split.
 const SURVEY_DELAYS: [Duration; 3] = [Duration::from_millis(2), Duration::from_millis(8), Duration::from_millis(30)];
+const MINORITY_TIMEOUT: Duration = Duration::from_secs(5);
+const MINORITY_POLL_INTERVAL: Duration = Duration::from_millis(30);
 
 /// Returns whether the leader `replica` may now be fenced for `split`. It aborts a split that no majority can prepare.
 pub(super) async fn admit_split(member: &MemberContext, replica: &LocalReplica, split: Split) -> bool {
@@ -20,19 +24,28 @@ pub(super) async fn admit_split(member: &MemberContext, replica: &LocalReplica, 
     if replica.reader.get_split().is_some() {
         return true;
     }
-    let request = ReadinessRequest { parent: replica.handle.get_group(), first_group: Some(split.first_group) };
+    let (state, parent) = (member.catalog.get_state(), replica.handle.get_group());
+    if state.splits.get(&parent.0) != Some(&split) {
+        return false;
+    }
+    let request = ReadinessRequest { parent, first_group: Some(split.first_group), metadata_index: state.index };
     for delay in SURVEY_DELAYS {
         let configuration = replica.handle.get_configuration();
-        let Err(refusals) = survey_voters(member, &configuration, request).await else { return true };
+        let mut result = survey_voters(member, &configuration, request).await;
+        if result.is_ok() && has_slow_work(member, replica) {
+            wait_for_minority(member, &configuration, request).await;
+            result = survey_voters(member, &configuration, request).await;
+        }
+        let Err(refusals) = result else { return true };
         if !configuration.has_quorum(|voter| !refusals.contains_key(&voter.node))
             || refusals.values().any(|error| error.code == ErrorCode::TooLarge)
         {
             // A split of version 4 cannot be aborted, and would block every move of its shard.
-            if !member.catalog.get_state().may_abort_split(&split) {
+            if !state.may_abort_split(&split) {
                 return true;
             }
             let cause = combine_split_refusals(split.parent, refusals.into_values().collect());
-            tracing::warn!(group = %request.parent, "aborting a split: {cause}");
+            tracing::warn!(group = %parent, "aborting a split: {cause}");
             let command = Command::Split(SplitCommand::Abort { first_group: split.first_group, cause });
             member.propose_command(command, member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
             return false;
@@ -69,6 +82,19 @@ async fn survey_voters(
         refusals.extend(undecided_nodes.into_iter().filter_map(find_refusal));
     }
     Err(refusals)
+}
+
+/// Waits a limited time for the healthy voters that are still preparing, because their work would otherwise delay requests.
+async fn wait_for_minority(member: &MemberContext, configuration: &Configuration, request: ReadinessRequest) {
+    let deadline = member.runtime.now() + MINORITY_TIMEOUT;
+    for node in configuration.iter_voters().map(|voter| voter.node) {
+        while member.runtime.now() < deadline
+            && find_obstacle(member, node).is_none()
+            && member.fetch_split_readiness(node, request).await == SplitReadiness::Preparing
+        {
+            member.runtime.sleep(MINORITY_POLL_INTERVAL).await;
+        }
+    }
 }
 
 /// Returns why the split does not wait for `node`, which is not ready yet.

@@ -26,7 +26,7 @@ use tokio::sync::Notify;
 
 use self::admission::admit_split;
 use self::fence::commit_split;
-use self::preparation::{may_derive, prepare_splits};
+use self::preparation::{may_derive, run_prepared_split};
 use self::release::release_parent;
 use self::routing::route_to_children;
 
@@ -46,11 +46,8 @@ pub(super) async fn run_splits(member: &MemberContext, service: &Service, signal
         for group in list_parents(member) {
             if running_groups.insert(group) {
                 tasks.push(async move {
-                    tokio::select! {
-                        biased;
-                        never = prepare_splits(member, group) => match never {},
-                        () = run_split(member, service, group) => group,
-                    }
+                    run_prepared_split(member, service, group).await;
+                    group
                 });
             }
         }
@@ -65,7 +62,9 @@ pub(super) async fn run_splits(member: &MemberContext, service: &Service, signal
 
 /// Returns the groups of the local replicas that have an unfinished split.
 pub(super) fn list_parents(member: &MemberContext) -> impl Iterator<Item = GroupId> {
-    member.multiraft.list_groups().into_iter().filter(|&group| find_parent(member, group).is_some())
+    let is_parent =
+        |&group: &GroupId| find_parent(member, group).is_some() || member.find_announced_split(group).is_some();
+    member.multiraft.list_groups().into_iter().filter(is_parent)
 }
 
 /// Returns the local replica of `group` and the metadata's record of its split, if either has an unfinished one.

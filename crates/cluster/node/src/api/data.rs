@@ -25,14 +25,15 @@ impl Node {
         timeout: Duration,
     ) -> Result<Vec<Option<Document>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
+        let mut permit = context.admit_request(collection, keys.first().map_or("", |key| &key.tenant)).await?;
         let (keys, restrict_document) = (&keys, &restrict_document);
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
             member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
         // Without `keys`, no shard confirms that the collection exists.
-        let result = context.run_on_collection(collection, Vec::is_empty, read).await;
+        let read = context.run_on_collection(collection, Vec::is_empty, read);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -46,14 +47,15 @@ impl Node {
     ) -> Result<Vec<(String, u64)>> {
         check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, "").await?;
+        let mut permit = context.admit_request(collection, "").await?;
         let list = |entry: Arc<CollectionEntry>| async move {
             if !entry.routes.settings.multi_tenant {
                 return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));
             }
             member.coordinator.list_tenants(&entry.routes, after, limit, deadline).await
         };
-        let result = context.run_on_collection(collection, |_| false, list).await;
+        let list = context.run_on_collection(collection, |_| false, list);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), list).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -105,7 +107,7 @@ impl Node {
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
+        let mut permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
         // A cursor of shards that a reindex has just replaced would expire at once.
         if !matches!(request.start, FeedStart::Cursor(_)) {
             context.sync_catalog().await?;
@@ -128,7 +130,8 @@ impl Node {
             }
             Ok(page)
         };
-        let result = context.run_on_collection(collection, |_| false, read).await;
+        let read = context.run_on_collection(collection, |_| false, read);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 

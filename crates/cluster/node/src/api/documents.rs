@@ -28,7 +28,7 @@ impl Node {
     /// Commits one write.
     pub async fn write(&self, collection: &str, operation: Operation, options: WriteOptions) -> Result<WriteResult> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let permit = context.admit_request(collection, &operation.key.tenant).await?;
+        let mut permit = context.admit_request(collection, &operation.key.tenant).await?;
         let (operation, origin) = (&operation, &WriteOrigin::new(collection));
         let key = options.idempotency_key.as_deref().map(|text| RequestKey { text, origin });
         let write = |entry: Entry| async move {
@@ -45,7 +45,9 @@ impl Node {
                     .unwrap_or(error)
             })
         };
-        let result = context.run_on_collection(collection, |_| false, write).await;
+        let write = context.run_on_collection(collection, |_| false, write);
+        let is_needed = |routes: &CollectionRoutes, shard| routes.shard_map.find_shard(&operation.key) == shard;
+        let result = context.await_across_split(collection, is_needed, || permit.release(), write).await;
         result.map_err(|error| context.report_error(&permit, collection, error))?
     }
 
@@ -71,7 +73,7 @@ impl Node {
         options: WriteOptions,
     ) -> Result<Vec<Result<WriteResult>>> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Write, options.timeout).await?;
-        let _permit = member.admission.admit_bulk_request()?;
+        let permit = member.admission.admit_bulk_request()?;
         // Only a write with a key has the origin by which a shard refuses it after the end of its restore job.
         let restore_key = parse_write_name(collection).map(|_| member.runtime.random.generate_u64().to_string());
         let key = options.idempotency_key.as_deref().or(restore_key.as_deref());
@@ -124,8 +126,12 @@ impl Node {
             results.iter().all(|result| result.as_ref().is_err_and(has_no_effect))
                 && (results.is_empty() || has_local_refusal.load(Relaxed))
         };
+        let write = context.run_on_collection(collection, may_be_outdated, write);
+        let is_needed = |routes: &CollectionRoutes, shard| {
+            operations.iter().any(|it| routes.shard_map.find_shard(&it.key) == shard)
+        };
         context
-            .run_on_collection(collection, may_be_outdated, write)
+            .await_across_split(collection, is_needed, || drop(permit), write)
             .await
             .or_else(|error| progress.lock().take().map(|(_, results)| fail_fenced_lines(results, &error)).ok_or(error))
     }
@@ -140,8 +146,9 @@ impl Node {
             member.coordinator.get_document(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
-        let result =
-            context.await_read(&mut permit, collection, |routes| vec![routes.shard_map.find_shard(key)], read).await;
+        let result = context
+            .await_read(&mut permit, collection, |routes| vec![routes.shard_map.find_shard(key)], true, read)
+            .await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -160,8 +167,9 @@ impl Node {
             member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
-        let result =
-            context.await_read(&mut permit, collection, |routes| vec![routes.shard_map.find_shard(key)], read).await;
+        let result = context
+            .await_read(&mut permit, collection, |routes| vec![routes.shard_map.find_shard(key)], true, read)
+            .await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -186,12 +194,10 @@ impl Node {
             })
         };
         let search = || context.run_on_collection(collection, |_| false, search);
-        let list_required_shards = |routes: &CollectionRoutes| {
-            let needs_majorities = !request.allow_partial && request.consistency != Consistency::Local;
-            if needs_majorities { routes.find_search_span(request).get_shards().to_vec() } else { Vec::new() }
-        };
+        let list_shards = |routes: &CollectionRoutes| routes.find_search_span(request).get_shards().to_vec();
+        let needs_majorities = !request.allow_partial && request.consistency != Consistency::Local;
         let search = context.search_with_current_settings(collection, request, search);
-        let result = context.await_read(&mut permit, collection, list_required_shards, search).await;
+        let result = context.await_read(&mut permit, collection, list_shards, needs_majorities, search).await;
         permit.record_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
         result.map_err(|error| context.report_error(&permit, collection, error))
     }

@@ -1,39 +1,85 @@
 //! Tells the timeouts of an overload from those of a failure, and reports the former to admission control.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use raftsearch_admission::{Bottleneck, Permit};
+use raftsearch_context::LocalReplica;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_model::{Error, ErrorCode, ShardId};
+use raftsearch_multiraft::GroupId;
 
 use super::Context;
 
-const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Context<'_> {
-    /// Awaits `read`, and releases `permit` once one of the shards of `list_shards` lacks a live majority. Such a read only
-    /// waits until its deadline, which must not get the requests of other shards refused.
+    /// Awaits `read`, and releases `permit` once a split pauses one of the shards of `list_shards`, or the read `needs_majorities`
+    /// and one of them lacks a live majority. Such a read only waits, which must not get other requests refused.
     pub(super) async fn await_read<T>(
         &self,
         permit: &mut Permit<'_>,
         collection: &str,
         list_shards: impl Fn(&CollectionRoutes) -> Vec<ShardId>,
+        needs_majorities: bool,
         read: impl Future<Output = T>,
     ) -> T {
-        let (member, mut read) = (self.member, pin!(read));
+        let is_stalled = |routes: &CollectionRoutes| {
+            let lacks_majority = |shard| !self.member.coordinator.has_live_majority(routes.get_group(shard));
+            let mut shards = list_shards(routes).into_iter();
+            shards.any(|shard| needs_majorities && lacks_majority(shard) || self.is_paused_by_split(routes, shard))
+        };
+        self.release_when(collection, is_stalled, || permit.release(), pin!(read)).await
+    }
+
+    /// Awaits `request`, and calls `release_permit` once a split pauses a shard of which `is_needed` is true.
+    pub(super) async fn await_across_split<T>(
+        &self,
+        collection: &str,
+        is_needed: impl Fn(&CollectionRoutes, ShardId) -> bool,
+        release_permit: impl FnOnce(),
+        request: impl Future<Output = T>,
+    ) -> T {
+        let request = pin!(request);
+        // Other requests need no timer. The few that are older than a split keep their permits.
+        if self.member.catalog.snapshot.load().state.splits.is_empty() {
+            return request.await;
+        }
+        let is_paused = |routes: &CollectionRoutes| {
+            routes.shard_map.iter_shards().any(|it| self.is_paused_by_split(routes, it) && is_needed(routes, it))
+        };
+        self.release_when(collection, is_paused, release_permit, request).await
+    }
+
+    async fn release_when<T>(
+        &self,
+        collection: &str,
+        is_stalled: impl Fn(&CollectionRoutes) -> bool,
+        release_permit: impl FnOnce(),
+        mut request: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
+        let member = self.member;
         loop {
-            let check_time = member.runtime.now() + MAJORITY_CHECK_INTERVAL;
-            if let Ok(result) = member.runtime.timeout_at(check_time, &mut read).await {
+            let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
+            if let Ok(result) = member.runtime.timeout_at(check_time, &mut request).await {
                 return result;
             }
-            let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
-            let has_live_majority = |shard| member.coordinator.has_live_majority(entry.routes.get_group(shard));
-            if !list_shards(&entry.routes).into_iter().all(has_live_majority) {
-                permit.release();
-                return read.await;
+            if member.catalog.find_by_name_or_alias(collection).is_some_and(|entry| is_stalled(&entry.routes)) {
+                release_permit();
+                return request.await;
             }
         }
+    }
+
+    /// Returns whether `shard` is the parent or a child of a split, and no local replica shows that it serves.
+    fn is_paused_by_split(&self, routes: &CollectionRoutes, shard: ShardId) -> bool {
+        let (snapshot, shard_map) = (self.member.catalog.snapshot.load(), &routes.shard_map);
+        let mut shards = std::iter::once(shard).chain(shard_map.get_parent(shard));
+        let is_serving = |replica: LocalReplica| replica.is_ready() && !replica.reader.is_dropped();
+        let find_replica =
+            || LocalReplica::new(self.member.multiraft.get_replica(GroupId(shard_map.get_group(shard)))?);
+        shards.any(|it| snapshot.state.splits.contains_key(&shard_map.get_group(it)))
+            && !find_replica().is_some_and(is_serving)
     }
 
     /// Returns the error for the client. If `error` is a timeout that an overload explains, that is `overloaded`, unless

@@ -115,3 +115,19 @@ pub(super) fn discard_files(disk: &dyn Disk, directory: &Path, retained_names: &
     }
     disk.sync_directory(directory)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn discarded_file_stays_readable_for_a_group_that_has_removed_its_own_link() {
+        let disk = raftsearch_simulation::Simulation::new(0).add_host("node1").start().disk;
+        let (file, mut buffer) = (disk.create_file(Path::new("/segment")).unwrap(), [0; 4]);
+        file.write_all_at(b"rows", 0).unwrap();
+        discard_files(&*disk, Path::new("/"), &[]).unwrap();
+        assert_eq!(disk.list_directory(Path::new("/")).unwrap(), [""; 0]);
+        file.read_exact_at(&mut buffer, 0).unwrap();
+        assert_eq!(&buffer, b"rows");
+    }
+}

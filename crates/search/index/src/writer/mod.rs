@@ -16,7 +16,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, MutexGuard};
 use raftsearch_analyzer::Analyzer;
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_model::limits::MAX_TEXT_BYTES;
 use raftsearch_model::{
     CollectionSettings, Content, Document, DocumentKey, FormatVersion, KeyRange, LogIndex, Metadata,
@@ -33,6 +33,7 @@ pub(crate) use policy::MAX_SMALL_SHARD_ROWS;
 use crate::build::Builder;
 use crate::files::Directory;
 use crate::history::History;
+use crate::routing_keys::SCOPE_ROW_COUNT;
 use crate::segment::Segment;
 use crate::source::{Snapshot, read_live_row};
 use crate::{IndexError, IndexReader, Result};
@@ -146,10 +147,10 @@ impl Index {
     pub fn retain_range(&mut self, layout: KeyLayout, range: KeyRange) -> Result<()> {
         let mut state = self.lock_intact_state()?;
         for index in 0..state.snapshots.len() {
-            for (row, key) in state.snapshots[index].list_routing_keys(layout, 1)? {
-                if !range.contains(key) {
-                    state.delete_row(index, row)?;
-                }
+            let rows = state.snapshots[index].list_rows_outside(layout, range, &state.options.routing_key_cache)?;
+            for rows in rows.chunks(SCOPE_ROW_COUNT) {
+                let _scope = ReadScope::enter();
+                rows.iter().try_for_each(|&row| state.delete_row(index, row))?;
             }
         }
         Ok(())

@@ -69,6 +69,8 @@ pub struct IndexOptions {
     pub build_limiter: BuildLimiter,
     /// Holds the blocks of segments.
     pub block_cache: BlockCache,
+    /// Holds the routing keys of the shards that are about to split.
+    pub routing_key_cache: crate::RoutingKeyCache,
     /// The budget of the node's disk.
     pub disk_budget: DiskBudget,
     /// It is charged for the builds of segments. Each shard has its own.
@@ -87,6 +89,7 @@ impl Default for IndexOptions {
             min_copied_segment_rows: MAX_SMALL_SHARD_ROWS as u32,
             build_limiter: BuildLimiter::default(),
             block_cache: BlockCache::default(),
+            routing_key_cache: Default::default(),
             disk_budget: DiskBudget::default(),
             cpu_meter: Default::default(),
         }

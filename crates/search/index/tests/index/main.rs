@@ -12,6 +12,7 @@ mod limits;
 mod memory;
 mod model;
 mod replica;
+mod shared_files;
 mod storage;
 mod vector_copy;
 mod versions;

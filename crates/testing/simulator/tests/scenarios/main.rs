@@ -39,6 +39,7 @@ mod rollback;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
+mod split_admission;
 mod split_feed;
 mod split_pause;
 mod split_recovery;

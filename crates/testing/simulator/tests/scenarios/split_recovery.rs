@@ -153,8 +153,20 @@ fn parent_whose_split_is_only_in_its_log_keeps_its_documents() {
     run_at_both_versions(0..2, 3, async |harness| {
         let tokens = harness.create_tenant_collection(3, 2).await;
         let (parent, leader, survivors) = harness.isolate_metadata(1).await;
-        harness.cluster.simulation.get_network().block_link(&survivors[0].host, &leader.host);
-        leader.call(Duration::from_millis(100), async move |node| node.split_shard(NAME, parent).await).await;
+        let multiraft = harness.cluster.get_multiraft(survivors[0].id).unwrap();
+        let groups = multiraft.list_groups().into_iter().filter(|&group| group != GroupId::METADATA);
+        let handles = Vec::from_iter(groups.filter_map(|group| multiraft.get_replica(group)));
+        let sum_last_indexes = || handles.iter().map(|handle| handle.get_last_term_and_index().1).sum::<u64>();
+        let block_acknowledgement = async {
+            let earlier_sum = sum_last_indexes();
+            while sum_last_indexes() == earlier_sum {
+                harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+            }
+            harness.cluster.simulation.get_network().block_link(&survivors[0].host, &leader.host);
+        };
+        let split = leader.call(Duration::from_millis(200), async move |node| node.split_shard(NAME, parent).await);
+        join(split, block_acknowledgement).await;
+        assert!(handles.iter().any(|handle| handle.get_commit_index() < handle.get_last_term_and_index().1));
         let scenario = async |lost_nodes: &[NodeId]| {
             set_disk_latency(&survivors[0], 30);
             let plan = recover_groups(&survivors[0], lost_nodes, false).await.unwrap();
