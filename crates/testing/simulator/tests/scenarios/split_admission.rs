@@ -109,7 +109,7 @@ fn automatic_split_waits_for_space_on_the_followers() {
         let followers = Vec::from_iter((1..=3).filter(|&node| Some(node) != shards[0].leader));
         harness.resize_disks(&followers, SMALL_CAPACITY_BYTES).await;
         let update = SettingsUpdate { max_shard_documents: Some(500), ..SettingsUpdate::default() };
-        call_node(harness, async move |node| node.update_collection(COLLECTION, update).await).await.unwrap();
+        call_node(harness, async move |node| node.update_settings(COLLECTION, update).await).await.unwrap();
         harness.sleep_millis(5_000).await;
         assert_eq!(harness.count_loaded_shards().await, 1);
         harness.resize_disks(&followers, LARGE_CAPACITY_BYTES).await;
