@@ -16,7 +16,7 @@ use raftsearch_routing::KeyLayout;
 use raftsearch_runtime::{Pool, SpaceAccount, SpaceUsage};
 use raftsearch_shard::SplitRecord;
 
-use super::{STEP_INTERVAL, find_parent, run_split};
+use super::{STEP_INTERVAL, find_parent, run_split, wait_for_split_entry};
 
 /// The pause after a failed preparation.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -26,11 +26,12 @@ const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns whether this node derives the children of `record`. Otherwise it has no space for them, and receives snapshots.
 pub(super) fn may_derive(member: &MemberContext, record: &SplitRecord) -> bool {
-    member.catalog.get_cluster_version() < FormatVersion::V5
-        || !matches!(
-            member.split_preparations.readinesses.lock().get(&record.plan.children[0].0.0),
-            Some(SplitReadiness::Refused(_))
-        )
+    member.catalog.get_cluster_version() < FormatVersion::V5 || !has_refused(member, record.plan.children[0].0.0)
+}
+
+/// Returns whether this node cannot found `first_group` and its sibling.
+pub(super) fn has_refused(member: &MemberContext, first_group: u64) -> bool {
+    matches!(member.split_preparations.readinesses.lock().get(&first_group), Some(SplitReadiness::Refused(_)))
 }
 
 /// Returns whether `parent` is large enough for work before the fence. The derivation repeats every sync in any case.
@@ -44,10 +45,13 @@ pub(super) async fn run_prepared_split(member: &MemberContext, service: &Service
         loop {
             let index = member.catalog.get_state().index;
             run_split(member, service, group).await;
-            if member.find_announced_split(group).is_none() {
-                return;
+            let replica = member.find_splittable_replica(group).ok();
+            let Some(replica) = replica.filter(|_| member.find_announced_split(group).is_some()) else { return };
+            tokio::select! {
+                biased;
+                () = wait_for_split_entry(&replica, replica.reader.get_split().map(|record| record.index)) => {}
+                () = member.wait_for_metadata_change(index, member.runtime.now() + STEP_INTERVAL) => {}
             }
-            member.wait_for_metadata_change(index, member.runtime.now() + STEP_INTERVAL).await;
         }
     };
     tokio::select! {
@@ -135,15 +139,10 @@ impl Preparation<'_> {
         self.reservation = Some(member.reserve_split_space(parent)?);
         if has_slow_work(member, parent) {
             self.set_readiness(SplitReadiness::Preparing);
-            let wait_for_fence = async {
-                while parent.reader.get_split().is_none() {
-                    member.runtime.sleep(STEP_INTERVAL).await;
-                }
-            };
             let result = tokio::select! {
                 biased;
                 result = self.do_slow_work(parent) => result,
-                () = wait_for_fence => Ok(()),
+                () = wait_for_split_entry(parent, None) => Ok(()),
             };
             if let Err(error) = result {
                 self.release_resources();

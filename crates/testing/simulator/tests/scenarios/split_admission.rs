@@ -16,7 +16,7 @@ use crate::loading::*;
 const BATCH_COUNT: usize = 16;
 const DERIVATION_COUNTER: &str = "raftsearch_raft_derived_replicas_total";
 /// A disk of this size has headroom beside the loaded shard, but less than its size.
-const SMALL_CAPACITY_BYTES: u64 = 7 << 19;
+const SMALL_CAPACITY_BYTES: u64 = 9 << 19;
 const LARGE_CAPACITY_BYTES: u64 = 1 << 30;
 
 fn set_latency(member: &SimulatedNode, pool: Pool, milliseconds: u64) {

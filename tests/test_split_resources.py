@@ -1,22 +1,20 @@
-"""Open bugs of splits that begin without the resources to end."""
+"""A split is admitted with the disk space and the memory that it needs, and needs no hard links."""
 
 import time
 
-import pytest
-
-from support.attachments import delete_groups, fill_with_attachments, put_attachment
+from support.attachments import delete_groups, fill_with_attachments, load_attachments, put_attachment
 from support.cluster import Cluster
 from support.disks import MemoryVolume, inject_fault
 from support.shard_operations import (
     count_damaged_replicas,
     count_documents,
     create_filled_collection,
+    purge_collection,
     send_split,
 )
 from support.system import poll_until, wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a child's rewrite frees no file that its sibling links")
 def test_deletions_free_a_full_disk_after_a_split():
     with Cluster(1, volumes={1: MemoryVolume(512)}) as cluster:
         collection = cluster.create_collection()
@@ -29,7 +27,6 @@ def test_deletions_free_a_full_disk_after_a_split():
         assert poll_until(lambda: put_attachment(cluster, collection, 0), 10)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a split does not check the memory of its replicas")
 def test_splits_stay_below_a_shard_count_that_a_creation_refuses():
     with Cluster(1, arguments=("--cores", "2", "--memory-limit", "256MiB")) as cluster:
         settings = {"dimensions": 4096, "shards": 40}
@@ -41,7 +38,6 @@ def test_splits_stay_below_a_shard_count_that_a_creation_refuses():
         assert len(cluster.list_shards(collection)) < 40
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only EPERM and EOPNOTSUPP turn a link into a copy")
 def test_shard_serves_after_a_split_whose_links_fail():
     with Cluster(1) as cluster:
         collection = create_filled_collection(cluster)
@@ -50,7 +46,6 @@ def test_shard_serves_after_a_split_whose_links_fail():
             assert poll_until(lambda: count_documents(cluster, collection) == 1000, 10)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="any ENOENT of a link counts as damage of the parent")
 def test_split_reports_no_damage_of_an_intact_parent():
     with Cluster(1) as cluster:
         collection = create_filled_collection(cluster)
@@ -60,3 +55,16 @@ def test_split_reports_no_damage_of_an_intact_parent():
             wait_until(lambda: "INJECTED" in (cluster.directory / "node1.trace").read_text())
         wait_until(lambda: count_documents(cluster, collection) == 1000)
         assert count_damaged_replicas(cluster) == 0
+
+
+def test_split_whose_copies_do_not_fit_is_aborted():
+    with Cluster(1, volumes={1: MemoryVolume(256)}) as cluster:
+        collection = cluster.create_collection()
+        load_attachments(cluster, collection, 2000)
+        purge_collection(cluster, collection)
+        with inject_fault(cluster, [1], "link,linkat", "error=EACCES"):
+            response = send_split(cluster, collection)
+        assert (response.status, "node 1 cannot give" in str(response.body)) == (507, True), response
+        assert len(cluster.list_shards(collection)) == 1
+        assert poll_until(lambda: send_split(cluster, collection).status == 200, 20)
+        assert count_documents(cluster, collection, timeout_ms=20_000) == 2000
