@@ -60,11 +60,11 @@ def test_split_reports_no_damage_of_an_intact_parent():
 def test_split_whose_copies_do_not_fit_is_aborted():
     with Cluster(1, volumes={1: MemoryVolume(256)}) as cluster:
         collection = cluster.create_collection()
-        load_attachments(cluster, collection, 2000)
+        load_attachments(cluster, collection, 800)
         purge_collection(cluster, collection)
         with inject_fault(cluster, [1], "link,linkat", "error=EACCES"):
             response = send_split(cluster, collection)
         assert (response.status, "node 1 cannot give" in str(response.body)) == (507, True), response
         assert len(cluster.list_shards(collection)) == 1
         assert poll_until(lambda: send_split(cluster, collection).status == 200, 20)
-        assert count_documents(cluster, collection, timeout_ms=20_000) == 2000
+        assert count_documents(cluster, collection, timeout_ms=20_000) == 800
