@@ -2,6 +2,7 @@
 
 mod catalog;
 mod config;
+mod early_routes;
 mod health;
 mod loads;
 mod metadata_client;
@@ -21,6 +22,7 @@ use raftsearch_runtime::Runtime;
 
 pub use crate::catalog::*;
 pub use crate::config::{NodeConfig, Tuning};
+pub use crate::early_routes::{EarlyRoutes, create_split_route};
 pub use crate::read_index::{create_document_probe, fetch_read_index};
 pub use crate::replica_memory::{check_replica_memory, check_replica_share};
 pub use crate::split_readiness::{SplitPreparations, combine_split_refusals};

@@ -11,10 +11,10 @@ use raftsearch_multiraft::GroupId;
 use raftsearch_routing::ShardMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterState, Collection, Outcome};
+use crate::{ClusterState, Collection, Outcome, SplitDecision, SplitRoute};
 
 /// A split from its start until its parent is released.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
     /// The generation.
     pub collection: CollectionId,
@@ -24,6 +24,12 @@ pub struct Split {
     pub first_group: u64,
     /// Whether the shard map has the children.
     pub is_routed: bool,
+    /// It is present from [`SplitCommand::Decide`] to [`SplitCommand::Finish`], while the parent may still have to commit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decision: Option<SplitDecision>,
+    /// The log index of the split, which is that of the children's first configuration, if it is known. It needs version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index: Option<LogIndex>,
 }
 
 impl Split {
@@ -58,16 +64,26 @@ pub enum SplitCommand {
         /// The id in the children's descriptors, from version 5 on.
         #[serde(default, skip_serializing_if = "SplitId::is_absent")]
         split_id: SplitId,
-        /// The log index of the split, which is that of the children's first configuration, from version 5 on.
+        /// See [`Split::index`].
         #[serde(default, skip_serializing_if = "Option::is_none")]
         index: Option<LogIndex>,
     },
     /// Ends the split of the parent with this group, which has removed its documents.
     Release(GroupId),
-    /// Gives other groups to the unrouted split whose lower child has this group. Its children, which no request has reached,
+    /// Gives other groups to the undecided split whose lower child has this group. Its children, which no request has reached,
     /// are dropped.
     Restart(GroupId),
-    /// Ends a split whose parent cannot have been fenced. It needs version 5.
+    /// Lets the parent commit its split, whose children get the next two ids. It needs version 5.
+    Decide {
+        /// The group of the lower child.
+        first_group: u64,
+        /// What the parent commits.
+        decision: SplitDecision,
+    },
+    /// Routes to the children of the decided split of this generation, which its parent may not have committed. It needs
+    /// version 5.
+    Route(CollectionId),
+    /// Ends a split that still awaits its [`SplitCommand::Decide`], and whose parent thus serves. It needs version 5.
     Abort {
         /// The group of the lower child.
         first_group: u64,
@@ -127,7 +143,9 @@ impl ClusterState {
         if range.first == range.last {
             return Err(Error::invalid_request(format!("`shard` {shard} has only one routing key")));
         }
-        if shard_map.get_id_limit() + 2 > MAX_SHARDS {
+        let begun_count =
+            self.iter_splits(*id).filter(|it| !it.is_routed && it.parent != shard && self.needs_decision(it)).count();
+        if shard_map.get_id_limit() + 2 * (begun_count + 1) > MAX_SHARDS {
             let message = format!(
                 "collection \"{name}\" has used its {MAX_SHARDS} shard numbers; a reindex renumbers the shards"
             );
@@ -140,8 +158,11 @@ impl ClusterState {
             let message = format!("collection \"{name}\" has a {job} in progress; split `shard` {shard} after its end");
             return Err(Error::new(ErrorCode::AlreadyExists, message));
         }
-        // Children get their ids when they are routed to, so a collection has only one split before that step.
-        let is_blocking = |split: &Split| !split.is_routed || shard_map.get_parent(shard) == Some(split.parent);
+        // Without a decision, children get their ids when they are routed to, so no other split may precede that step.
+        let is_blocking = |split: &Split| {
+            (!split.is_routed && (split.parent == shard || !self.needs_decision(split)))
+                || shard_map.get_parent(shard) == Some(split.parent)
+        };
         Ok(match self.iter_splits(*id).any(is_blocking) {
             true => Some("an earlier split"),
             false => collection.shards[shard as usize].is_moving().then_some("the move of a replica"),
@@ -152,9 +173,12 @@ impl ClusterState {
         let result = match command {
             SplitCommand::Begin { collection, parent } => self.begin_split(collection, parent, index),
             SplitCommand::Finish { collection, first_shard, first_group, cut, epoch, split_id, index } => {
-                let configuration_index = index.filter(|_| !split_id.is_absent()).unwrap_or(epoch << EPOCH_SHIFT);
-                self.finish_split(collection, first_shard, first_group, cut, split_id, configuration_index)
+                let (decision, index) =
+                    (SplitDecision { cut, split_id, epoch }, index.filter(|_| !split_id.is_absent()));
+                self.finish_split(SplitRoute { collection, first_shard, first_group, decision, index })
             }
+            SplitCommand::Decide { first_group, decision } => self.decide_split(first_group, decision),
+            SplitCommand::Route(collection) => self.route_decided_split(collection),
             SplitCommand::Restart(group) => self.restart_split(group, index),
             SplitCommand::Abort { first_group, cause } => self.abort_split(first_group, cause, index),
             SplitCommand::Release(group) => {
@@ -174,13 +198,13 @@ impl ClusterState {
         let group = collection.shard_map.get_group(parent);
         let first_group = self.reserve_child_groups(index);
         self.split_errors.remove(&group);
-        self.splits.insert(group, Split { collection: id, parent, first_group, is_routed: false });
+        self.splits.insert(group, Split { collection: id, parent, first_group, ..Split::default() });
         Some(())
     }
 
     /// Returns whether [`SplitCommand::Abort`] would end `split`.
     pub fn may_abort_split(&self, split: &Split) -> bool {
-        self.version >= FormatVersion::V5 && !split.is_routed
+        self.needs_decision(split) && split.decision.is_none() && !split.is_routed
     }
 
     fn abort_split(&mut self, first_group: u64, cause: Error, index: LogIndex) -> Option<()> {
@@ -193,7 +217,7 @@ impl ClusterState {
     }
 
     fn restart_split(&mut self, old_group: GroupId, index: LogIndex) -> Option<()> {
-        self.splits.values().find(|it| it.first_group == old_group.0 && !it.is_routed)?;
+        self.splits.values().find(|it| it.first_group == old_group.0 && !it.is_routed && it.decision.is_none())?;
         let first_group = self.reserve_child_groups(index);
         self.splits.values_mut().find(|it| it.first_group == old_group.0)?.first_group = first_group;
         self.last_drop_index = index;
@@ -207,36 +231,13 @@ impl ClusterState {
         first_group
     }
 
-    fn finish_split(
-        &mut self,
-        id: CollectionId,
-        first_shard: ShardId,
-        first_group: u64,
-        cut: RoutingKey,
-        split_id: SplitId,
-        configuration_index: LogIndex,
-    ) -> Option<()> {
-        let old = self.find_live_generation(id).filter(|it| it.shards.len() == first_shard as usize)?;
-        let new = old
-            .split_at(cut, first_group, split_id, configuration_index)
-            .filter(|_| !self.is_group_dropped(GroupId(first_group)))?;
-        let (parent, settings) = (new.shard_map.get_parent(first_shard)?, Arc::new(old.settings.clone()));
-        self.founding_settings.entry(id).or_insert(settings);
-        if let Some(lineage) = self.lineages.get_mut(&new.name).map(Arc::make_mut)
-            && let Some(&import_index) = lineage.import_indexes.get(parent as usize)
-        {
-            lineage.import_indexes.extend([import_index; 2]);
-        }
-        self.splits
-            .insert(new.shard_map.get_group(parent), Split { collection: id, parent, first_group, is_routed: true });
-        self.collections.insert(new.name.clone(), Arc::new(new));
-        Some(())
-    }
-
-    /// Ends the splits of the generations that have been dropped or replaced.
+    /// Ends the splits of the generations that have been dropped or replaced. A drop needs the children of a decided one.
     pub(crate) fn remove_obsolete_splits(&mut self) {
         let mut splits = std::mem::take(&mut self.splits);
-        splits.retain(|_, split| self.find_live_generation(split.collection).is_some());
+        splits.retain(|_, split| {
+            self.find_live_generation(split.collection).is_some()
+                || (split.decision.is_some() && self.find_generation(split.collection).is_some_and(|it| it.is_dropping))
+        });
         self.splits = splits;
         let mut errors = std::mem::take(&mut self.split_errors);
         errors.retain(|&group, _| self.find_placement(GroupId(group)).is_some());
@@ -249,11 +250,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn abort_ends_only_an_undecided_split_that_began_at_version_5() {
+        let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
+        (state.version, state.first_version_5_group, state.next_group) = (FormatVersion::V5, Some(12), 18);
+        let decision = Some(SplitDecision { cut: RoutingKey(1), split_id: SplitId::from_random(1), epoch: 0 });
+        state.splits.insert(1, Split { first_group: 10, ..Split::default() });
+        state.splits.insert(2, Split { first_group: 12, decision, ..Split::default() });
+        state.splits.insert(3, Split { first_group: 14, is_routed: true, ..Split::default() });
+        state.splits.insert(4, Split { first_group: 16, ..Split::default() });
+        let cause = Error::new(ErrorCode::DiskFull, "no space");
+        for first_group in [10, 12, 14, 16] {
+            state.apply_split_command(5, SplitCommand::Abort { first_group, cause: cause.clone() });
+        }
+        let state = ClusterState::decode(&state.encode()).unwrap();
+        assert_eq!(Vec::from_iter((10..18).filter(|&group| state.is_group_dropped(GroupId(group)))), [16, 17]);
+        assert_eq!(state.split_errors, [(4, cause)].into());
+    }
+
+    #[test]
     fn restart_drops_the_children_of_an_unrouted_split_only() {
         let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
         state.next_group = 14;
-        state.splits.insert(1, Split { collection: 9, parent: 0, first_group: 10, is_routed: false });
-        state.splits.insert(2, Split { collection: 9, parent: 1, first_group: 12, is_routed: true });
+        state.splits.insert(1, Split { collection: 9, parent: 0, first_group: 10, ..Split::default() });
+        state
+            .splits
+            .insert(2, Split { collection: 9, parent: 1, first_group: 12, is_routed: true, ..Split::default() });
         let outcomes = [10, 10, 12].map(|group| state.apply_split_command(5, SplitCommand::Restart(GroupId(group))));
         assert_eq!(outcomes, [Outcome::Done, Outcome::Outdated, Outcome::Outdated]);
         assert_eq!(state.splits[&1].first_group, 14);

@@ -24,7 +24,7 @@ pub(super) async fn admit_split(member: &MemberContext, replica: &LocalReplica, 
     if replica.reader.get_split().is_some() {
         return true;
     }
-    let (state, parent) = (member.catalog.get_state(), replica.handle.get_group());
+    let (state, parent) = (member.catalog.get_committed_state(), replica.handle.get_group());
     if state.splits.get(&parent.0) != Some(&split) {
         return false;
     }
