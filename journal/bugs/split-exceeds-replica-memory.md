@@ -6,6 +6,8 @@
 
 **Cause,** from reading. Creations, reindexes and changes of `replicas` call `check_replica_memory`, and splits do not. That check also charges each emptied parent for a memtable.
 
-**Open:** no fix has been tried yet.
+**Fix.** [The admission of a split](../design/split-admission.md) runs that check on each voter, with both children. A parent counts only until its split ends.
 
-**Test.** `test_splits_stay_below_a_shard_count_that_a_creation_refuses`, an expected failure.
+**Tests.** `test_splits_stay_below_a_shard_count_that_a_creation_refuses`.
+
+**Cost.** A split can get 413.

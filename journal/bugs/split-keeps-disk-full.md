@@ -6,6 +6,8 @@
 
 **Cause,** from reading. The children share their segments through hard links, so one child's rewrite frees nothing. The budget admits each rewrite as if it freed its input, and the first ones use up the room for all later ones. A requested split checks no space, and an automatic one only the leader's.
 
-**Open:** no fix has been tried yet.
+**Fix.** [The admission of a split](../design/split-admission.md) reserves the parent's size on a majority, and otherwise refuses with 507. A shared file counts as no garbage, and its rewrite leaves the reserve.
 
-**Test.** `test_deletions_free_a_full_disk_after_a_split`, an expected failure.
+**Tests.** `test_deletions_free_a_full_disk_after_a_split`, `rewrite_of_a_shared_file_is_committed_space_and_leaves_the_reserve`, and the scenarios of `split_admission.rs`. Every simulated run ends with a check that no node holds a reservation.
+
+**Cost.** A shard that fills more than about 45% of its disks no longer splits. Some of those splits used to succeed.

@@ -6,6 +6,8 @@
 
 **Cause,** from reading. Each child requests a checkpoint of the parent. The second renames a file onto the name that the first child is linking, and `link` probably returns ENOENT then. The derivation takes any such error for damage. The test injects that error instead of waiting for the race.
 
-**Open:** no fix has been tried yet.
+**Fix.** A failed link becomes a copy. If that cannot read the file either, the node verifies the parent's checkpoint, and reports damage only if that fails.
 
-**Test.** `test_split_reports_no_damage_of_an_intact_parent`, an expected failure.
+**Tests.** `test_split_reports_no_damage_of_an_intact_parent`.
+
+**Cost.** None measured.

@@ -16,7 +16,7 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 | `Finish` | Metadata | Any replica that has applied S | Puts the children into the shard map |
 | `Release` | Parent, then metadata | Its leader, once all replicas of both children are ready | Empties the parent. Purges, reindexes and splits of the children wait for it |
 
-From version 5, a `Decide` precedes `Split`. [The handover](split-handover.md) has the steps from there until the children serve.
+[The admission](split-admission.md) has the steps around `Begin`. From version 5, a `Decide` precedes `Split`. [The handover](split-handover.md) has the steps from there until the children serve.
 
 ## Decisions
 
@@ -43,7 +43,7 @@ From version 5, a `Decide` precedes `Split`. [The handover](split-handover.md) h
 ## What went wrong
 
 - The first split's descriptors had the raised shard count. Under `hash` that is the modulus, so the children deleted their own documents. The HTTP test found it.
-- `discard_files` truncated a file to free its space, which would have destroyed a sibling's hard link. Found by reading. It now checks the link count; no test covers that.
+- `discard_files` truncated a file to free its space, which would have destroyed a sibling's hard link. Found by reading. It now [truncates nothing](../bugs/discard-truncates-shared-file.md).
 - **Wrong rankings in half of all seeds.** An index counts revisions only if its collection has `min_combined_shards`. Children open with the founding count, but the combined index went by the live count,
   and so answered from rows that it never updated. The first guess, a fault of the oracle, was wrong. The fix left a new replica cold for 30 s, waiting for an index that was never built.
 - **Wrong rankings in 1 of 120 seeds.** A node whose parent replica lagged behind its metadata added that parent to the new combined index, beside the children.
@@ -112,5 +112,5 @@ Not built:
 
 9. Splits by load, the console's splits in progress, and a CLI command.
 10. Removal of a released parent. Its empty group stays until a reindex or drop, keeps its idempotency table, and counts in health, placement and purges. `first_group` must stop naming a generation first.
-11. Cancelling a split, and reserving disk space and memory for one. Only a split by size checks the space, and only on the leader's node.
+11. Cancelling a split on request.
 12. An incremental first backup of a child.

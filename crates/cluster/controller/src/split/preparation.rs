@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use raftsearch_context::{LocalReplica, MemberContext};
 use raftsearch_index::SegmentRoutingKeys;
 use raftsearch_model::{Error, ErrorCode, FormatVersion, Result};
@@ -45,11 +45,15 @@ pub(super) async fn run_prepared_split(member: &MemberContext, service: &Service
         loop {
             let index = member.catalog.get_state().index;
             run_split(member, service, group).await;
-            let replica = member.find_splittable_replica(group).ok();
-            let Some(replica) = replica.filter(|_| member.find_announced_split(group).is_some()) else { return };
+            if member.find_announced_split(group).is_none() {
+                return;
+            }
+            let wait_for_fence = member.find_splittable_replica(group).ok().map(async |replica| {
+                wait_for_split_entry(&replica, replica.reader.get_split().map(|record| record.index)).await;
+            });
             tokio::select! {
                 biased;
-                () = wait_for_split_entry(&replica, replica.reader.get_split().map(|record| record.index)) => {}
+                Some(()) = OptionFuture::from(wait_for_fence) => {}
                 () = member.wait_for_metadata_change(index, member.runtime.now() + STEP_INTERVAL) => {}
             }
         }
