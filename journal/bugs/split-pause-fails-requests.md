@@ -10,6 +10,6 @@
 
 **Open.** If the cut divides a tenant, its vector searches scan the same blocks in both children until these have rewritten their files. That doubles their cost for some seconds, which overloads a cluster at 70% load.
 
-**Tests.** `split_during_a_bulk_load_leaves_the_children_few_memtables`, `requests_that_wait_for_a_split_get_no_other_request_refused` and `cached_routing_keys_give_a_child_the_same_documents`.
+**Tests.** `split_during_a_bulk_load_leaves_the_children_few_memtables`, `requests_that_wait_for_a_split_get_no_other_request_refused` and `cached_routing_keys_give_a_child_the_same_documents`. `child_begins_without_the_rows_of_its_sibling` is an expected failure.
 
 **Cost.** Between `Begin` and the fence, bulk writes to the shard wait for each build.

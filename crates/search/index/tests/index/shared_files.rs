@@ -6,7 +6,7 @@ use std::time::Duration;
 use raftsearch_index::{Checkpoint, Index, IndexOptions};
 use raftsearch_model::{Content, KeyRange, RoutingKey};
 use raftsearch_routing::KeyLayout;
-use raftsearch_runtime::{Runtime, SpaceUsage};
+use raftsearch_runtime::{Runtime, SpaceAccount, SpaceUsage};
 
 use crate::generator::create_key;
 use crate::replica::create_settings;
@@ -19,6 +19,13 @@ async fn finish_builds(index: &Index) {
     while index.has_pending_builds() {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+/// Returns the account of another index, whose largest rewrite needs all free space.
+fn block_shared_rewrites(options: &IndexOptions) -> SpaceAccount {
+    let mut account = options.disk_budget.open_account(Default::default());
+    account.set_usage(SpaceUsage { rewrite_bytes: 1 << 60, ..SpaceUsage::default() });
+    account
 }
 
 /// Returns an index of one segment in `directory`, with its checkpoint.
@@ -57,8 +64,7 @@ async fn rewrite_of_a_shared_file_is_committed_space_and_leaves_the_reserve() {
     let (runtime, options) = (raftsearch_runtime::system::create_runtime(), IndexOptions::default());
     let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (_parent, checkpoint) = create_parent(&runtime, source.path(), &options).await;
-    let mut other_index = options.disk_budget.open_account(Default::default());
-    other_index.set_usage(SpaceUsage { rewrite_bytes: 1 << 60, ..SpaceUsage::default() });
+    let _blocker = block_shared_rewrites(&options);
     let child = derive_child(&runtime, source.path(), target.path(), &options, &checkpoint);
     tokio::time::sleep(Duration::from_millis(200)).await;
     assert!(child.has_pending_builds() && options.disk_budget.sum_committed_bytes() > 0);
@@ -100,4 +106,17 @@ async fn closing_the_files_of_one_index_leaves_them_readable_for_another() {
     parent_view.close_files();
     source.close().unwrap();
     assert!(parent_view.scrub().is_err() && child_view.scrub().is_ok());
+}
+
+/// An open bug: a vector search scans whole blocks, so both children pay for all rows of a tenant that the cut divides.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "searches scan the sibling's rows")]
+async fn child_begins_without_the_rows_of_its_sibling() {
+    let (runtime, options) = (raftsearch_runtime::system::create_runtime(), IndexOptions::default());
+    let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (_parent, checkpoint) = create_parent(&runtime, source.path(), &options).await;
+    let _blocker = block_shared_rewrites(&options);
+    let child = derive_child(&runtime, source.path(), target.path(), &options, &checkpoint);
+    let (garbage_bytes, total_bytes) = child.get_reader().get_view().estimate_garbage();
+    assert!(garbage_bytes < total_bytes / 10, "searches scan the sibling's rows");
 }
