@@ -1,9 +1,11 @@
 //! Reads of many documents, and purges.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_context::CollectionEntry;
+use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::Command;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
@@ -33,7 +35,10 @@ impl Node {
         };
         // Without `keys`, no shard confirms that the collection exists.
         let read = context.run_on_collection(collection, Vec::is_empty, read);
-        let result = context.await_across_split(collection, |_, _| true, || permit.release(), read).await;
+        let list_shards = |routes: &CollectionRoutes| {
+            Vec::from_iter(BTreeSet::from_iter(keys.iter().map(|key| routes.shard_map.find_shard(key))))
+        };
+        let result = context.await_read(&mut permit, collection, list_shards, true, read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 

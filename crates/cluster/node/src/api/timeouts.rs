@@ -1,35 +1,70 @@
 //! Tells the timeouts of an overload from those of a failure, and reports the former to admission control.
 
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::time::Duration;
 
 use raftsearch_admission::{Bottleneck, Permit};
 use raftsearch_context::LocalReplica;
 use raftsearch_coordinator::CollectionRoutes;
-use raftsearch_model::{Error, ErrorCode, ShardId};
+use raftsearch_model::{Error, ErrorCode, Result, ShardId};
 use raftsearch_multiraft::GroupId;
+use raftsearch_runtime::MemoryUse;
 
 use super::Context;
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Context<'_> {
-    /// Awaits `read`, and releases `permit` once a split pauses one of the shards of `list_shards`, or the read `needs_majorities`
-    /// and one of them lacks a live majority. Such a read only waits, which must not get other requests refused.
+    /// Awaits `read`, and releases `permit` once a split pauses one of the shards of `list_shards`, or the read
+    /// `needs_majorities` and one of them lacks a live majority. Such a read only waits, which must not get the requests of
+    /// other shards refused. Without a majority, it also fails early once the memory that it holds is scarce.
     pub(super) async fn await_read<T>(
         &self,
         permit: &mut Permit<'_>,
         collection: &str,
         list_shards: impl Fn(&CollectionRoutes) -> Vec<ShardId>,
         needs_majorities: bool,
-        read: impl Future<Output = T>,
-    ) -> T {
-        let is_stalled = |routes: &CollectionRoutes| {
-            let lacks_majority = |shard| !self.member.coordinator.has_live_majority(routes.get_group(shard));
-            let mut shards = list_shards(routes).into_iter();
-            shards.any(|shard| needs_majorities && lacks_majority(shard) || self.is_paused_by_split(routes, shard))
-        };
-        self.release_when(collection, is_stalled, || permit.release(), pin!(read)).await
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (member, mut read) = (self.member, pin!(read));
+        let memory = &member.runtime.memory;
+        let is_scarce = |memory_use| memory.get_used_bytes(memory_use) > memory.get_share_bytes(memory_use) / 2;
+        let mut has_released_permit = false;
+        loop {
+            let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
+            if let Ok(result) = member.runtime.timeout_at(check_time, &mut read).await {
+                return result;
+            }
+            let lacks_memory = [MemoryUse::Connections, MemoryUse::Requests].into_iter().any(is_scarce);
+            if has_released_permit && !lacks_memory {
+                continue;
+            }
+            let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
+            let mut lost_shards = list_shards(&entry.routes);
+            if lost_shards.iter().any(|&shard| self.is_paused_by_split(&entry.routes, shard)) {
+                permit.release();
+            }
+            lost_shards.retain(|&shard| {
+                needs_majorities && !member.coordinator.has_live_majority(entry.routes.get_group(shard))
+            });
+            if lost_shards.is_empty() {
+                continue;
+            }
+            if lacks_memory && !member.multiraft.is_resuming() {
+                let message = format!(
+                    "{} shards of collection \"{}\" have no majority, and the node has no memory for more reads that wait \
+                     for them",
+                    lost_shards.len(),
+                    entry.routes.name
+                );
+                return Err(Error {
+                    unreachable_shards: lost_shards,
+                    ..Error::new(ErrorCode::ShardsUnreachable, message)
+                });
+            }
+            permit.release();
+            has_released_permit = true;
+        }
     }
 
     /// Awaits `request`, and calls `release_permit` once a split pauses a shard of which `is_needed` is true.
@@ -40,35 +75,22 @@ impl Context<'_> {
         release_permit: impl FnOnce(),
         request: impl Future<Output = T>,
     ) -> T {
-        let request = pin!(request);
-        // Other requests need no timer. The few that are older than a split keep their permits.
-        if self.member.catalog.snapshot.load().state.splits.is_empty() {
-            return request.await;
-        }
+        let (member, mut request) = (self.member, pin!(request));
         let is_paused = |routes: &CollectionRoutes| {
             routes.shard_map.iter_shards().any(|it| self.is_paused_by_split(routes, it) && is_needed(routes, it))
         };
-        self.release_when(collection, is_paused, release_permit, request).await
-    }
-
-    async fn release_when<T>(
-        &self,
-        collection: &str,
-        is_stalled: impl Fn(&CollectionRoutes) -> bool,
-        release_permit: impl FnOnce(),
-        mut request: Pin<&mut impl Future<Output = T>>,
-    ) -> T {
-        let member = self.member;
-        loop {
+        // Other requests need no timer. The few that are older than a split keep their permits.
+        while !member.catalog.snapshot.load().state.splits.is_empty() {
             let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
             if let Ok(result) = member.runtime.timeout_at(check_time, &mut request).await {
                 return result;
             }
-            if member.catalog.find_by_name_or_alias(collection).is_some_and(|entry| is_stalled(&entry.routes)) {
+            if member.catalog.find_by_name_or_alias(collection).is_some_and(|entry| is_paused(&entry.routes)) {
                 release_permit();
                 return request.await;
             }
         }
+        request.await
     }
 
     /// Returns whether `shard` is the parent or a child of a split, and no local replica shows that it serves.

@@ -13,6 +13,7 @@ mod memory;
 mod model;
 mod replica;
 mod shared_files;
+mod space;
 mod storage;
 mod vector_copy;
 mod versions;
