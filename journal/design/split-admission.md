@@ -44,7 +44,6 @@ Timestamps in a development build showed where the children's opening went, for 
 | Each child hashed every id | 0.65 to 0.73 s at 70% load | The parent computes the routing keys, 16 bytes per row, and the children find them in a cache |
 | Waiting requests held their admission permits | | A request that has waited 100 ms for a split releases its permit |
 
-MEASUREMENTS
 
 ## Cluster version 4
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, Result};
+use raftsearch_model::{Error, ErrorCode, NodeId, Result};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::{MemoryBudget, MemoryUse};
 use raftsearch_shard::estimate_replica_bytes;
@@ -50,7 +50,7 @@ fn sum_replica_bytes(state: &ClusterState, collection: &Collection, node: NodeId
     let placed_shards = (0..).zip(shards).filter(|(_, placement)| placement.target.voters.contains(&node));
     let estimate_bytes = |shard| match state.splits.get(&shard_map.get_group(shard)) {
         Some(split) if !split.is_routed && split.first_group < group_limit => 3 * replica_bytes,
-        None if !shard_map.has_shard(shard) && state.version >= FormatVersion::V5 => 0,
+        None if !shard_map.has_shard(shard) && state.removes_parents() => 0,
         None if !shard_map.has_shard(shard) => estimate_replica_bytes(settings, true),
         _ => replica_bytes,
     };

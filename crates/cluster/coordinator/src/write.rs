@@ -98,7 +98,7 @@ impl Coordinator {
     /// remain, so that entry also removes their documents.
     pub async fn drop_shards(&self, routes: &CollectionRoutes, is_retained: bool, deadline: Instant) -> Result<()> {
         let entry = if is_retained { Command::DropDocuments } else { Command::Drop }.encode();
-        let shards = 0..routes.shards.len() as ShardId;
+        let shards = routes.iter_placed_shards();
         let (live_shards, parents): (Vec<_>, Vec<_>) = shards.partition(|&shard| routes.shard_map.has_shard(shard));
         // A dropped parent derives no children, so they come first.
         for shards in [live_shards, parents] {

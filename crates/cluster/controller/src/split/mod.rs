@@ -7,6 +7,7 @@ mod admission;
 mod fence;
 mod preparation;
 mod release;
+mod removal;
 mod routing;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,7 @@ use self::admission::admit_split;
 use self::fence::commit_split;
 use self::preparation::{may_derive, run_prepared_split};
 use self::release::release_parent;
+pub(super) use self::removal::{list_pending_parents, remove_parents};
 use self::routing::{propose_step, report_split};
 
 /// The longest time between two steps.
