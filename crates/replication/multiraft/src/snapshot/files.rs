@@ -122,7 +122,8 @@ mod tests {
 
     #[test]
     fn discarded_file_stays_readable_for_a_group_that_has_removed_its_own_link() {
-        let disk = raftsearch_simulation::Simulation::new(0).add_host("node1").start().disk;
+        let host = raftsearch_simulation::Simulation::new(0).add_host("node1");
+        let disk = host.start().disk;
         let (file, mut buffer) = (disk.create_file(Path::new("/segment")).unwrap(), [0; 4]);
         file.write_all_at(b"rows", 0).unwrap();
         discard_files(&*disk, Path::new("/"), &[]).unwrap();
