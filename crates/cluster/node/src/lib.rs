@@ -112,9 +112,9 @@ impl Node {
         self.0.member.get().map(|member| member.multiraft.clone())
     }
 
-    /// Returns the disk space that the node holds for splits, for diagnosis.
-    pub fn sum_split_reservations(&self) -> u64 {
-        self.0.member.get().map_or(0, |member| member.config.tuning.index.disk_budget.sum_committed_bytes())
+    /// Returns the budget of the node's disk, for diagnosis, once it has joined its cluster.
+    pub fn get_disk_budget(&self) -> Option<raftsearch_runtime::DiskBudget> {
+        self.0.member.get().map(|member| member.config.tuning.index.disk_budget.clone())
     }
 
     /// Returns the cluster version by whose rules this node coordinates requests, once it has joined its cluster.

@@ -43,7 +43,9 @@ impl Client<'_> {
         if member.count_pinned_files() > 0 {
             return Err(format!("node {} has read a segment outside of a `ReadScope`", member.id));
         }
-        if let Some(byte_count @ 1..) = member.get_node().map(|node| node.sum_split_reservations()) {
+        if let Some(byte_count @ 1..) =
+            member.get_node().and_then(|node| Some(node.get_disk_budget()?.sum_committed_bytes()))
+        {
             return Err(format!("node {} holds {byte_count} bytes for a split", member.id));
         }
         let request = |node: Node| async move { node.get_nodes().await };

@@ -15,8 +15,8 @@ use crate::loading::*;
 
 const BATCH_COUNT: usize = 16;
 const DERIVATION_COUNTER: &str = "raftsearch_raft_derived_replicas_total";
-/// A disk of this size has headroom beside the loaded shard, but less than its size.
-const SMALL_CAPACITY_BYTES: u64 = 9 << 19;
+/// It suffices for a few batches, and is less than the loaded shard's size.
+const SMALL_HEADROOM_BYTES: i64 = 1 << 20;
 const LARGE_CAPACITY_BYTES: u64 = 1 << 30;
 
 fn set_latency(member: &SimulatedNode, pool: Pool, milliseconds: u64) {
@@ -25,7 +25,7 @@ fn set_latency(member: &SimulatedNode, pool: Pool, milliseconds: u64) {
 }
 
 fn sum_reservations(member: &SimulatedNode) -> u64 {
-    member.get_node().map_or(0, |node| node.sum_split_reservations())
+    member.get_node().and_then(|node| node.get_disk_budget()).map_or(0, |budget| budget.sum_committed_bytes())
 }
 
 fn count_incoming_files(member: &SimulatedNode) -> usize {
@@ -50,6 +50,16 @@ impl Harness<'_> {
         nodes.iter().for_each(|&node| self.cluster.get_member(node).host.get_disk().set_capacity(capacity_bytes));
         // The nodes measure the new capacity.
         self.sleep_millis(1_000).await;
+    }
+
+    /// Leaves each of `nodes` a headroom of about [`SMALL_HEADROOM_BYTES`].
+    async fn shrink_disks(&self, nodes: &[NodeId]) {
+        const CAPACITY_BYTES: i64 = 8 << 20;
+        self.resize_disks(nodes, CAPACITY_BYTES as u64).await;
+        for &node in nodes {
+            let status = self.cluster.get_member(node).get_node().unwrap().get_disk_budget().unwrap().get_status();
+            self.resize_disks(&[node], (CAPACITY_BYTES - status.headroom_bytes + SMALL_HEADROOM_BYTES) as u64).await;
+        }
     }
 
     async fn split_loaded_shard(&self) -> Result<[ShardId; 2]> {
@@ -88,7 +98,7 @@ fn split_is_refused_without_any_effect_unless_enough_voters_have_space() {
             |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), held_version);
         run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
             harness.load_shard().await;
-            harness.resize_disks(small_nodes, SMALL_CAPACITY_BYTES).await;
+            harness.shrink_disks(small_nodes).await;
             let metadata = get_metadata_replica(&harness.cluster.get_member(1));
             let index = metadata.get_applied_index();
             let error = harness.split_loaded_shard().await.unwrap_err();
@@ -107,7 +117,7 @@ fn automatic_split_waits_for_space_on_the_followers() {
         harness.load_shard().await;
         let shards = call_node(harness, async |node| node.get_shards(COLLECTION, false).await).await.unwrap();
         let followers = Vec::from_iter((1..=3).filter(|&node| Some(node) != shards[0].leader));
-        harness.resize_disks(&followers, SMALL_CAPACITY_BYTES).await;
+        harness.shrink_disks(&followers).await;
         let update = SettingsUpdate { max_shard_documents: Some(500), ..SettingsUpdate::default() };
         call_node(harness, async move |node| node.update_settings(COLLECTION, update).await).await.unwrap();
         harness.sleep_millis(5_000).await;
@@ -123,7 +133,7 @@ fn voter_without_space_derives_only_if_the_children_need_it() {
     for loses_founder in [false, true] {
         run_scenario(0..2, (1, 3), async |harness| {
             harness.load_shard().await;
-            harness.resize_disks(&[3], SMALL_CAPACITY_BYTES).await;
+            harness.shrink_disks(&[3]).await;
             let founder = harness.cluster.get_member(2);
             assert_eq!(harness.split_loaded_shard().await, Ok([1, 2]));
             harness.assert_loaded_documents().await;
