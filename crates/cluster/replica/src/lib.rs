@@ -131,7 +131,7 @@ impl Service {
                 Box::pin(self.describe_replicas(collection, with_digest)).await
             }
             Request::ListSplits { collection, min_shard } => Ok(self.list_splits(collection, min_shard)),
-            // The coordinator answers this request.
+            // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.
             Request::Forward(_)
             | Request::ForwardAfter(..)
             | Request::ForwardAtVersion(..)

@@ -27,6 +27,7 @@ fn health_messages_keep_their_bytes() {
         relayed_peers: [12].into(),
     };
     let problems = NodeProblems {
+        blocked_snapshot_groups: Vec::new(),
         awaited_nodes: [(1, vec![GroupId(2)])].into(),
         stalled_groups: vec![GroupId(430)],
         failing_checkpoint_groups: vec![GroupId(431)],
@@ -73,7 +74,7 @@ fn recovery_messages_keep_their_bytes() {
         version: FormatVersion::V3,
         first_groups: (443, 444),
         founding_settings: [(445, Arc::new(create_collection("a", Metric::Dot).1.settings.clone()))].into(),
-        lineages: [("a".into(), Arc::new(Lineage { ancestors: Vec::new(), import_indexes: vec![446] }))].into(),
+        lineages: [("a".into(), Arc::new(Lineage { import_indexes: vec![446], ..Lineage::default() }))].into(),
         destroyed_groups: [GroupId(447)].into(),
         record: record.clone(),
         removed_groups: None,
