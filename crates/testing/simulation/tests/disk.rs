@@ -136,3 +136,28 @@ fn unreadable_byte_fails_only_its_reads_until_it_is_overwritten() {
     file.write_all_at(b"data", 0).unwrap();
     assert!(file.read_exact_at(&mut [0; 4], 0).is_ok());
 }
+
+#[test]
+fn hard_links_share_content_and_space_until_the_last_is_removed() {
+    let simulation = Simulation::new(1);
+    let host = simulation.add_host("host");
+    let ([first, second], controls) = (["/first", "/second"].map(Path::new), host.get_disk());
+    let disk = host.start().disk;
+    write_durably(&*disk, "/first", &[1; 1000]).unwrap();
+    disk.link_file(first, second).unwrap();
+    assert_eq!(disk.link_file(first, second).unwrap_err().kind(), ErrorKind::AlreadyExists);
+    host.kill();
+    controls.restore_image(&controls.create_image());
+    controls.set_capacity(1500);
+    controls.modify_file(first, |bytes| bytes[0] = 2).unwrap();
+    assert_eq!(read_file(&host, "/second").unwrap()[0], 2);
+
+    let disk = host.start().disk;
+    let file = disk.open_file(second).unwrap();
+    let describe = || (file.count_links().unwrap(), disk.get_space(Path::new("/")).unwrap().available_bytes);
+    assert_eq!(describe(), (2, 500));
+    disk.remove_file(first).unwrap();
+    assert_eq!(describe(), (1, 500));
+    disk.remove_file(second).unwrap();
+    assert_eq!(describe(), (0, 1500));
+}

@@ -23,6 +23,7 @@ mod convergence;
 mod counters;
 mod faults;
 mod forced_recovery;
+mod growth;
 mod inspection;
 mod majority_loss;
 mod member;

@@ -8,6 +8,7 @@ use raftsearch_simulation::Simulation;
 
 use crate::collections::CollectionChurn;
 use crate::faults::{Fault, FaultInjector};
+use crate::growth::GrowingCollection;
 use crate::workload::Workload;
 use crate::{Client, Cluster, RestoreClient, Scenario, Violation};
 
@@ -186,8 +187,15 @@ async fn run_workload(
             Ok(())
         }
     };
-    let (_, churn_result, fault_result, (), (), reindex_result) = futures::join!(
+    let run_growth = async {
+        match scenario.has_splits && cluster.sample_event(0.5) {
+            true => GrowingCollection::fill(cluster, scenario.collection.replicas, end).await,
+            false => Ok(None),
+        }
+    };
+    let (_, growth_result, churn_result, fault_result, (), (), reindex_result) = futures::join!(
         clients,
+        run_growth,
         run_churn,
         injector.run_until(end),
         injector.aim_at_splits(end),
@@ -197,6 +205,9 @@ async fn run_workload(
     workload.client.cancel_probability.set(0.0);
     tracing::info!("the faults have stopped");
     fault_result.and(churn_result).and(reindex_result)?;
+    if let Some(collection) = growth_result? {
+        collection.check_and_drop().await?;
+    }
 
     injector.finish_drains().await?;
     workload.check_progress().await?;

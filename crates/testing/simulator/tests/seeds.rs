@@ -5,7 +5,8 @@ use std::ops::Range;
 use raftsearch_model::Routing;
 use raftsearch_simulation::initialize_logging;
 use raftsearch_simulator::{
-    Report, RunOptions, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed, run_upgrade_seed,
+    Counters, Report, RunOptions, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed,
+    run_upgrade_seed,
 };
 
 fn check_seeds(seeds: Range<u64>, run_seed: fn(u64) -> Report) {
@@ -58,6 +59,8 @@ fn seeds_140_to_159_keep_every_promise_under_tenant_routing() {
 
 #[test]
 fn seeds_160_to_175_keep_every_promise_during_splits() {
+    let counters = Counters::default();
+    let _recorder = metrics::set_default_local_recorder(&counters);
     check_seeds(160..176, |seed| {
         let routing = if seed % 2 == 0 { Routing::Hash } else { Routing::Tenant };
         run_seed_with(
@@ -71,6 +74,10 @@ fn seeds_160_to_175_keep_every_promise_during_splits() {
             },
         )
     });
+    let values = counters.get_values();
+    for name in ["automatic_splits", "SlowSyncs", "FullDiskDuringSplit", "DelayedMetadata", "LostMetadataMajority"] {
+        assert!(values.iter().any(|(counter, &value)| counter.contains(name) && value > 0), "no run had {name}");
+    }
 }
 
 #[test]

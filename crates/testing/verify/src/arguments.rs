@@ -54,7 +54,8 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "upgrade_from")]
     pub(crate) chunks: bool,
     /// Splits shards of the checked collection during the faults; with --upgrade-from, once the version has risen.
-    #[arg(long, conflicts_with = "reindex")]
+    /// With --reindex, one split precedes each reindex.
+    #[arg(long)]
     pub(crate) split: bool,
     /// The rate of unchecked writes to a second collection, which cause checkpoints and log truncation.
     #[arg(long, value_name = "KIB/S", default_value_t = 4096)]

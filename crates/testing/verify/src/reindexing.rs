@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use crate::generator::Generator;
 use crate::http::{Reply, Request};
 use crate::recorder::Recorder;
+use crate::splitting::{PendingSplit, split_random_shard};
 
 /// Their least common multiple, which the checker's cost grows with, is small.
 const SHARD_COUNTS: [u32; 6] = [2, 3, 4, 6, 8, 16];
@@ -25,8 +26,14 @@ const HOLDING_RATE: Option<u32> = Some(1);
 const HOLDING_REQUEST_COUNT: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Runs one reindex after another, and cancels some of them on the way. Returns the last request.
-pub async fn run_reindexes(recorder: &Recorder, routing: Routing, mut generator: Generator) -> Option<ReindexRequest> {
+/// Runs one reindex after another, and cancels some of them on the way. Returns the last request, or the split before
+/// it that the end of the run has interrupted.
+pub async fn run_reindexes(
+    recorder: &Recorder,
+    routing: Routing,
+    has_splits: bool,
+    mut generator: Generator,
+) -> Result<Option<ReindexRequest>, PendingSplit> {
     let (cluster, mut last_request) = (&recorder.cluster, None);
     cluster.wait_for_upgrade().await;
     for number in 0..MAX_REINDEX_COUNT {
@@ -34,9 +41,13 @@ pub async fn run_reindexes(recorder: &Recorder, routing: Routing, mut generator:
         if !cluster.is_running() {
             break;
         }
+        if has_splits {
+            split_random_shard(recorder, &mut generator).await?;
+        }
         let mut settings = recorder.get_last_settings();
         let shards = generator.choose(&SHARD_COUNTS);
-        if shards == settings.shards || generator.0.random_bool(0.3) {
+        if (settings.shards..=settings.shards + u32::from(has_splits)).contains(&shards) || generator.0.random_bool(0.3)
+        {
             settings.analyzer = if settings.analyzer == "standard" { "english" } else { "standard" }.to_owned();
         }
         let is_analyzer_new = settings.analyzer != recorder.get_last_settings().analyzer;
@@ -104,7 +115,7 @@ pub async fn run_reindexes(recorder: &Recorder, routing: Routing, mut generator:
             sleep(POLL_INTERVAL).await;
         }
     }
-    last_request
+    Ok(last_request)
 }
 
 /// Waits until the collection has the settings of `request`.

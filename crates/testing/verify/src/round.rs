@@ -28,7 +28,7 @@ use crate::http::Request;
 use crate::nemesis::{Nemesis, remove_subdirectories};
 use crate::recorder::Recorder;
 use crate::reindexing::{finish_reindex, run_reindexes};
-use crate::splitting::{run_splits, split_shard};
+use crate::splitting::run_splits;
 use crate::workload::Workload;
 
 const WORKER_COUNT: usize = 3;
@@ -121,7 +121,7 @@ impl Round<'_> {
         readers.iter_mut().for_each(|reader| reader.has_splits = self.arguments.split);
         let mut unfinished_split = None;
         let result = thread::scope(|scope| {
-            if self.arguments.split {
+            if self.arguments.split && !self.arguments.reindex {
                 scope.spawn(|| {
                     unfinished_split =
                         self.runtime.block_on(run_splits(&workload.recorder, Generator::new(self.seed, 8)))
@@ -145,6 +145,7 @@ impl Round<'_> {
                     self.runtime.block_on(run_reindexes(
                         &workload.recorder,
                         self.arguments.routing,
+                        self.arguments.split,
                         Generator::new(self.seed, 8),
                     ))
                 })
@@ -165,16 +166,16 @@ impl Round<'_> {
                 Ok(())
             });
             cluster.stop_clients();
-            result.map(|()| reindexes.and_then(|thread| thread.join().expect("the reindexes do not panic")))
+            result.map(|()| reindexes.map_or(Ok(None), |thread| thread.join().expect("the reindexes do not panic")))
         });
         let result = result.and_then(|last_reindex| {
             self.runtime.block_on(async {
-                if let Some(request) = last_reindex {
-                    finish_reindex(&workload.recorder, &request).await?;
+                if let Ok(Some(request)) = &last_reindex {
+                    finish_reindex(&workload.recorder, request).await?;
                 }
-                if let Some(shard) = unfinished_split {
+                if let Some(split) = unfinished_split.or(last_reindex.err()) {
                     cluster
-                        .wait_until(async || split_shard(&workload.recorder, &cluster.list_urls()[0], shard).await)
+                        .wait_until(async || split.attempt(&workload.recorder, &cluster.list_urls()[0]).await)
                         .await?;
                 }
                 cluster.wait_until(async || cluster.check_health(true).await).await?;

@@ -25,7 +25,7 @@ impl State {
 
     fn remove_inode(&mut self, path: &Path) -> io::Result<()> {
         let entry = self.tree.find_entry(path)?;
-        self.available_bytes += entry.get_inode().ok_or(ErrorKind::NotFound)?.count_bytes();
+        self.available_bytes += entry.get_inode().ok_or(ErrorKind::NotFound)?.remove_links();
         self.tree.apply_change(vec![(entry, None)]);
         Ok(())
     }
@@ -150,6 +150,10 @@ impl File for OpenFile {
         self.process.call_disk(Read, &self.path, |_| Ok(self.file.lock().content.bytes.len() as u64))
     }
 
+    fn count_links(&self) -> io::Result<u64> {
+        self.process.call_disk(Read, &self.path, |_| Ok(self.file.lock().link_count))
+    }
+
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.modify(|state, content| {
             state.reallocate(content.bytes.len(), length as usize)?;
@@ -221,8 +225,10 @@ impl Disk for Process {
             match (&inode, target_entry.get_inode()) {
                 _ if source == target => return Ok(()),
                 (_, None) => {}
+                // POSIX leaves both names of one file in place.
+                (Inode::File(file), Some(Inode::File(replaced))) if Arc::ptr_eq(file, &replaced) => return Ok(()),
                 (Inode::File(_), Some(replaced)) => {
-                    state.available_bytes += replaced.into_file()?.lock().content.bytes.len() as u64;
+                    state.available_bytes += Inode::File(replaced.into_file()?).remove_links()
                 }
                 (Inode::Directory(_), Some(replaced)) => {
                     if !replaced.into_directory()?.lock().entries.is_empty() {
@@ -231,6 +237,18 @@ impl Disk for Process {
                 }
             }
             state.tree.apply_change(vec![(source_entry, None), (target_entry, Some(inode))]);
+            Ok(())
+        })
+    }
+
+    fn link_file(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.call_disk(Write, target, |state| {
+            let (file, entry) = (state.tree.find_inode(source)?.into_file()?, state.tree.find_entry(target)?);
+            if entry.get_inode().is_some() {
+                return Err(ErrorKind::AlreadyExists.into());
+            }
+            file.lock().link_count += 1;
+            state.tree.apply_change(vec![(entry, Some(Inode::File(file)))]);
             Ok(())
         })
     }

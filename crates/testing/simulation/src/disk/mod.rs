@@ -147,9 +147,13 @@ impl SimulatedDisk {
         (state.capacity_bytes, state.available_bytes) = (capacity_bytes, capacity_bytes.saturating_sub(used_bytes));
     }
 
-    /// Returns the total length of all files.
+    /// Returns the total length of all files. One with several names counts once.
     pub fn count_used_bytes(&self) -> u64 {
-        self.list_files().iter().map(|(_, length)| length).sum()
+        let (root, mut lengths) = (self.state.lock().tree.root.clone(), std::collections::BTreeMap::new());
+        root.visit_files(Path::new(""), &mut |_, file| {
+            _ = lengths.insert(file.identity.inode, file.content.bytes.len() as u64)
+        });
+        lengths.values().sum()
     }
 
     /// Returns the absolute path and the length of every file.

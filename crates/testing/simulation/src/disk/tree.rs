@@ -25,6 +25,8 @@ impl Claim {
 pub(super) struct FileState {
     pub(super) identity: FileIdentity,
     pub(super) content: Content,
+    /// The number of its names. Its space is free once the last one is removed.
+    pub(super) link_count: u64,
     /// Reads of the byte at this offset fail.
     pub(super) unreadable_offset: Option<u64>,
     pub(super) lock: Weak<Claim>,
@@ -47,7 +49,8 @@ pub(super) enum Inode {
 
 impl Inode {
     pub(super) fn create_file(identity: FileIdentity, content: Content) -> Self {
-        Self::File(Arc::new(Mutex::new(FileState { identity, content, unreadable_offset: None, lock: Weak::new() })))
+        let state = FileState { identity, content, link_count: 1, unreadable_offset: None, lock: Weak::new() };
+        Self::File(Arc::new(Mutex::new(state)))
     }
 
     pub(super) fn into_file(self) -> io::Result<SharedFile> {
@@ -74,22 +77,29 @@ impl Inode {
         }
     }
 
-    pub(super) fn count_bytes(&self) -> u64 {
+    /// Accounts for the removal of one name of each file at or below this inode. Returns the bytes that this frees.
+    pub(super) fn remove_links(&self) -> u64 {
         let mut byte_count = 0;
-        self.visit_files(Path::new(""), &mut |_, file| byte_count += file.content.bytes.len() as u64);
+        self.visit_files(Path::new(""), &mut |_, file| {
+            file.link_count -= 1;
+            byte_count += if file.link_count == 0 { file.content.bytes.len() as u64 } else { 0 };
+        });
         byte_count
     }
 
-    /// Returns a synced copy of what a reader sees at and below this inode.
-    fn copy(&self) -> Self {
+    /// Returns a synced copy of what a reader sees at and below this inode. `copies` has the files that were copied under
+    /// another name, by their inode numbers.
+    fn copy(&self, copies: &mut BTreeMap<u64, Self>) -> Self {
         match self {
             Self::File(file) => {
                 let file = file.lock();
-                Self::create_file(file.identity, Content::from_synced_bytes(file.content.bytes.clone()))
+                let create_copy =
+                    || Self::create_file(file.identity, Content::from_synced_bytes(file.content.bytes.clone()));
+                copies.entry(file.identity.inode).or_insert_with(create_copy).clone()
             }
             Self::Directory(directory) => {
                 let entries: BTreeMap<_, _> =
-                    directory.lock().entries.iter().map(|(name, inode)| (name.clone(), inode.copy())).collect();
+                    directory.lock().entries.iter().map(|(name, inode)| (name.clone(), inode.copy(copies))).collect();
                 Self::Directory(Arc::new(Mutex::new(DirectoryState { synced_entries: entries.clone(), entries })))
             }
         }
@@ -153,7 +163,15 @@ impl Tree {
     }
 
     pub(super) fn copy(&self) -> Self {
-        Self { root: self.root.copy(), unsynced_changes: Vec::new() }
+        let tree = Self { root: self.root.copy(&mut BTreeMap::new()), unsynced_changes: Vec::new() };
+        tree.count_links();
+        tree
+    }
+
+    /// Sets the link count of every file that has a name.
+    fn count_links(&self) {
+        self.root.visit_files(Path::new(""), &mut |_, file| file.link_count = 0);
+        self.root.visit_files(Path::new(""), &mut |_, file| file.link_count += 1);
     }
 
     pub(super) fn find_inode(&self, path: &Path) -> io::Result<Inode> {
@@ -210,5 +228,6 @@ impl Tree {
         self.sync_changes(|index, _| survival.includes(index, generator));
         self.unsynced_changes.clear();
         self.root.revert_to_synced_state(generator);
+        self.count_links();
     }
 }

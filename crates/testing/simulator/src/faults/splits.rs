@@ -1,9 +1,10 @@
-//! Slow syncs, delayed metadata and a lost metadata majority, each aimed at one step of a split.
+//! Slow syncs, full disks, delayed metadata and a lost metadata majority, each aimed at one step of a split.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_multiraft::GroupId;
+use rand::seq::IndexedRandom;
 
 use super::FaultInjector;
 use crate::SplitStep;
@@ -13,6 +14,8 @@ use crate::scenario::choose;
 enum SplitFault {
     /// The disks of the parent's nodes are slow.
     SlowSyncs,
+    /// The disk of one of the parent's nodes is full, or every disk.
+    FullDiskDuringSplit,
     /// The metadata leader's messages to one node are held.
     DelayedMetadata,
     /// A majority of the metadata's voters is paused, with as few of the parent's nodes as possible.
@@ -30,7 +33,12 @@ impl FaultInjector<'_> {
             let step = choose(&mut cluster.get_generator(), &SplitStep::ALL);
             let deadline = runtime.now() + end.saturating_sub(cluster.simulation.get_elapsed());
             let Ok(parent) = runtime.timeout_at(deadline, cluster.wait_for_split_step(step)).await else { return };
-            let faults = [SplitFault::SlowSyncs, SplitFault::DelayedMetadata, SplitFault::LostMetadataMajority];
+            let faults = [
+                SplitFault::SlowSyncs,
+                SplitFault::FullDiskDuringSplit,
+                SplitFault::DelayedMetadata,
+                SplitFault::LostMetadataMajority,
+            ];
             let fault = choose(&mut cluster.get_generator(), &faults);
             if cluster.sample_event(0.7) {
                 let _shared = self.exclusion.read().await;
@@ -50,6 +58,13 @@ impl FaultInjector<'_> {
             SplitFault::SlowSyncs => {
                 members.retain(|member| is_voter(parent, member.id));
                 join_all(members.iter().map(|member| member.faults.count_during(self.slow_disk(member)))).await;
+            }
+            SplitFault::FullDiskDuringSplit => {
+                members.retain(|member| is_voter(parent, member.id));
+                let member = members.choose(&mut cluster.get_generator()).cloned();
+                if let Some(member) = member {
+                    member.faults.count_during(self.fill_disks(&member)).await;
+                }
             }
             SplitFault::DelayedMetadata => {
                 let (network, member) = (cluster.simulation.get_network(), cluster.choose_member());
