@@ -73,3 +73,11 @@ fn only_later_groups_replace_a_split_and_only_before_the_release() {
     assert!(!is_split_checkpoint(&parent.restart_from_checkpoint()));
     assert!(!apply_split(&mut parent, 14));
 }
+
+/// The children may have acknowledged writes while a voter of the parent still has the entry in its log.
+#[test]
+fn unapplied_split_counts_as_a_write_of_every_key() {
+    let simulation = Simulation::new(1);
+    let entry = Command::Split(Box::new(plan_split(&create_parent(&simulation), 10))).encode();
+    assert!(raftsearch_shard::may_write_key(&entry, 7) && raftsearch_shard::list_written_keys(&entry).is_none());
+}

@@ -39,6 +39,7 @@ mod rollback;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
+mod split_derivation;
 mod split_feed;
 mod split_handover;
 mod split_pause;

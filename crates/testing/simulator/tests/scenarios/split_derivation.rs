@@ -1,0 +1,80 @@
+//! What a retired parent and the derivation of its children must not do.
+
+use std::time::Duration;
+
+use raftsearch_model::FormatVersion;
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::Tuning;
+use raftsearch_runtime::Pool;
+use raftsearch_simulation::DiskOperation;
+use raftsearch_simulator::{Cluster, SplitStep};
+
+use crate::harness::*;
+use crate::split_support::*;
+
+#[test]
+fn links_of_a_child_survive_a_power_loss_before_it_opens() {
+    run_scenario(0..6, (1, 3), async |harness| {
+        let (member, latency) = (harness.cluster.get_member(1), Duration::from_millis(50));
+        harness.create_tenant_collection(1, 3).await;
+        let hosts = harness.cluster.list_hosts();
+        hosts.iter().for_each(|host| host.set_pool_latency(Pool::Disk, latency..=latency));
+        harness.begin_split_until(&member, 0, SplitStep::Derived).await;
+        // The log has the child by then, and the job that opens it has not run.
+        harness.sleep_millis(20).await;
+        hosts.iter().for_each(|host| host.cut_power());
+        harness.cluster.list_members().iter().for_each(|member| member.start());
+        assert_eq!(harness.list_tenants(&member, 0..TENANT_COUNT, "open").await.len(), TENANT_COUNT);
+        assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), 0);
+    });
+}
+
+#[test]
+fn new_disk_of_a_founding_node_does_not_take_over_its_replica_of_a_child() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [first, second, wiped] = [1, 2, 3].map(|id| harness.cluster.get_member(id));
+        harness.create_tenant_collection(1, 3).await;
+        let parent = harness.cluster.list_replicas(&wiped).pop().unwrap();
+        harness.begin_split_until(&first, 0, SplitStep::Fenced).await;
+        // Without children on the other nodes, the parent stays and is repaired.
+        for member in [&first, &second] {
+            member.host.get_disk().set_failing_paths("incoming");
+            member.host.get_disk().set_failing_operation(Some(DiskOperation::Sync));
+        }
+        wiped.host.cut_power();
+        wiped.host.get_disk().wipe();
+        wiped.start();
+        harness.sleep_millis(10_000).await;
+        let replicas = harness.cluster.list_replicas(&wiped);
+        let list_ids = |is_match: &dyn Fn(GroupId) -> bool| {
+            Vec::from_iter(replicas.iter().filter(|it| is_match(it.get_group())).map(|it| it.get_replica_id()))
+        };
+        assert_eq!(list_ids(&|group| group == parent.get_group()).len(), 1, "{}", harness.cluster.describe());
+        assert!(!list_ids(&|group| group > parent.get_group()).contains(&parent.get_replica_id()));
+        [first, second].iter().for_each(|member| member.host.get_disk().set_failing_operation(None));
+    });
+}
+
+/// At version 4 the parent stays, and a node without the metadata knows no other shard to ask.
+#[test]
+fn parent_answers_no_get_after_its_split() {
+    let create_cluster = |simulation| {
+        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
+    };
+    run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
+        let ([leader, _, stale], network) = (harness.list_metadata_roles(), harness.cluster.simulation.get_network());
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));
+        for shard in 0..2 {
+            call_node(&leader, async move |node| node.split_shard("main", shard).await).await.unwrap();
+        }
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "closed"))).await;
+        // The history's check finds a stale document.
+        let reads = (0..10).map(|id| harness.get_document(&stale, create_key(id), Duration::from_secs(2)));
+        futures::future::join_all(reads).await;
+        network.heal();
+        for shard in 0..2 {
+            harness.split_shard(shard, TIMEOUT).await.unwrap();
+        }
+    });
+}
