@@ -3,6 +3,7 @@
 mod background;
 mod changes;
 mod confirm;
+mod deleted_parents;
 mod describe;
 mod export;
 mod leader;
@@ -23,14 +24,16 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use raftsearch_admission::{ExecutionError, SearchExecutor, WriteQuotas};
-use raftsearch_context::{Catalog, LocalReplicas, MemberContext};
+use raftsearch_context::{Catalog, LocalReplica, LocalReplicas, MemberContext};
 use raftsearch_coordinator::protocol::{Request, Response};
 use raftsearch_metadata::ClusterState;
+use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, Runtime};
 use raftsearch_shard::Stamper;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
+use self::deleted_parents::DeletedParents;
 use self::export::ExportTable;
 use self::pins::PinTable;
 pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
@@ -53,6 +56,7 @@ pub struct Service {
     pub multiraft: MultiRaft,
     pins: Arc<PinTable>,
     exports: ExportTable,
+    deleted_parents: DeletedParents,
     reply_locks: ReplyLocks,
     stamper: Stamper,
     /// The local replicas, by collection.
@@ -74,6 +78,14 @@ pub struct Service {
 /// The collection of a request was dropped.
 struct DroppedError;
 
+/// Returns the local replica of `shard`. It fails if the node has none because `shard` has been split, as that replica would.
+fn find_requested_replica(replicas: &LocalReplicas, shard: ShardId) -> Result<Option<&LocalReplica>, DroppedError> {
+    match replicas.find_replica(shard).filter(|replica| !replica.handle.is_closed()) {
+        None if replicas.is_split(shard) => Err(DroppedError),
+        replica => Ok(replica),
+    }
+}
+
 /// Returns the response to a call whose step was refused or interrupted.
 fn describe_execution_error(error: ExecutionError) -> Response {
     match error {
@@ -89,6 +101,7 @@ impl Service {
         Self {
             pins: PinTable::new(&runtime),
             exports: ExportTable::default(),
+            deleted_parents: DeletedParents::default(),
             reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),
             executor,
@@ -128,7 +141,10 @@ impl Service {
             }
             Request::TextScan(call) => Box::pin(self.scan_text(call, deadline)).await,
             Request::Describe { collection, with_digest } => {
-                Box::pin(self.describe_replicas(collection, with_digest)).await
+                Box::pin(self.describe_replicas(collection, None, with_digest)).await
+            }
+            Request::DescribeShards { collection, shards } => {
+                Box::pin(self.describe_replicas(collection, Some(shards), false)).await
             }
             Request::ListSplits { collection, min_shard } => Ok(self.list_splits(collection, min_shard)),
             // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.

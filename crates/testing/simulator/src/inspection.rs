@@ -135,7 +135,8 @@ impl Cluster {
         let has_stopped_group = configurations.iter().any(|(&group, configuration)| is_stopped(group, configuration));
         // A group without any replica has no current configuration.
         let lacks_shard = |state: Arc<ClusterState>| {
-            let groups = state.collections.values().flat_map(|collection| collection.iter_groups());
+            let groups = state.collections.values().flat_map(|collection| state.iter_placed_shards(collection));
+            let groups = groups.map(|(_, group, placement)| (group, placement));
             groups.filter(|(group, _)| !configurations.contains_key(group)).any(|(group, placement)| {
                 match self.configurations_before_loss.borrow().get(&group) {
                     Some(configuration) => is_stopped(group, configuration),

@@ -27,6 +27,7 @@ mod growth;
 mod inspection;
 mod majority_loss;
 mod member;
+mod parents;
 mod purging;
 mod reindexing;
 mod restoring;

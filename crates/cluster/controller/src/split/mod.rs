@@ -5,6 +5,7 @@
 
 mod fence;
 mod release;
+mod removal;
 mod routing;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use tokio::sync::Notify;
 
 use self::fence::commit_split;
 use self::release::release_parent;
+pub(super) use self::removal::{list_pending_parents, remove_parents};
 use self::routing::{propose_step, report_split};
 
 /// The longest time between two steps.

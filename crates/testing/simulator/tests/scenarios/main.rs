@@ -42,6 +42,7 @@ mod single_replica_moves;
 mod split_derivation;
 mod split_feed;
 mod split_handover;
+mod split_parents;
 mod split_pause;
 mod split_recovery;
 mod split_rollback;
