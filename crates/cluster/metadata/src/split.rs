@@ -83,6 +83,13 @@ pub enum SplitCommand {
     /// Routes to the children of the decided split of this generation, which its parent may not have committed. It needs
     /// version 5.
     Route(CollectionId),
+    /// Ends a split that still awaits its [`SplitCommand::Decide`], and whose parent thus serves. It needs version 5.
+    Abort {
+        /// The group of the lower child.
+        first_group: u64,
+        /// The error of the request that has asked for the split.
+        cause: Error,
+    },
 }
 
 impl Collection {
@@ -178,6 +185,7 @@ impl ClusterState {
             SplitCommand::Decide { first_group, decision } => self.decide_split(first_group, decision),
             SplitCommand::Route(collection) => self.route_decided_split(collection),
             SplitCommand::Restart(group) => self.restart_split(group, index),
+            SplitCommand::Abort { first_group, cause } => self.abort_split(first_group, cause, index),
             SplitCommand::Release(group) => {
                 self.splits.extract_if(group.0..=group.0, |_, it| it.is_routed).next().map(drop)
             }
@@ -194,7 +202,22 @@ impl ClusterState {
         let collection = self.find_live_generation(id).filter(|it| self.check_split(it, parent) == Ok(None))?;
         let group = collection.shard_map.get_group(parent);
         let first_group = self.reserve_child_groups(index);
+        self.split_errors.remove(&group);
         self.splits.insert(group, Split { collection: id, parent, first_group, ..Split::default() });
+        Some(())
+    }
+
+    /// Returns whether [`SplitCommand::Abort`] would end `split`.
+    pub fn may_abort_split(&self, split: &Split) -> bool {
+        self.needs_decision(split) && split.decision.is_none() && !split.is_routed
+    }
+
+    fn abort_split(&mut self, first_group: u64, cause: Error, index: LogIndex) -> Option<()> {
+        let (&group, _) =
+            self.splits.iter().find(|(_, it)| it.first_group == first_group && self.may_abort_split(it))?;
+        self.splits.remove(&group);
+        self.split_errors.insert(group, cause);
+        self.last_drop_index = index;
         Some(())
     }
 
@@ -221,12 +244,33 @@ impl ClusterState {
                 || (split.decision.is_some() && self.find_generation(split.collection).is_some_and(|it| it.is_dropping))
         });
         self.splits = splits;
+        let mut errors = std::mem::take(&mut self.split_errors);
+        errors.retain(|&group, _| self.find_placement(GroupId(group)).is_some());
+        self.split_errors = errors;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn abort_ends_only_an_undecided_split_that_began_at_version_5() {
+        let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
+        (state.version, state.first_version_5_group, state.next_group) = (FormatVersion::V5, Some(12), 18);
+        let decision = Some(SplitDecision { cut: RoutingKey(1), split_id: SplitId::from_random(1), epoch: 0 });
+        state.splits.insert(1, Split { first_group: 10, ..Split::default() });
+        state.splits.insert(2, Split { first_group: 12, decision, ..Split::default() });
+        state.splits.insert(3, Split { first_group: 14, is_routed: true, ..Split::default() });
+        state.splits.insert(4, Split { first_group: 16, ..Split::default() });
+        let cause = Error::new(ErrorCode::DiskFull, "no space");
+        for first_group in [10, 12, 14, 16] {
+            state.apply_split_command(5, SplitCommand::Abort { first_group, cause: cause.clone() });
+        }
+        let state = ClusterState::decode(&state.encode()).unwrap();
+        assert_eq!(Vec::from_iter((10..18).filter(|&group| state.is_group_dropped(GroupId(group)))), [16, 17]);
+        assert_eq!(state.split_errors, [(4, cause)].into());
+    }
 
     #[test]
     fn splits_reach_the_limit_of_shards_from_version_5() {

@@ -3,7 +3,9 @@
 //! The parent's leader commits the split and later the release. Every replica derives the children and reports the split to
 //! the metadata group. All of them resume from the metadata and the parent's state alone.
 
+mod admission;
 mod fence;
+mod preparation;
 mod release;
 mod removal;
 mod routing;
@@ -24,7 +26,9 @@ use raftsearch_replica::Service;
 use raftsearch_shard::{ShardDescriptor, SplitRecord};
 use tokio::sync::Notify;
 
+use self::admission::admit_split;
 use self::fence::commit_split;
+use self::preparation::{may_derive, run_prepared_split};
 use self::release::release_parent;
 pub(super) use self::removal::{list_pending_parents, remove_parents};
 use self::routing::{propose_step, report_split};
@@ -41,7 +45,7 @@ pub(super) async fn run_splits(member: &MemberContext, service: &Service, signal
         for group in list_parents(member) {
             if running_groups.insert(group) {
                 tasks.push(async move {
-                    run_split(member, service, group).await;
+                    run_prepared_split(member, service, group).await;
                     group
                 });
             }
@@ -57,7 +61,9 @@ pub(super) async fn run_splits(member: &MemberContext, service: &Service, signal
 
 /// Returns the groups of the local replicas that have an unfinished split.
 pub(super) fn list_parents(member: &MemberContext) -> impl Iterator<Item = GroupId> {
-    member.multiraft.list_groups().into_iter().filter(|&group| find_parent(member, group).is_some())
+    let is_parent =
+        |&group: &GroupId| find_parent(member, group).is_some() || member.find_announced_split(group).is_some();
+    member.multiraft.list_groups().into_iter().filter(is_parent)
 }
 
 /// Returns the local replica of `group` and the metadata's record of its split, if either has an unfinished one.
@@ -82,7 +88,8 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
         let record = replica.reader.get_split();
         let split_index = record.as_ref().map(|record| record.index);
         let record = record.filter(|record| is_current(record) && !replica.reader.is_disputed());
-        if let Some(record) = record.as_ref().filter(|record| !record.is_released && runtime.now() >= derivation_time) {
+        let is_due = runtime.now() >= derivation_time;
+        if let Some(record) = record.as_ref().filter(|it| !it.is_released && is_due && may_derive(member, it)) {
             derivation_time = runtime.now() + STEP_INTERVAL;
             let derivations = record.list_derivations(group).map(|it| member.multiraft.derive_group(it));
             // The first poll starts them, and no step waits for their end.
@@ -110,7 +117,9 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
             (Some(split), _) if split.is_routed && is_leader => {
                 _ = release_parent(member, service, &replica, split).await
             }
-            (Some(split), None) if is_leader => _ = commit_split(member, service, &replica, split).await,
+            (Some(split), None) if is_leader && admit_split(member, &replica, split).await => {
+                _ = commit_split(member, service, &replica, split).await
+            }
             (None, _) if is_leader && !replica.reader.is_disputed() => {
                 _ = repeat_lost_step(member, service, &replica).await
             }
