@@ -69,7 +69,13 @@ impl ClusterState {
                 split_id: shard_map.get_split_id(first_shard),
                 epoch: collection.shards[first_shard as usize..][..2].iter().map(|it| it.get_epoch()).min()?,
             };
-            let index = self.splits.get(&shard_map.get_group(parent)).and_then(|split| split.index);
+            // After the split's end, the index of any configuration that still has the founding nodes serves as well.
+            let [lower, upper, founders] =
+                [first_shard, first_shard + 1, parent].map(|it| &collection.shards[it as usize]);
+            let has_founders = lower.configuration_index == upper.configuration_index
+                && [lower, upper].iter().all(|child| child.current_nodes == founders.current_nodes);
+            let ended_index = has_founders.then_some(lower.configuration_index);
+            let index = self.splits.get(&shard_map.get_group(parent)).map_or(ended_index, |split| split.index);
             Some(SplitRoute {
                 collection: id,
                 first_shard,

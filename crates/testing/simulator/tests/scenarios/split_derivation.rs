@@ -24,6 +24,7 @@ fn links_of_a_child_survive_a_power_loss_before_it_opens() {
         harness.sleep_millis(20).await;
         hosts.iter().for_each(|host| host.cut_power());
         harness.cluster.list_members().iter().for_each(|member| member.start());
+        harness.sleep_millis(5_000).await;
         assert_eq!(harness.list_tenants(&member, 0..TENANT_COUNT, "open").await.len(), TENANT_COUNT);
         assert_eq!(harness.get_counter("raftsearch_raft_damaged_replicas_total"), 0);
     });
