@@ -61,7 +61,10 @@ impl Cluster {
                         && !placement.is_moving();
                     let holder_count =
                         placement.iter_nodes().filter(|&node| may_have_replica(node, child_group)).count();
-                    if is_unchanged && 2 * holder_count <= placement.count_voters() {
+                    // The node's own metadata may lack the later split.
+                    let mut states = self.list_members().into_iter().filter_map(|other| self.find_own_state(&other));
+                    let is_live = states.all(|state| state.find_parent(child_group).is_none());
+                    if is_live && is_unchanged && 2 * holder_count <= placement.count_voters() {
                         let message =
                             format!("node {} deleted group {group} before {child_group} had a majority", member.id);
                         self.report_violation("parent", message);

@@ -79,3 +79,28 @@ fn parent_answers_no_get_after_its_split() {
         }
     });
 }
+
+#[test]
+fn purge_does_not_return_while_a_node_has_files_of_the_parent() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [first, faulty] = [1, 3].map(|id| harness.cluster.get_member(id));
+        harness.create_tenant_collection(1, 3).await;
+        let (parent, disk) =
+            (harness.cluster.list_replicas(&faulty).pop().unwrap().get_group(), faulty.host.get_disk());
+        let directory = format!("/node/groups/{parent}/");
+        let has_files = || disk.list_files().iter().any(|(path, _)| path.starts_with(&directory));
+        harness.begin_split_until(&first, 0, SplitStep::Fenced).await;
+        while harness.cluster.list_replicas(&faulty).iter().all(|it| it.get_group() <= parent) {
+            harness.cluster.simulation.sleep(Duration::from_micros(50)).await;
+        }
+        disk.set_failing_paths(directory.trim_end_matches('/'));
+        disk.set_failing_operation(Some(DiskOperation::Write));
+        harness.sleep_millis(1_000).await;
+        let purge = async |timeout| call_node(&first, async move |node| node.purge(NAME, timeout).await).await;
+        let result = purge(Duration::from_secs(5)).await;
+        assert!(has_files() && result.is_err(), "{result:?}");
+        disk.set_failing_operation(None);
+        purge(TIMEOUT / 2).await.unwrap();
+        assert!(!has_files());
+    });
+}
