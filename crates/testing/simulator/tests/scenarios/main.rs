@@ -40,6 +40,7 @@ mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
 mod split_admission;
+mod split_derivation;
 mod split_feed;
 mod split_handover;
 mod split_parents;
