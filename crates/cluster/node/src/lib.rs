@@ -66,6 +66,7 @@ impl Node {
     pub async fn start(runtime: Runtime, mut config: NodeConfig) -> anyhow::Result<Self> {
         let disk_budget = raftsearch_runtime::DiskBudget::default();
         config.tuning.index.disk_budget = disk_budget.clone();
+        config.tuning.index.routing_key_cache = Default::default();
         let identity = IdentityConfig {
             disk_budget,
             node_id: config.id,
@@ -109,6 +110,11 @@ impl Node {
     /// Returns the node's Raft groups, for diagnosis, once it has founded or joined its cluster.
     pub fn get_multiraft(&self) -> Option<MultiRaft> {
         self.0.member.get().map(|member| member.multiraft.clone())
+    }
+
+    /// Returns the budget of the node's disk, for diagnosis, once it has joined its cluster.
+    pub fn get_disk_budget(&self) -> Option<raftsearch_runtime::DiskBudget> {
+        self.0.member.get().map(|member| member.config.tuning.index.disk_budget.clone())
     }
 
     /// Returns the cluster version by whose rules this node coordinates requests, once it has joined its cluster.

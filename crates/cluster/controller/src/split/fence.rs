@@ -9,6 +9,7 @@ use raftsearch_routing::choose_cut;
 use raftsearch_runtime::Pool;
 use raftsearch_shard::{Command, Fence, SplitPlan};
 
+use super::preparation::has_refused;
 use super::routing::propose_step;
 use crate::reindex::commit_command;
 
@@ -59,11 +60,12 @@ pub(super) async fn commit_split(
 
     let current = Some(replica.handle.get_configuration()).filter(|it| !it.is_joint())?;
     let voters = current.voters.iter().map(|voter| voter.node).collect();
+    let preferred_leader = (!has_refused(member, split.first_group)).then_some(member.config.id);
     // The replica ids have the recovery epoch, so children from before a forced recovery of the parent are superseded.
     let configuration = Configuration {
         voters: current.voters.clone(),
         next_replica: current.next_replica,
-        target: Target { voters, preferred_leader: Some(member.config.id), ..Target::default() },
+        target: Target { voters, preferred_leader, ..Target::default() },
         ..Configuration::default()
     };
     let command = Command::Split(Box::new(SplitPlan { cut, children, configuration }));

@@ -39,7 +39,7 @@ impl Node {
         let list_shards = |routes: &CollectionRoutes| {
             Vec::from_iter(BTreeSet::from_iter(keys.iter().map(|key| routes.shard_map.find_shard(key))))
         };
-        let result = context.await_read(&mut permit, collection, list_shards, read).await;
+        let result = context.await_read(&mut permit, collection, list_shards, true, read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -53,14 +53,15 @@ impl Node {
     ) -> Result<Vec<(String, u64)>> {
         check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, "").await?;
+        let mut permit = context.admit_request(collection, "").await?;
         let list = |entry: Arc<CollectionEntry>| async move {
             if !entry.routes.settings.multi_tenant {
                 return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));
             }
             member.coordinator.list_tenants(&entry.routes, after, limit, deadline).await
         };
-        let result = context.run_on_collection(collection, |_| false, list).await;
+        let list = context.run_on_collection(collection, |_| false, list);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), list).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -112,7 +113,7 @@ impl Node {
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
+        let mut permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
         // A cursor of shards that a reindex has just replaced would expire at once.
         if !matches!(request.start, FeedStart::Cursor(_)) {
             context.sync_catalog().await?;
@@ -135,7 +136,8 @@ impl Node {
             }
             Ok(page)
         };
-        let result = context.run_on_collection(collection, |_| false, read).await;
+        let read = context.run_on_collection(collection, |_| false, read);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
