@@ -16,7 +16,12 @@ before that one's first message arrives, and the next leader transfers the leade
 **Failed attempt.** Voters waited 350 ms after the vote of a transfer. The failovers ended, but the distant node then kept its leaderships: every write of its shards took 0.5 s,
 and a reindex that had ended within 5 s did not in 30 s. It was undone.
 
-**Still open.** `a_transfer_to_a_distant_voter_completes` and `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` are expected failures. The reindex has no test of its own.
+**Second fix.** A leader hands over to the preferred leader only if its last measured round trip to that node is at most 100 ms. The samples that detect stalled lanes supply it. So the near nodes keep the leaderships, and writes stay fast.
+The cost is that leaderships are not balanced across longer links, and that the first transfer on a new connection waits up to 250 ms for a sample.
+
+`a_distant_preferred_leader_causes_no_election_and_leads_once_it_is_near` replaces the expected failure `a_transfer_to_a_distant_voter_completes`, which required what the failed attempt did.
+
+**Still open.** `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` is an expected failure: a node that leads already and then becomes distant keeps its leaderships. The reindex has no test of its own.
 
 **Independent test.** A model that wrote none of the fix gave each of three idle nodes a round trip of 150, 250 and 350 ms in turn. All 207 health responses were
 green. Without a majority, health was red and `safe_to_stop` false after 1 s.

@@ -39,6 +39,8 @@ pub(crate) struct Progress {
     is_measuring: AtomicBool,
     /// Whether a backlog has not moved for [`MIN_STALLED_SAMPLES`].
     is_stalled: AtomicBool,
+    /// The duration of the last sample's call.
+    round_trip: Mutex<Option<Duration>>,
     /// When a backlog last moved, in either direction.
     pub transfer_time: Mutex<Option<Instant>>,
     /// When the last successful probe ended, and how long it took.
@@ -70,6 +72,14 @@ pub(crate) fn answer_progress_call(shared: &Arc<Shared>, request: Request) {
 }
 
 impl Transport {
+    /// Returns whether the last measured round trip to `peer` was within `limit`. Otherwise it is soon measured again.
+    pub fn is_round_trip_within(&self, peer: NodeId, limit: Duration) -> bool {
+        let Ok(channel) = self.shared.get_channel(peer, Lane::Replication) else { return false };
+        let is_within = channel.progress.round_trip.lock().is_some_and(|round_trip| round_trip <= limit);
+        channel.progress.needs_measurement.fetch_or(!is_within, Relaxed);
+        is_within
+    }
+
     /// Returns whether `peer` answers on the control lane, while a backlog of `lane` has not moved for 1 s.
     pub fn is_lane_stalled(&self, peer: NodeId, lane: Lane) -> bool {
         self.shared.get_channel(peer, lane).is_ok_and(|channel| channel.progress.is_stalled.load(Relaxed))
@@ -128,9 +138,10 @@ async fn detect_stall(shared: &Arc<Shared>, channel: &Channel) -> Result<bool, C
     let (mut last_sample, mut stalled_counts) = (None, [0; 2]);
     loop {
         shared.budgets.progress_samples[usize::from(last_sample.is_some())].wait_for_credit().await;
-        let own = read_counters(channel);
+        let (own, start_time) = (read_counters(channel), shared.runtime.now());
         let response = shared.call_control(channel.peer, PROGRESS_SERVICE, &[channel.lane as u8], SAMPLE_TIMEOUT);
         let sample: [Counters; 2] = [own, postcard::from_bytes(&response.await?).map_err(|_| CallError::Lost)?];
+        *channel.progress.round_trip.lock() = Some(shared.runtime.now() - start_time);
         let previous = last_sample.replace(sample).unwrap_or(sample);
         let mut has_backlog = false;
         for (sender, receiver) in [(0, 1), (1, 0)] {

@@ -13,6 +13,9 @@ use crate::{Configuration, GroupMember, ReplicaId};
 
 /// A follower counts as responsive while its last heartbeat response is at most this old.
 const RESPONSIVE_TICKS: u64 = QUIESCENT_TICK_INTERVAL + 2;
+/// A voter campaigns 4 to 8 campaign intervals after its vote. So it would depose a successor with a longer round trip
+/// than this many, before that one's first message arrives.
+const MAX_TRANSFER_ROUND_TRIP_INTERVALS: u32 = 5;
 
 /// What the leader knows about one other member, besides its progress in `raft-rs`.
 pub(super) struct Follower {
@@ -181,12 +184,15 @@ impl Group {
         if context.has_slow_appends && can_lead && !self.configuration.has_quorum(is_live_peer) {
             return;
         }
+        let max_round_trip = context.shared.tuning.campaign_interval * MAX_TRANSFER_ROUND_TRIP_INTERVALS;
+        let is_near = |node| context.peers.get_identity().get_transport().is_round_trip_within(node, max_round_trip);
         let successors = self.configuration.voters.iter().filter(|voter| {
             voter.replica != self.raft.id
                 && (must_leave || preferred_leader == Some(voter.node))
                 && (must_leave || !context.peers.is_flapping(voter.node))
                 && self.is_caught_up(context, voter.replica)
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+                && (must_leave || is_near(voter.node))
         });
         let Some(&successor) = successors.min_by_key(|voter| self.get_leader_rank(voter)) else { return };
         tracing::debug!(group = %self.id, node = successor.node, "transferring the leadership");

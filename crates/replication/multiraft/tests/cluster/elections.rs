@@ -131,22 +131,27 @@ fn a_flapping_node_receives_no_leadership_until_it_is_stable() {
 }
 
 #[test]
-#[should_panic(expected = "node 1 has lost the leadership")]
-fn a_transfer_to_a_distant_voter_completes() {
+fn a_distant_preferred_leader_causes_no_election_and_leads_once_it_is_near() {
     run_group(Tuning::default(), async |cluster| {
         cluster.get_host(1).kill();
         cluster.write_through(&[2, 3], GROUP, 8).await;
-        for (from, to) in [(1, 2), (2, 1), (1, 3), (3, 1)] {
-            let conditions = LinkConditions { latency: milliseconds(125)..=milliseconds(125), ..Default::default() };
-            let (from, to) = (cluster.get_host(from), cluster.get_host(to));
-            cluster.simulation.get_network().set_link_conditions(from, to, conditions);
-        }
+        let set_latency = |latency| {
+            for (from, to) in [(1, 2), (2, 1), (1, 3), (3, 1)] {
+                let conditions = LinkConditions { latency: latency..=latency, ..Default::default() };
+                let (from, to) = (cluster.get_host(from), cluster.get_host(to));
+                cluster.simulation.get_network().set_link_conditions(from, to, conditions);
+            }
+        };
+        set_latency(milliseconds(125));
+        let get_term = || cluster.get_replica(2, GROUP).get_durable_vote().0;
+        let term = get_term();
         cluster.start(1);
-        cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
-        for _ in 0..20 {
-            cluster.sleep(100).await;
-            assert_eq!(cluster.list_leaders(GROUP), [1], "node 1 has lost the leadership");
-        }
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        cluster.sleep(20_000).await;
+        assert_eq!(get_term(), term);
+        set_latency(milliseconds(1));
+        let duration = cluster.wait_until("node 1 leads", || cluster.list_leaders(GROUP) == [1]).await;
+        assert!(duration < milliseconds(2_000), "{duration:?}");
     });
 }
 
