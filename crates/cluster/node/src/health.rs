@@ -46,6 +46,8 @@ pub(crate) struct HealthSnapshot {
     reports: BTreeMap<NodeId, NodeReport>,
     /// It has the same nodes as `reports`.
     problems: BTreeMap<NodeId, NodeProblems>,
+    /// The group of the parent of each child that a split has just created.
+    parent_groups: BTreeMap<u64, u64>,
 }
 
 pub(crate) fn register_service(member: &Arc<Member>) {
@@ -55,7 +57,11 @@ pub(crate) fn register_service(member: &Arc<Member>) {
         if let Some((version, REQUEST)) = decode_control(&request.payload) {
             member.runtime.clone().spawn(async move {
                 let report = create_probed_report(&member).await;
-                request.responder.respond(&encode_reply(version, &report, &member.multiraft.get_problems()));
+                let mut problems = member.multiraft.get_problems();
+                if member.catalog.get_cluster_version() < FormatVersion::V5 {
+                    problems.blocked_snapshot_groups.clear();
+                }
+                request.responder.respond(&encode_reply(version, &report, &problems));
             });
         }
     });
@@ -121,7 +127,10 @@ impl HealthSnapshot {
         });
         let replies = join_all(calls).await.into_iter().flatten();
         let (reports, problems) = replies.map(|(node, (report, problems))| ((node, report), (node, problems))).unzip();
-        Self { start_time, state, is_synced, upgrade_cause: find_upgrade_cause(member), reports, problems }
+        let (snapshot, upgrade_cause) = (member.catalog.snapshot.load(), find_upgrade_cause(member));
+        let parent_groups =
+            snapshot.entries.values().flat_map(|it| it.routes.iter_starting_groups(start_time)).collect();
+        Self { start_time, state, is_synced, upgrade_cause, reports, problems, parent_groups }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -136,6 +145,8 @@ impl HealthSnapshot {
             let Some(configuration) = self.find_configuration(group.id) else {
                 return Some(if self.iter_replicas(group.id).any(|replica| replica.is_halted) {
                     HealthCode::Halted
+                } else if self.parent_groups.get(&group.id.0).is_some_and(|&it| self.has_ready_leader(GroupId(it))) {
+                    HealthCode::ReducedRedundancy
                 } else {
                     HealthCode::NoLeader
                 });
@@ -162,6 +173,7 @@ impl HealthSnapshot {
         );
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicaDamaged, |problems| &problems.damaged_groups));
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicasDiffer, |problems| &problems.disputed_groups));
+        reasons.extend(self.list_problem_reasons(HealthCode::DiskFull, |problems| &problems.blocked_snapshot_groups));
         let mut add_nodes = |code, description: &str, is_affected: &dyn Fn(NodeId) -> bool| {
             let nodes: Vec<_> = self.state.nodes.keys().filter(|&&node| is_affected(node)).collect();
             if !nodes.is_empty() {
@@ -358,6 +370,7 @@ impl HealthSnapshot {
                 HealthCode::NoWritableMajority => "too many disks are full to accept writes",
                 HealthCode::NeededForMajority => "the other ready replicas are no majority",
                 HealthCode::ApplyStalled => "the log is no longer applied",
+                HealthCode::DiskFull => "the snapshot does not fit on the disk",
                 HealthCode::CheckpointFailing => "checkpoints fail",
                 HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
                 HealthCode::ReplicasDiffer => "no majority confirms the replica, which differs from another,",

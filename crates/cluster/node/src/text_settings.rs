@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use raftsearch_metadata::{ClusterState, Collection};
-use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result};
+use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, Result};
 use raftsearch_protocol::services::TEXT_SETTINGS_SERVICE;
 use raftsearch_runtime::Instant;
 use raftsearch_transport::Lane;
@@ -79,6 +79,12 @@ pub(crate) async fn fetch_required_index(
 ) -> LogIndex {
     let attempt = || async move {
         let Round::Replies(replies) = run_round(member).await else { return Some(0) };
+        // The children of a split confirm their first configuration only if the catalog has its index.
+        let entry = member.catalog.find_by_name(name)?;
+        if member.catalog.get_state().iter_splits(entry.routes.id).any(|it| it.decision.is_some() && it.index.is_none())
+        {
+            member.follow_remote_splits(&entry.routes, deadline).await;
+        }
         let snapshot = member.catalog.snapshot.load_full();
         let (collection, entry) = (snapshot.state.find_live_collection(name)?, snapshot.find_entry(name)?);
         let (mut configurations, mut nodes) = (Vec::new(), BTreeSet::new());
@@ -148,7 +154,7 @@ pub(crate) async fn wait_until_change_holds(
     deadline: Instant,
 ) -> Result<()> {
     let index = index.min(get_change_index(&member.catalog.get_state()));
-    if index == 0 || member.catalog.get_cluster_version() < FormatVersion::V4 {
+    if index == 0 {
         return Ok(());
     }
     let node_lists = Vec::from_iter(collection.iter_live_groups().map(|(_, placement)| &placement.current_nodes));

@@ -108,6 +108,11 @@ pub trait StateMachine: Send {
         Pressure::Normal
     }
 
+    /// Returns the log index at which other groups are derived from this one, once that entry is applied.
+    fn get_derivation_index(&self) -> Option<LogIndex> {
+        None
+    }
+
     /// Returns a flag by which the state machine asks for a checkpoint, possibly at the index of the last one. It clears
     /// the flag in [`StateMachine::begin_checkpoint`]. This is called once, after opening.
     fn get_checkpoint_request(&self) -> Option<Arc<AtomicBool>> {
@@ -150,6 +155,11 @@ pub trait StateMachineFactory: Send + Sync {
     /// Returns the class of the entry `data`. The driver calls it while disk space is short.
     fn classify_entry(&self, _data: &[u8]) -> EntryClass {
         EntryClass::Write
+    }
+
+    /// Returns a hash of the tenant that the [`EntryClass::Write`] `data` belongs to, which is equal in all of its groups.
+    fn hash_tenant(&self, _descriptor: &Bytes, _data: &[u8]) -> u64 {
+        0
     }
 
     /// Returns whether the entry `data` removes all data of its group. It may take the last space of a full disk.

@@ -9,14 +9,15 @@ mod routing;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use raftsearch_context::{LocalReplica, MemberContext, PROPOSAL_TIMEOUT};
-use raftsearch_metadata::{Command as MetadataCommand, Split, SplitCommand};
-use raftsearch_model::get_epoch;
+use raftsearch_metadata::{Split, SplitCommand};
+use raftsearch_model::{LogIndex, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_replica::Service;
 use raftsearch_shard::{ShardDescriptor, SplitRecord};
@@ -24,14 +25,10 @@ use tokio::sync::Notify;
 
 use self::fence::commit_split;
 use self::release::release_parent;
-use self::routing::route_to_children;
+use self::routing::{propose_step, report_split};
 
-/// The time between two steps while requests may be waiting for the children.
-const SWITCH_INTERVAL: Duration = Duration::from_millis(2);
-/// The time between any other two steps.
+/// The longest time between two steps.
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
-/// After this time, the children are routed to even without leaders, so that repairs and forced recoveries reach them.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs one task for each local replica whose split has begun and not ended. `signal` reports a split that the local
 /// metadata may lack.
@@ -64,44 +61,52 @@ pub(super) fn list_parents(member: &MemberContext) -> impl Iterator<Item = Group
 /// Returns the local replica of `group` and the metadata's record of its split, if either has an unfinished one.
 fn find_parent(member: &MemberContext, group: GroupId) -> Option<(LocalReplica, Option<Split>)> {
     let replica = LocalReplica::new(member.multiraft.get_replica(group)?).filter(|it| !it.reader.has_drop_entry())?;
-    let split = member.catalog.snapshot.load().state.splits.get(&group.0).copied();
+    let split = member.catalog.snapshot.load().committed_state.splits.get(&group.0).copied();
     (split.is_some() || replica.reader.get_split().is_some_and(|it| !it.is_released)).then_some((replica, split))
 }
 
 async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
-    let (runtime, mut election_deadline) = (&member.runtime, None);
-    let start = runtime.now();
+    let (runtime, mut derivation_time) = (&member.runtime, member.runtime.now());
     while let Some((replica, split)) = find_parent(member, group) {
-        let state = member.catalog.get_state();
+        let state = member.catalog.get_committed_state();
+        // `find_parent` may have read an earlier state.
+        let split = split.and(state.splits.get(&group.0).copied());
         let collection = state.find_generation(replica.reader.get_descriptor().collection);
         // A record with other children is that of a split which a forced recovery has lost or restarted.
         let is_current = |record: &SplitRecord| {
             split.is_none_or(|it| GroupId(it.first_group) == record.plan.children[0].0)
                 && collection.is_none_or(|it| !record.contradicts(&it.shard_map))
         };
-        let record = replica.reader.get_split().filter(|record| is_current(record) && !replica.reader.is_disputed());
-        if let Some(record) = record.as_ref().filter(|record| !record.is_released) {
+        let record = replica.reader.get_split();
+        let split_index = record.as_ref().map(|record| record.index);
+        let record = record.filter(|record| is_current(record) && !replica.reader.is_disputed());
+        if let Some(record) = record.as_ref().filter(|record| !record.is_released && runtime.now() >= derivation_time) {
+            derivation_time = runtime.now() + STEP_INTERVAL;
             let derivations = record.list_derivations(group).map(|it| member.multiraft.derive_group(it));
-            runtime.timeout_at(runtime.now() + STEP_INTERVAL, join_all(derivations)).await.ok();
+            // The first poll starts them, and no step waits for their end.
+            join_all(derivations).now_or_never();
         }
-        let is_leader = replica.handle.is_leader();
+        let ShardDescriptor { collection: id, shard, .. } = *replica.reader.get_descriptor();
+        let is_in_map = state.find_live_generation(id).is_some_and(|it| it.shard_map.has_shard(shard));
+        if let Some(route) = replica.find_early_route(&state).filter(|_| is_in_map) {
+            member.catalog.early_routes.add_route(get_epoch(state.index), route);
+        }
+        let (is_leader, epoch) = (replica.handle.is_leader(), get_epoch(replica.handle.get_applied_index()));
         match (split, record) {
             // The recovery decides which children exist, and whether they need the parent's documents.
             _ if state.is_recovering() => {}
+            (Some(split), Some(record)) if !split.is_routed || split.decision.is_some() => {
+                _ = report_split(member, &state, &replica, split, &record).await
+            }
+            (Some(split @ Split { decision: Some(decision), .. }), None) if is_leader && decision.epoch == epoch => {
+                _ = commit_split(member, service, &replica, split).await
+            }
+            // A forced recovery of the parent has missed the decision. A split in its epoch would supersede the children.
+            (Some(split), None) if is_leader && split.decision.is_some() && !split.is_routed => {
+                _ = propose_step(member, SplitCommand::Route(split.collection)).await
+            }
             (Some(split), _) if split.is_routed && is_leader => {
                 _ = release_parent(member, service, &replica, split).await
-            }
-            // A forced recovery of the parent has followed the entry, so the children's founding voters are lost.
-            (Some(split), Some(record))
-                if !split.is_routed && get_epoch(record.index) < get_epoch(replica.handle.get_applied_index()) =>
-            {
-                election_deadline = None;
-                let command = MetadataCommand::Split(SplitCommand::Restart(GroupId(split.first_group)));
-                member.propose_command(command, runtime.now() + PROPOSAL_TIMEOUT).await.ok();
-            }
-            (Some(split), Some(record)) if !split.is_routed => {
-                let deadline = *election_deadline.get_or_insert(runtime.now() + ELECTION_TIMEOUT);
-                route_to_children(member, split, &record, deadline).await;
             }
             (Some(split), None) if is_leader => _ = commit_split(member, service, &replica, split).await,
             (None, _) if is_leader && !replica.reader.is_disputed() => {
@@ -109,9 +114,28 @@ async fn run_split(member: &MemberContext, service: &Service, group: GroupId) {
             }
             _ => {}
         }
-        let is_switching = split.is_some_and(|it| !it.is_routed)
-            && runtime.now() < election_deadline.unwrap_or(start + ELECTION_TIMEOUT);
-        runtime.sleep(if is_switching { SWITCH_INTERVAL } else { STEP_INTERVAL }).await;
+        // Requests wait from the `Split` entry on, so the next step follows that entry at once.
+        let is_changed = async {
+            select(
+                pin!(wait_for_split_entry(&replica, split_index)),
+                pin!(member.catalog.wait_until_applied(state.index + 1)),
+            )
+            .await;
+        };
+        runtime.timeout_at(runtime.now() + STEP_INTERVAL, is_changed).await.ok();
+    }
+}
+
+/// Waits until `replica` has applied a split other than that at `known_index`.
+async fn wait_for_split_entry(replica: &LocalReplica, known_index: Option<LogIndex>) {
+    loop {
+        let applied_index = replica.handle.get_applied_index();
+        if replica.reader.get_split().map(|record| record.index) != known_index {
+            return;
+        }
+        if replica.handle.wait_until_applied(applied_index + 1).await.is_err() {
+            return std::future::pending().await;
+        }
     }
 }
 
@@ -121,14 +145,13 @@ async fn repeat_lost_step(member: &MemberContext, service: &Service, replica: &L
     let deadline = member.runtime.now() + PROPOSAL_TIMEOUT;
     member.sync_catalog(deadline).await.then_some(())?;
     let (state, &ShardDescriptor { collection, shard: parent, .. }) =
-        (member.catalog.get_state(), replica.reader.get_descriptor());
+        (member.catalog.get_committed_state(), replica.reader.get_descriptor());
     let generation = state.find_live_generation(collection)?;
     if let Some([first_shard, _]) = generation.shard_map.find_children(parent) {
-        let split =
-            Split { collection, parent, first_group: generation.shard_map.get_group(first_shard), is_routed: true };
+        let first_group = generation.shard_map.get_group(first_shard);
+        let split = Split { collection, parent, first_group, is_routed: true, ..Split::default() };
         return release_parent(member, service, replica, split).await;
     }
     state.check_split(generation, parent).is_ok_and(|it| it.is_none()).then_some(())?;
-    let command = MetadataCommand::Split(SplitCommand::Begin { collection, parent });
-    member.propose_command(command, deadline).await.ok().map(drop)
+    propose_step(member, SplitCommand::Begin { collection, parent }).await
 }

@@ -289,6 +289,12 @@ impl Search<'_> {
 
     /// Returns the hits, the total and the facets, which all come from the final parts.
     async fn find_hits(&mut self) -> Result<SearchResponse> {
+        // A local search needs no leader, and its retries wait for a child that has no replica yet.
+        if self.request.consistency != Consistency::Local {
+            let wait =
+                self.coordinator.wait_for_children(self.routes, self.span.get_shards(), self.compute_step_deadline());
+            wait.await.or_else(|error| if self.request.allow_partial { Ok(()) } else { Err(error) })?;
+        }
         if self.request.consistency == Consistency::Linearizable {
             let shards = self.span.get_shards().to_vec();
             let leaderless_shards = self.require_read_indexes(&shards).await?;
@@ -304,10 +310,10 @@ impl Search<'_> {
                 self.repeat_count += 1;
                 continue;
             };
-            let (window, version) = (self.queries.window, self.queries.get_version());
+            let window = self.queries.window;
             let evaluate = move |parts: &mut Vec<Part>, request: &SearchRequest| {
                 let mut pager = pager.clone();
-                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request, version)?, pager))
+                Ok((evaluate_parts(parts, &exact_matches, window, &mut pager, request)?, pager))
             };
             let evaluation;
             (evaluation, pager) = self.resources.run_step(&mut self.parts, evaluate).await?;
