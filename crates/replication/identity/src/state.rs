@@ -23,6 +23,8 @@ pub(crate) struct PeerState {
     pub address: String,
     /// Another node has reported, since the peer's last handshake, that `address` is a former one.
     pub has_left_address: bool,
+    /// The recorded address has changed during this boot, so the settings have a former one, in any spelling.
+    pub has_moved: bool,
     /// The process whose history passed and whose boot is stored here.
     pub verified: Option<(DiskId, BootId)>,
     /// The peer's process that has verified this boot.
@@ -186,7 +188,8 @@ impl State {
     /// Returns the address at which this node reaches `peer`.
     pub fn get_dial_address(&self, peer: NodeId) -> Option<&String> {
         self.peers.get(&peer).map(|state| {
-            let has_moved = |address| self.identity.address_history.former_addresses.contains(address);
+            let has_moved =
+                |address| state.has_moved || self.identity.address_history.former_addresses.contains(address);
             let configured = self.config.initial_cluster.get(&peer);
             configured.filter(|&address| state.address.is_empty() || !has_moved(address)).unwrap_or(&state.address)
         })
@@ -217,7 +220,9 @@ impl State {
             let previous = self.identity.addresses.insert(node, address.to_owned());
             // Before the first handshake with the node, the recorded address may be an alias from the settings.
             let has_moved = !self.identity.get_watermarks(node).is_empty();
-            self.identity.address_history.former_addresses.extend(previous.filter(|_| has_moved));
+            let former_address = previous.filter(|_| has_moved);
+            self.peers.entry(node).and_modify(|peer| peer.has_moved |= former_address.is_some());
+            self.identity.address_history.former_addresses.extend(former_address);
             self.revision += 1;
         }
     }

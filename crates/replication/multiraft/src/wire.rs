@@ -167,9 +167,9 @@ pub(crate) enum Body {
     Removed,
     /// The group's replicas have committed different entries at one index.
     Halt,
-    /// Answers a pre-vote request for a replica that the node does not have. It needs version 4.
+    /// Answers a pre-vote request for a replica that the node does not have.
     ReplicaAbsent,
-    /// From version 4 on, it replaces the [`Self::VoteResponse`] that grants a pre-vote.
+    /// It replaces the [`Self::VoteResponse`] that grants a pre-vote.
     PreVoteGrant {
         commit: Position,
         /// The other voters that may still answer the sender, although they may not answer the candidate.

@@ -129,6 +129,7 @@ pub(crate) fn start_measurement(shared: &Arc<Shared>, peer: &Arc<Peer>, channel:
             }
             Err(_) => channel.progress.needs_measurement.store(true, Relaxed),
         }
+        channel.progress.is_stalled.store(false, Relaxed);
         channel.progress.is_measuring.store(false, Relaxed);
     });
 }

@@ -15,6 +15,8 @@ use crate::member::Member;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The timeout of a registration doubles up to this while commits take longer.
+const MAX_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(32);
 
 /// Whether `state` lists this node with its present disk.
 pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
@@ -26,11 +28,17 @@ pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
 /// from the answer to a registration. It registers at each start, and whenever it may have been removed.
 pub(super) async fn maintain_registration(member: &Member) {
     let (mut must_register, mut has_warned) = (true, false);
+    let (mut has_answer, mut timeout) = (false, PROPOSAL_TIMEOUT);
     loop {
         if must_register {
             // A recovery can readmit the node after the answer, and finish before that arrives.
             let was_needed = is_needed_by_recovery(member);
-            match register_node(member).await {
+            let start = member.runtime.now();
+            let outcome = register_node(member, timeout).await;
+            let has_timed_out = outcome.is_none() && member.runtime.now() >= start + timeout;
+            timeout = if has_timed_out { MAX_REGISTRATION_TIMEOUT.min(2 * timeout) } else { PROPOSAL_TIMEOUT };
+            has_answer |= outcome.is_some();
+            match outcome {
                 Some(Outcome::NodeRemoved) if may_have_last_copy(&member.recovery).await => {
                     if !std::mem::replace(&mut has_warned, true) {
                         tracing::warn!("the node has been removed, but runs until members have all of its shards");
@@ -46,20 +54,25 @@ pub(super) async fn maintain_registration(member: &Member) {
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
+                    must_register = !has_answer || may_be_removed(member);
                     continue;
                 }
             }
         }
         member.runtime.sleep(CHECK_INTERVAL).await;
-        let state = member.catalog.get_state();
-        let has_leader =
-            member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.get_leader().is_some());
-        must_register = !has_leader || !is_registered(member, &state) || state.nodes[&member.config.id].is_draining;
+        must_register = may_be_removed(member);
     }
     raftsearch_replica::remove_redundant_quarantines(member).await;
     if let Err(error) = crate::removal_marker::write_marker(&member.runtime, &member.config).await {
         tracing::warn!("cannot record in the data directory that the node has left: {error}");
     }
+}
+
+fn may_be_removed(member: &Member) -> bool {
+    let state = member.catalog.get_state();
+    let has_leader =
+        member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.get_leader().is_some());
+    !has_leader || !is_registered(member, &state) || state.nodes[&member.config.id].is_draining
 }
 
 fn is_needed_by_recovery(member: &Member) -> bool {
@@ -79,7 +92,7 @@ fn has_recovered_group(member: &Member) -> bool {
 }
 
 /// Proposes the registration to the metadata leader or, if this node cannot reach that, through a random peer.
-async fn register_node(member: &Member) -> Option<Outcome> {
+async fn register_node(member: &Member, timeout: Duration) -> Option<Outcome> {
     let recovery = member.multiraft.get_identity();
     let (node, zone) = (member.config.id, member.config.zone.clone());
     let (address, disk) = (recovery.get_advertise_address().to_owned(), recovery.get_disk_id());
@@ -91,7 +104,7 @@ async fn register_node(member: &Member) -> Option<Outcome> {
         Command::RegisterNode { node, address, zone, disk }
     };
     let entry = command.encode();
-    let get_deadline = || member.runtime.now() + PROPOSAL_TIMEOUT;
+    let get_deadline = || member.runtime.now() + timeout;
     let action = LeaderAction::Propose(entry.clone());
     let output = match member.coordinator.call_leader(&member.metadata_route, action, get_deadline()).await {
         Ok(reply) => reply.output,

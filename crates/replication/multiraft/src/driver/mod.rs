@@ -20,7 +20,7 @@ use std::time::Duration;
 
 pub use derivation::Derivation;
 use raftsearch_identity::NodeIdentity;
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::NodeId;
 use raftsearch_runtime::{HashMap, Instant};
 use raftsearch_transport::Lane;
 use raftsearch_wal::RecordLocation;
@@ -383,9 +383,7 @@ impl Driver {
                 Some(_) => {}
                 None => self.request_fetch(envelope.group, envelope.to, advice, Some(sender.node)),
             },
-            (_, Body::VoteRequest { is_pre_vote: true, .. })
-                if self.context.peers.get_identity().get_cluster_version() >= FormatVersion::V4 =>
-            {
+            (_, Body::VoteRequest { is_pre_vote: true, .. }) => {
                 let response = Envelope { from: envelope.to, to: envelope.from, body: Body::ReplicaAbsent, ..envelope };
                 self.context.peers.send_to_member(&sender, Lane::Control, &response);
             }

@@ -32,6 +32,8 @@ pub(super) struct Durability {
     hard_state_batch: BatchNumber,
     /// A restart would find at least this commit index.
     durable_commit_index: u64,
+    /// A later commit index, with the batch that makes it durable.
+    pending_commit: Option<(BatchNumber, u64)>,
     /// The callers of [`Group::persist_commit_index`], each with the batch that it waits for.
     commit_waiters: Vec<(BatchNumber, oneshot::Sender<()>)>,
 }
@@ -50,6 +52,7 @@ impl Durability {
             idle_commit_index: 0,
             hard_state_batch: 0,
             durable_commit_index: 0,
+            pending_commit: None,
             commit_waiters: Vec::new(),
         }
     }
@@ -169,8 +172,17 @@ impl Group {
     }
 
     pub(super) fn notify_commit_waiters(&mut self, context: &Context) {
-        if context.writer.is_durable(self.durability.hard_state_batch.max(self.durability.entry_batch)) {
-            self.durability.durable_commit_index = self.durability.written.commit_index;
+        let Durability { written, hard_state_batch, entry_batch, pending_commit, durable_commit_index, .. } =
+            &mut self.durability;
+        // A busy group always has a batch in flight, so the index of an earlier batch counts too.
+        if let Some((_, index)) = pending_commit.take_if(|(batch, _)| context.writer.is_durable(*batch)) {
+            *durable_commit_index = index;
+        }
+        let batch = *hard_state_batch.max(entry_batch);
+        if context.writer.is_durable(batch) {
+            *durable_commit_index = written.commit_index;
+        } else {
+            pending_commit.get_or_insert((batch, written.commit_index));
         }
         let waiters = self.durability.commit_waiters.extract_if(.., |(batch, _)| context.writer.is_durable(*batch));
         waiters.for_each(|(_, sender)| _ = sender.send(()));

@@ -185,9 +185,6 @@ impl Group {
 
     /// Returns the message that grants the pre-vote of `candidate`.
     pub(super) fn create_pre_vote_grant(&self, context: &Context, candidate: &GroupMember, commit: Position) -> Body {
-        if context.peers.get_identity().get_cluster_version() < FormatVersion::V4 {
-            return Body::VoteResponse { is_pre_vote: true, is_granted: true, commit };
-        }
         let candidate_log = self.rollback_guard.candidate_logs.get(&candidate.replica);
         let is_cleared = |voter: &GroupMember| {
             let tick = candidate_log.and_then(|&last| self.find_clearing_report(voter.replica, last));

@@ -94,3 +94,20 @@ fn an_election_waits_for_one_sync_of_a_slow_voter() {
         });
     }
 }
+
+#[test]
+fn the_durable_commit_index_advances_while_a_slow_log_always_has_a_batch_in_flight() {
+    run_group(Tuning::default(), async |cluster| {
+        let index = cluster.write_through(&[1], GROUP, 8).await;
+        cluster.get_host(2).set_pool_latency(Pool::Log, milliseconds(1_000)..=milliseconds(1_000));
+        let mut is_durable = false;
+        for _ in 0..100 {
+            cluster.write_through(&[1], GROUP, 8).await;
+            let (runtime, replica) = (cluster.simulation.get_runtime(), cluster.get_replica(2, GROUP));
+            let persist = replica.persist_commit_index(index + 1);
+            is_durable = runtime.timeout_at(runtime.now() + milliseconds(50), persist).await.is_ok();
+            cluster.sleep(50).await;
+        }
+        assert!(is_durable);
+    });
+}

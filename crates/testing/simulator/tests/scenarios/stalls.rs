@@ -449,3 +449,23 @@ fn failover_beside_a_slow_disk_refuses_no_write() {
         slow.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
     });
 }
+
+#[test]
+fn registrations_end_and_synonyms_change_although_every_sync_is_slow() {
+    run_scenario(0..3, (1, 3), async |harness| {
+        let members = harness.list_metadata_roles();
+        let set_log_latency =
+            |latency| members.iter().for_each(|member| member.host.set_pool_latency(Pool::Log, latency..=latency));
+        set_log_latency(Duration::from_millis(1_200));
+        members[0].host.pause();
+        harness.sleep_millis(3_000).await;
+        members[0].host.resume();
+        harness.sleep_millis(60_000).await;
+        let index = get_metadata_replica(&members[1]).get_commit_index();
+        harness.sleep_millis(10_000).await;
+        assert_eq!(get_metadata_replica(&members[1]).get_commit_index(), index);
+        let set = |node: Node| async move { node.set_synonyms("main", "", create_synonyms("rebate")).await };
+        members[1].call(TIMEOUT, set).await.unwrap().unwrap();
+        set_log_latency(Duration::ZERO);
+    });
+}
