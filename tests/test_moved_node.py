@@ -132,19 +132,25 @@ def test_clones_under_the_device_number_of_their_originals_do_not_replace_them(t
 
 
 def test_running_peers_follow_an_adoption_although_their_settings_have_a_host_name():
+    def start_empty_node(node, is_adopted=False):
+        founders = ",".join(f"{founder}=localhost:{cluster.get_peer_port(founder)}" for founder in cluster.nodes)
+        advertised = cluster.get_peer_address(node)
+        cluster.membership_arguments[node] = ["--initial-cluster", founders, "--advertise-addr", advertised]
+        cluster.erase_directory(node)
+        if is_adopted:
+            cluster.get_data_directory(node).mkdir()
+            cluster.adopt_directory(node)
+        cluster.start_node(node)
+
     with Cluster() as cluster:
         cluster.stop_all_nodes()
-        founders = ",".join(f"{node}=localhost:{cluster.get_peer_port(node)}" for node in cluster.nodes)
         for node in cluster.nodes:
-            advertised = cluster.get_peer_address(node)
-            cluster.erase_directory(node)
-            cluster.membership_arguments[node] = ["--initial-cluster", founders, "--advertise-addr", advertised]
-        cluster.start_all_nodes()
+            start_empty_node(node)
+        cluster.wait_until_ready()
+        cluster.create_collection(shards=3)
         cluster.wait_until_green()
         cluster.stop_node(3, signal.SIGTERM)
-        cluster.erase_directory(3)
-        cluster.get_data_directory(3).mkdir(exist_ok=True)
         cluster.get_peer_port = lambda node: cluster.get_port(node) + (3 if node == 3 else 1)
-        cluster.adopt_directory(3)
-        cluster.join_node(3)
-        assert poll_until(lambda: cluster.get_health().get("status") == "green", 30)
+        start_empty_node(3, is_adopted=True)
+        assert poll_until(lambda: cluster.send(3, "GET", "/ready").status == 200, 20)
+        cluster.wait_until_green()

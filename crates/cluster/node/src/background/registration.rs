@@ -28,7 +28,7 @@ pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
 /// from the answer to a registration. It registers at each start, and whenever it may have been removed.
 pub(super) async fn maintain_registration(member: &Member) {
     let (mut must_register, mut has_warned) = (true, false);
-    let (mut has_answer, mut timeout) = (false, PROPOSAL_TIMEOUT);
+    let (mut has_registered, mut timeout) = (false, PROPOSAL_TIMEOUT);
     loop {
         if must_register {
             // A recovery can readmit the node after the answer, and finish before that arrives.
@@ -37,7 +37,7 @@ pub(super) async fn maintain_registration(member: &Member) {
             let outcome = register_node(member, timeout).await;
             let has_timed_out = outcome.is_none() && member.runtime.now() >= start + timeout;
             timeout = if has_timed_out { MAX_REGISTRATION_TIMEOUT.min(2 * timeout) } else { PROPOSAL_TIMEOUT };
-            has_answer |= outcome.is_some();
+            has_registered |= matches!(outcome, Some(Outcome::Done));
             match outcome {
                 Some(Outcome::NodeRemoved) if may_have_last_copy(&member.recovery).await => {
                     if !std::mem::replace(&mut has_warned, true) {
@@ -54,7 +54,7 @@ pub(super) async fn maintain_registration(member: &Member) {
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
-                    must_register = !has_answer || may_be_removed(member);
+                    must_register = !has_registered || may_be_removed(member);
                     continue;
                 }
             }
