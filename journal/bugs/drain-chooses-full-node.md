@@ -6,6 +6,13 @@
 
 **Cause,** from reading. `choose_destination` excludes only nodes that are down, and nothing redirects the move.
 
-**Fix.** A degraded node is [a destination only if no other can be](balancer-moves-replicas-to-failing-disk.md). A move that has begun is still not redirected.
+**Fix.** A degraded node is [a destination only if no other can be](balancer-moves-replicas-to-failing-disk.md).
 
-**Test.** `test_drain_avoids_a_node_with_a_full_disk`.
+That left the moves whose destination fills later, is too small without being full, or is chosen before the metadata leader has heard of its disk. The leader now asks the nodes of a move that outlasts 2 s
+[which snapshots do not fit](unfitting-snapshot-is-not-reported.md), and redirects it. The list of degraded nodes would not do: the metadata cannot tell a learner from a voter, and a small disk is not degraded.
+
+**Tests.** `test_drain_avoids_a_node_with_a_full_disk` and `test_drain_leaves_destinations_without_space_for_the_snapshot`.
+
+**Cost.** One health request to each node of a long move every 2 s.
+
+**Limits.** Peers report such snapshots from cluster version 5. A move without another destination waits for space.

@@ -2,6 +2,7 @@
 //!
 //! Each task compares two states and acts on the difference, so none keeps anything that a crash could lose.
 
+mod blocked_moves;
 mod expiry;
 mod load_survey;
 mod move_pace;
@@ -23,6 +24,7 @@ pub use self::restore_fences::{commit_restore_fence, fence_generations};
 /// Runs the tasks of the metadata leader, and this node's part of each reindex and split.
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {
     let history = parking_lot::Mutex::default();
+    let blocked_moves = blocked_moves::BlockedMoves::default();
     // Splits have no timer of their own, so a node without any does not wake for them.
     let (split_signal, size_signal) = (Notify::new(), Notify::new());
     let check_splits = || {
@@ -34,7 +36,8 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
         }
     };
     futures::join!(
-        placement::control_cluster(member, &history),
+        placement::control_cluster(member, &history, &blocked_moves),
+        blocked_moves.survey_nodes(member),
         load_survey::survey_loads(member, &history),
         load_survey::update_local_rates(member, check_splits),
         reindex::run_reindexes(member, service),

@@ -11,12 +11,17 @@ use raftsearch_model::NodeId;
 use raftsearch_multiraft::{Configuration, GroupId};
 use raftsearch_runtime::Instant;
 
+use super::blocked_moves::BlockedMoves;
 use super::move_pace::MovePace;
 use super::removal_probes::RemovalProbes;
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(super) async fn control_cluster(member: &MemberContext, history: &Mutex<LoadHistory>) -> Infallible {
+pub(super) async fn control_cluster(
+    member: &MemberContext,
+    history: &Mutex<LoadHistory>,
+    blocked_moves: &BlockedMoves,
+) -> Infallible {
     let mut down_since = BTreeMap::<NodeId, Instant>::new();
     // The inputs of the last plan that was empty. Planning is skipped until one of them changes.
     let mut idle_inputs = None;
@@ -31,6 +36,7 @@ pub(super) async fn control_cluster(member: &MemberContext, history: &Mutex<Load
         let state = member.catalog.get_state();
         let configuration = handle.get_configuration();
         let mut liveness = observe_liveness(member, &state, &configuration, &mut down_since);
+        liveness.blocked_replicas = blocked_moves.list_replicas();
         let inputs = (state.index, configuration.index, history.lock().get_survey_count(), liveness.clone());
         if idle_inputs.as_ref() != Some(&inputs) {
             removal_probes.add_failed_nodes(member, &state, &mut liveness).await;

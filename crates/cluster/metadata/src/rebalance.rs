@@ -21,6 +21,8 @@ pub struct Liveness {
     pub dead_nodes: BTreeSet<NodeId>,
     /// The nodes that respond, but are stopping or have a slow or full disk.
     pub degraded_nodes: BTreeSet<NodeId>,
+    /// The shards, each with a node that has lately had no disk space for its snapshot.
+    pub blocked_replicas: BTreeSet<(GroupId, NodeId)>,
     /// The down nodes that have no vote in the metadata group's configuration.
     pub down_learners: BTreeSet<NodeId>,
 }
@@ -39,6 +41,11 @@ impl Liveness {
     /// Returns whether the running `node` may get a replica that another node could take or keep.
     fn can_receive(&self, node: NodeId) -> bool {
         !self.degraded_nodes.contains(&node)
+    }
+
+    /// Like [`Self::can_receive`], for a replica of `group`.
+    fn can_receive_shard(&self, group: GroupId, node: NodeId) -> bool {
+        self.can_receive(node) && !self.blocked_replicas.contains(&(group, node))
     }
 
     /// Returns whether the shard has all its replicas and no move, so that it can afford an optional one.
@@ -112,6 +119,9 @@ pub fn plan_moves(
         }
     }
     collections().for_each(|collection| planner.plan_collection(collection, Planner::choose_repair));
+    if planner.moves.is_empty() {
+        collections().for_each(|collection| planner.plan_collection(collection, Planner::choose_redirection));
+    }
     if planner.moves.is_empty() {
         collections().for_each(|collection| planner.plan_collection(collection, Planner::choose_transfer));
     }
@@ -233,13 +243,33 @@ impl Planner<'_> {
                 && !self.topology.is_allowed(node, &list_others(voters, node), domain_limit)
         };
         let source = voters.iter().copied().filter(is_misplaced).max_by_key(|&node| self.get_load(shard, node))?;
+        Some((source, self.choose_successor(shard, source)?))
+    }
+
+    /// Gives another destination to a move whose snapshot does not fit, if one may have the space.
+    fn choose_redirection(&self, shard: Shard) -> Option<(NodeId, NodeId)> {
+        let Shard { group, placement, .. } = shard;
+        let mut nodes = placement.target.voters.iter().copied().filter(|node| placement.current_nodes.contains(node));
+        let source =
+            nodes.find(|&node| placement.is_moving() && self.liveness.blocked_replicas.contains(&(group, node)))?;
+        let destination = self.choose_successor(shard, source)?;
+        let has_replica = placement.current_nodes.contains(&destination);
+        let is_blocked = self.liveness.blocked_replicas.contains(&(group, destination));
+        (!is_blocked && (has_replica || self.liveness.can_receive(destination))).then_some((source, destination))
+    }
+
+    /// Returns the node that takes the place of `source`.
+    fn choose_successor(&self, shard: Shard, source: NodeId) -> Option<NodeId> {
+        let Shard { group, placement, domain_limit, .. } = shard;
+        let voters = &placement.target.voters;
         // The node that the move was to replace needs no transfer, so it waits for no other move.
         let previous_node = placement.current_nodes.iter().copied().find(|node| {
             !voters.contains(node)
                 && !self.liveness.down_nodes.contains(node)
+                && !self.liveness.blocked_replicas.contains(&(group, *node))
                 && self.topology.is_allowed(*node, &list_others(voters, source), domain_limit)
         });
-        Some((source, previous_node.or_else(|| self.choose_destination(shard, Some(source)))?))
+        previous_node.or_else(|| self.choose_destination(shard, Some(source)))
     }
 
     /// Moves a replica of a hashed shard to a node that has fewer, unless the shard is already short of one.
@@ -251,22 +281,22 @@ impl Planner<'_> {
         let transfers =
             voters.iter().filter_map(|&source| Some((source, self.choose_destination(shard, Some(source))?)));
         transfers
-            .filter(|&(_, destination)| self.liveness.can_receive(destination))
+            .filter(|&(_, destination)| self.liveness.can_receive_shard(shard.group, destination))
             .filter(|&(source, destination)| self.replica_loads.is_improvement(source, destination))
             .max_by_key(|&(source, _)| self.replica_loads.get_load(source))
     }
 
     /// Returns the least loaded node that can join `shard`, in place of `source` if there is one, or `None` while that node is busy receiving.
-    /// It is a degraded node only if no other can join.
+    /// It is a degraded node, or one without space for the shard, only if no other can join.
     fn choose_destination(&self, shard: Shard, source: Option<NodeId>) -> Option<NodeId> {
         let (voters, domain_limit) = (&shard.placement.target.voters, shard.domain_limit);
         let others = source.map_or_else(|| voters.to_vec(), |source| list_others(voters, source));
         let is_candidate = |&node: &NodeId| {
             !self.liveness.down_nodes.contains(&node) && self.topology.may_join(voters, &others, node, domain_limit)
         };
-        let has_healthy_node =
-            self.topology.iter_nodes().any(|node| is_candidate(&node) && self.liveness.can_receive(node));
-        let is_fit = |&node: &NodeId| !has_healthy_node || self.liveness.can_receive(node);
+        let can_receive = |node| self.liveness.can_receive_shard(shard.group, node);
+        let has_healthy_node = self.topology.iter_nodes().any(|node| is_candidate(&node) && can_receive(node));
+        let is_fit = |&node: &NodeId| !has_healthy_node || can_receive(node);
         let candidates = || self.topology.iter_nodes().filter(is_candidate).filter(is_fit);
         // A leaving replica stays in its zone until the shard's next move, and fails together with that zone.
         let mut separate_nodes =
