@@ -138,3 +138,21 @@ def test_only_an_empty_directory_is_refused_on_a_volume_that_is_too_small():
         cluster.start_node(1)
         assert poll_until(cluster.get_exit_codes, 10)
         assert "has 33554432 bytes, but a node needs at least 67108864" in cluster.read_log(1)
+
+
+def test_deletions_free_a_full_disk_whose_shard_waits_for_a_build():
+    volume = MemoryVolume(256)
+    with Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        for id in range(100):
+            small_lines = [{"id": f"{id}-{index}", "text": "refund"} for index in range(100)]
+            cluster.write_bulk(collection, small_lines + create_attachment_lines([id], 400_000))
+        cluster.write_bulk(collection, [{"op": "delete", "id": "0-0"}])
+        purge_collection(cluster, collection)
+        fill_volume(volume)
+        # The rewrites of this purge do not fit into the reserve.
+        cluster.write_bulk(collection, [{"op": "delete", "id": f"{id}-1"} for id in range(100)])
+        cluster.send(1, "POST", f"{collection}/purge?timeout_ms=1000")
+        # The oldest file keeps its documents.
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(30, 100)])
+        assert poll_until(lambda: shutil.disk_usage(volume.path).free > 24 << 20, 15), cluster.get_health()

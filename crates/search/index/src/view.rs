@@ -44,6 +44,8 @@ pub struct View {
     pub(crate) space: VectorSpace,
     pub(crate) analyzer: Analyzer,
     pub(crate) has_pending_builds: bool,
+    /// The garbage that the pending builds remove.
+    pub(crate) planned_garbage_bytes: u64,
     pub(crate) is_adding_parity: bool,
     /// The rows of the inputs of unfinished builds.
     pub(crate) merging_row_count: u64,
@@ -195,6 +197,7 @@ impl IndexReader {
             space,
             analyzer,
             has_pending_builds: false,
+            planned_garbage_bytes: 0,
             is_adding_parity: false,
             merging_row_count: 0,
             directory,

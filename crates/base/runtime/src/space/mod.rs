@@ -368,6 +368,12 @@ impl DiskBudget {
         fits.then_some(reservation)
     }
 
+    /// Returns whether the disk is full and no build runs, so that the pending ones do not fit.
+    pub fn are_builds_blocked(&self) -> bool {
+        let state = self.state.lock();
+        state.status.level >= SpaceLevel::Full && state.reserved_bytes == 0
+    }
+
     /// Returns whether a build runs, or replaced files wait for their checkpoint.
     pub fn is_freeing_space(&self) -> bool {
         let state = self.state.lock();

@@ -45,13 +45,13 @@ pub(super) async fn reclaim_space(member: &MemberContext) -> Infallible {
         }
         if rewrite.is_none() && space.level >= SpaceLevel::Full && space.has_headroom_without(sum_garbage_bytes(member))
         {
-            let count_bytes = |view: &View| Some(view.estimate_garbage().0).filter(|&bytes| bytes > 0);
+            let count_bytes = |view: &View| Some(view.estimate_unplanned_garbage_bytes()).filter(|&bytes| bytes > 0);
             rewrite = select_replica(member, |_| true, count_bytes).zip(Some(Command::Purge));
         }
         // The merge policy counts rows and tokens, so it misses the garbage of a few large documents.
         if rewrite.is_none() {
             let count_bytes = |view: &View| {
-                let (garbage_bytes, total_bytes) = view.estimate_garbage();
+                let (garbage_bytes, total_bytes) = (view.estimate_unplanned_garbage_bytes(), view.estimate_garbage().1);
                 (garbage_bytes > space.margin_bytes.max(total_bytes / 3 * 2)).then_some(garbage_bytes)
             };
             rewrite =
@@ -72,25 +72,28 @@ pub(super) async fn reclaim_space(member: &MemberContext) -> Infallible {
 
 /// Returns the bytes of garbage in `view`, if they are worth a rewrite.
 fn count_excess_garbage(view: &View) -> Option<u64> {
-    let (garbage_bytes, total_bytes) = view.estimate_garbage();
-    (garbage_bytes > total_bytes / GARBAGE_DIVISOR).then_some(garbage_bytes)
+    Some(view.estimate_unplanned_garbage_bytes()).filter(|&bytes| bytes > view.estimate_garbage().1 / GARBAGE_DIVISOR)
 }
 
 fn sum_garbage_bytes(member: &MemberContext) -> u64 {
     member.catalog.list_local_replicas().iter().map(|replica| replica.reader.get_view().estimate_garbage().0).sum()
 }
 
-/// Returns the ready candidate without pending builds for which `count_bytes` is highest, unless it is `None` for all.
+/// Returns the ready candidate for which `count_bytes` is highest, unless it is `None` for all.
+///
+/// It has no pending builds, unless those do not fit. A purge then plans them again without the later deletions.
 fn select_replica(
     member: &MemberContext,
     is_candidate: impl Fn(&LocalReplica) -> bool,
     count_bytes: impl Fn(&View) -> Option<u64>,
 ) -> Option<LocalReplica> {
+    let are_builds_blocked = member.config.tuning.index.disk_budget.are_builds_blocked();
     let replicas = member.catalog.list_local_replicas().into_iter().filter(LocalReplica::is_ready);
     let candidates = replicas.filter(is_candidate).filter_map(|replica| {
         let view = replica.reader.get_view();
         let accepts_rewrites = !replica.reader.is_dropped() && replica.reader.get_split().is_none();
-        (!view.has_pending_builds() && accepts_rewrites).then_some((count_bytes(&view)?, replica))
+        ((are_builds_blocked || !view.has_pending_builds()) && accepts_rewrites)
+            .then_some((count_bytes(&view)?, replica))
     });
     candidates.max_by_key(|(byte_count, _)| *byte_count).map(|(_, replica)| replica)
 }

@@ -9,12 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::FormatVersion;
-use raftsearch_runtime::{MemoryUse, Pool, Runtime};
+use raftsearch_runtime::{MemoryUse, Pool, Runtime, SpaceLevel};
 
 use super::deferral::Deferral;
 use super::space::estimate_output_bytes;
 use super::state::{PendingBuild, State};
-use super::steps::{Step, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
+use super::steps::{Step, find_smallest_rewrite, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
 use crate::IndexError;
 use crate::build::{Builder, BuiltSegments, NO_ROW};
 use crate::source::{Counts, Snapshot};
@@ -37,6 +37,7 @@ impl State {
             retry_delay: RETRY_DELAY,
             sample_factor: 2,
             waiting_step: None,
+            required_inputs: None,
             deferral: Deferral::default(),
             pool: if self.is_delaying_searches() { Pool::Search } else { Pool::Background },
         }
@@ -180,6 +181,8 @@ struct BuildJob {
     sample_factor: u64,
     /// The step that has not been admitted yet. Planning it has read every patch and memtable row of the inputs.
     waiting_step: Option<Step>,
+    /// The inputs of the next step, because the planned one does not fit on a full disk.
+    required_inputs: Option<Range<usize>>,
     deferral: Deferral,
     pool: Pool,
 }
@@ -225,10 +228,14 @@ impl BuildJob {
         let runtime = &builder.directory.runtime;
         let _timer = options.cpu_meter.start_timer(&*runtime.clock, 1);
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
-        let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, self.sample_factor);
+        let sample_factor = self.sample_factor;
+        let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, sample_factor);
         let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {
+            let plan =
+                |candidates| plan_step(&inputs, candidates, &builder, &options, share_bytes / 3 * 2, estimate_memory);
+            let smallest_step = self.required_inputs.take().map(plan).transpose()?.flatten();
             let candidates = find_urgent_memtables(&inputs, options.large_build_bytes).unwrap_or(0..inputs.len());
-            plan_step(&inputs, candidates, &builder, &options, share_bytes / 3 * 2, estimate_memory)
+            smallest_step.map_or_else(|| plan(candidates), |step| Ok(Some(step)))
         });
         let step = match planned_step {
             Ok(Some(step)) => step,
@@ -242,7 +249,7 @@ impl BuildJob {
             runtime.memory.try_reserve(MemoryUse::Builds, step.memory.total_bytes)
         };
         let Ok(memory) = memory else { return self.wait_for_admission(runtime, step) };
-        let inputs = &inputs[step.inputs.clone()];
+        let (all_inputs, inputs) = (&inputs, &inputs[step.inputs.clone()]);
         let output_bytes = inputs.iter().map(estimate_output_bytes).sum();
         let is_large = output_bytes >= options.large_build_bytes;
         let is_bulk = is_bulk || is_mostly_memtables(inputs);
@@ -258,6 +265,13 @@ impl BuildJob {
             let lacks_space = space.is_some_and(|space| space.available_bytes < output_bytes);
             // While other jobs free space, the budget's rate limit divides it among the tenants.
             state.lock().is_disk_full |= !is_large && lacks_space && !options.disk_budget.is_freeing_space();
+            if options.disk_budget.get_status().level >= SpaceLevel::Full {
+                // A step that frees space with less of it goes first.
+                self.required_inputs = find_smallest_rewrite(all_inputs).filter(|inputs| *inputs != step.inputs);
+                if self.required_inputs.is_some() {
+                    return self.spawn_after(runtime, ADMISSION_INTERVAL);
+                }
+            }
             // The inputs keep serving, so writes go on until their memtables fill the backlog.
             return self.wait_for_admission(runtime, step);
         }

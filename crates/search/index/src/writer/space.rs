@@ -43,6 +43,11 @@ impl Builder {
 }
 
 impl View {
+    /// Returns about how many bytes of garbage a purge would remove, and the pending builds do not.
+    pub fn estimate_unplanned_garbage_bytes(&self) -> u64 {
+        self.estimate_garbage().0.saturating_sub(self.planned_garbage_bytes)
+    }
+
     /// Returns about how many bytes deleted and replaced documents take, and the bytes of all documents.
     pub fn estimate_garbage(&self) -> (u64, u64) {
         let sum_bytes = |get_bytes: fn(&Snapshot) -> u64| self.snapshots.iter().map(get_bytes).sum();
@@ -51,6 +56,21 @@ impl View {
 }
 
 impl State {
+    /// Returns about how many bytes of garbage the pending builds remove.
+    pub(super) fn estimate_planned_garbage_bytes(&self) -> u64 {
+        let (mut first_input, mut byte_count) = (0, 0);
+        for segment in &self.layout.segments {
+            let input_counts = segment.build.iter().flat_map(|build| &build.input_counts);
+            for (&counts, input) in input_counts.zip(&self.snapshots[first_input..]) {
+                if (counts.deletions, counts.patches) != (0, 0) {
+                    byte_count += estimate_garbage_bytes(&Snapshot { counts, ..input.clone() });
+                }
+            }
+            first_input += segment.get_snapshot_count();
+        }
+        byte_count
+    }
+
     /// `builder` is that of the build's format version.
     pub(super) fn estimate_build_cost(&self, builder: &Builder, inputs: &[Snapshot]) -> BuildCost {
         let memtable_bytes = sum_state_bytes(inputs);

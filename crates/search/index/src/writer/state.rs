@@ -318,6 +318,7 @@ impl State {
             space: self.builder.space,
             analyzer: self.builder.analyzer,
             has_pending_builds: self.has_pending_builds(),
+            planned_garbage_bytes: self.estimate_planned_garbage_bytes(),
             is_adding_parity: self.builder.needs_parity() && self.iterate_pending_inputs().any(lacks_parity),
             merging_row_count: self.iterate_pending_inputs().map(|input| u64::from(input.counts.rows)).sum(),
             directory: self.builder.directory.clone(),

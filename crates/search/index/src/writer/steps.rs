@@ -50,6 +50,12 @@ pub(super) fn find_urgent_memtables(inputs: &[Snapshot], large_build_bytes: u64)
     is_urgent.then(|| start..start + run.count().max(1))
 }
 
+/// Returns the input with garbage whose rewrite takes the least space.
+pub(super) fn find_smallest_rewrite(inputs: &[Snapshot]) -> Option<Range<usize>> {
+    let candidates = (0..).zip(inputs).filter(|(_, input)| (input.counts.deletions, input.counts.patches) != (0, 0));
+    candidates.min_by_key(|(_, input)| estimate_output_bytes(input)).map(|(index, _)| index..index + 1)
+}
+
 /// Returns the first run of the `inputs` at `candidates` that fits the limits of `options` and `max_bytes` of memory,
 /// and is not one finished file yet. A run has at least one input. `estimate_memory` returns the memory that an input
 /// adds to a build.
