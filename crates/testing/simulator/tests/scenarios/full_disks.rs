@@ -182,23 +182,25 @@ fn deletions_shrink_a_snapshot_that_does_not_fit() {
             call_node(harness, async |node| node.update_settings(COLLECTION, update).await).await.unwrap();
         };
         set_replica_count(2).await;
-        for batch in 0..30 {
-            load_batch(harness, batch).await.unwrap();
-        }
-        harness.sleep_millis(10_000).await;
-        let hosts = harness.cluster.list_hosts();
-        let disks = || hosts.iter().map(|host| host.get_disk());
-        let empty_disk = disks().min_by_key(|disk| disk.count_used_bytes()).unwrap();
-        let shard_bytes = disks().map(|disk| disk.count_used_bytes()).max().unwrap() - empty_disk.count_used_bytes();
-        empty_disk.set_capacity(empty_disk.count_used_bytes() + shard_bytes / 20 * 21);
-        set_replica_count(3).await;
-        harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::DiskFull]).await;
-        // The merge policy rewrites no segment for this much garbage.
-        for id in 0..30 * BATCH_SIZE / 5 {
-            let operation = Operation { change: Change::Delete, ..create_large_put(id) };
+        let write_document = async |id, change| {
+            let operation = Operation { change, ..create_large_put(id) };
             call_node(harness, async |node| node.write(COLLECTION, operation, WriteOptions::default()).await)
                 .await
                 .unwrap();
+        };
+        // The merge policy counts rows, so it rewrites no segment for the deletion of four large documents.
+        for id in 0..200 {
+            let text = Some(Text::Plain("!".repeat(if id < 7 { 100_000 } else { 1 })));
+            write_document(id, Change::Put(Content { text, ..Content::default() })).await;
+        }
+        harness.sleep_millis(10_000).await;
+        let hosts = harness.cluster.list_hosts();
+        let empty_disk = hosts.iter().map(|host| host.get_disk()).min_by_key(|disk| disk.count_used_bytes()).unwrap();
+        empty_disk.set_capacity(empty_disk.count_used_bytes() + 650_000);
+        set_replica_count(3).await;
+        harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::DiskFull]).await;
+        for id in 0..4 {
+            write_document(id, Change::Delete).await;
         }
         let check_redundancy = async || {
             let health = call_node(harness, async |node| node.get_health().await).await.unwrap();
