@@ -21,7 +21,8 @@ impl Cluster {
             let mut groups = BTreeSet::from_iter(self.list_replicas(&member).iter().map(|it| it.get_group()));
             groups.extend(state.splits.keys().map(|&group| GroupId(group)));
             for (path, _) in member.host.get_disk().list_files() {
-                let names = ["/node/groups", "/node/incoming"].map(|it| path.strip_prefix(it).ok()?.iter().next());
+                let names =
+                    ["/node/data/groups", "/node/data/incoming"].map(|it| path.strip_prefix(it).ok()?.iter().next());
                 groups.extend(names.into_iter().filter_map(|name| name?.to_str()?.parse().ok().map(GroupId)));
             }
             if let Some(group) = groups.into_iter().find(|&group| state.is_unplaced_parent(group)) {
@@ -49,6 +50,10 @@ impl Cluster {
                 else {
                     continue;
                 };
+                // A replica that had moved away before the split is deleted as any other.
+                if !collection.shards[shard as usize].current_nodes.contains(&member.id) {
+                    continue;
+                }
                 metrics::counter!("simulator_deleted_parents_total").increment(1);
                 // Moves, later splits and forced recoveries delete a child's replicas too.
                 let shard_map = &collection.shard_map;

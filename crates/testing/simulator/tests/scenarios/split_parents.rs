@@ -1,6 +1,7 @@
 //! The deletion of a split's parent.
 
 use std::cell::Cell;
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join;
@@ -58,6 +59,13 @@ fn many_splits_beside_keyed_writes_leave_no_group_file_or_reservation() {
         harness.sleep_millis(3_000).await;
         assert_eq!(harness.cluster.list_replicas(&member).len() as u32, SPLIT_COUNT + 2);
         assert_eq!(read_reserved_bytes(MemoryUse::Replicas) / shard_bytes, u64::from(SPLIT_COUNT + 1));
+
+        // The check of convergence must see a parent's file.
+        let (disk, directory) =
+            (member.get_node().unwrap().get_runtime().disk.clone(), Path::new("/node/data/groups/1"));
+        disk.create_directory(directory).and_then(|()| disk.create_file(&directory.join("segment"))).unwrap();
+        harness.cluster.check_parents_removed().unwrap_err();
+        disk.remove_directory(directory).unwrap();
     });
 }
 
