@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join;
-use raftsearch_model::{Consistency, FormatVersion, NodeId, RecoveryRequest, WriteOptions};
+use raftsearch_model::{Consistency, FormatVersion, NodeId, RecoveryRequest, SearchRequest, WriteOptions};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::{MemoryUse, Pool};
@@ -171,27 +171,53 @@ fn crash_at_any_step_of_the_deletion_leaves_no_parent() {
 
 #[test]
 fn node_with_an_outdated_map_serves_requests_after_the_parent_is_deleted() {
-    run_scenario_on(0..2, create_cluster(5), (1, 3), async |harness| {
-        let members = harness.cluster.list_members();
-        let leader = harness.cluster.get_member(get_metadata_replica(&members[0]).get_leader().unwrap());
-        let stale = members.iter().find(|it| it.id != leader.id && !harness.has_replica(it, PARENT)).unwrap();
-        harness.commit(stale, (0..10).map(|id| create_put(id, "open"))).await;
-        // The node's catalog stops, while its requests reach all nodes.
-        let latency = Duration::from_millis(1_500);
-        stale.host.set_pool_latency(Pool::Log, latency..=latency);
-        call_node(&leader, async |node| node.split_shard("main", 0).await).await.unwrap();
-        for member in &members {
-            harness.wait_for_deletion(member, PARENT).await;
-        }
-        let (timeout, search) = (Duration::from_secs(10), create_search(Consistency::Local));
-        let search = raftsearch_model::SearchRequest { timeout, ..search };
-        let get = call_node(stale, async move |node| {
-            node.get_documents("main", vec![create_key(0)], |_| true, timeout).await
+    for is_search in [false, true] {
+        run_scenario_on(0..2, create_cluster(5), (1, 3), async |harness| {
+            let members = harness.cluster.list_members();
+            let leader = harness.cluster.get_member(get_metadata_replica(&members[0]).get_leader().unwrap());
+            let stale = members.iter().find(|it| it.id != leader.id && !harness.has_replica(it, PARENT)).unwrap();
+            harness.commit(stale, (0..10).map(|id| create_put(id, "open"))).await;
+            // The metadata does not reach the node for about a second.
+            let (network, index) =
+                (harness.cluster.simulation.get_network(), get_metadata_replica(stale).get_applied_index());
+            network.block_link(&leader.host, &stale.host);
+            call_node(&leader, async |node| node.split_shard("main", 0).await).await.unwrap();
+            for member in &members {
+                harness.wait_for_deletion(member, PARENT).await;
+            }
+            assert_eq!(get_metadata_replica(stale).get_applied_index(), index);
+            let timeout = Duration::from_secs(10);
+            let count = call_node(stale, async move |node| match is_search {
+                true => {
+                    let request = SearchRequest { timeout, allow_partial: true, ..create_search(Consistency::Local) };
+                    Ok(node.search("main", request).await?.hits.len())
+                }
+                false => Ok(node
+                    .get_documents("main", (0..10).map(create_key).collect(), |_| true, timeout)
+                    .await?
+                    .iter()
+                    .flatten()
+                    .count()),
+            });
+            assert_eq!(count.await, Ok(10));
+            network.heal();
+            harness.split_shard(0, TIMEOUT).await.unwrap();
         });
-        let (page, documents) = join(call_node(stale, async |node| node.search("main", search).await), get).await;
-        assert_eq!((page.unwrap().hits.len(), documents.unwrap().iter().flatten().count()), (10, 1));
-        stale.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+    }
+}
+
+#[test]
+fn purge_waits_for_the_last_replica_of_a_parent() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [leader, _, slow] = harness.list_roles().await;
+        harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
+        let latency = Duration::from_millis(100);
+        slow.host.set_pool_latency(Pool::Disk, latency..=latency);
         harness.split_shard(0, TIMEOUT).await.unwrap();
+        assert!(harness.has_replica(&slow, PARENT));
+        harness.cluster.purge_collection(&leader).await.unwrap();
+        harness.cluster.check_parents_removed().unwrap();
+        assert_eq!(harness.get_counter("raftsearch_raft_derived_replicas"), 6);
     });
 }
 
