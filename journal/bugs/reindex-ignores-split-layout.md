@@ -6,6 +6,6 @@
 
 **Cause,** from reading. The request is taken for the repetition of a finished reindex if the settings are equal. It does not compare the shard maps.
 
-**Open:** no fix has been tried yet.
+**Fix.** A request that names `shards` repeats no finished reindex if the map has split shards, because no reindex leaves such a map.
 
-**Test.** `test_reindex_to_the_current_shard_count_renumbers_split_shards`, an expected failure.
+**Tests.** `test_reindex_to_the_current_shard_count_renumbers_split_shards`, which was an expected failure.

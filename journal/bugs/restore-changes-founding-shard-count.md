@@ -6,6 +6,9 @@
 
 **Cause,** from reading. A creation is compared with the founding shard count, which is derived from the shard ids. A backup stores only the current count, and a restore founds the collection with it.
 
-**Open:** no fix has been tried yet.
+**Fix.** A collection has an *initial shard count*, which a restore and a reindex without `shards` inherit, from version 5 on. `GET C` and a manifest show it as `initial_shards`. For a backup of 0.4.0, the restore derives it from the shards' numbers.
+Accepting every smaller count for a restored collection would have needed no field, but would hide a real mismatch.
 
-**Test.** `test_creation_request_stays_valid_after_the_restore_of_a_split_collection`, an expected failure.
+**Not done.** The three counts are still plain integers, and not different types. The budgets of a child's memtable, deletions and deleted versions still follow the founding count, which is in its descriptor and decides the results of entries. So they grow with each split.
+
+**Tests.** `test_creation_request_stays_valid_after_the_restore_of_a_split_collection`, which was an expected failure, and `test_initial_shard_count_outlasts_restores_and_reindexes`.
