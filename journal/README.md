@@ -83,6 +83,9 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [One search of a tenant and a shared tenant](design/shared-tenant.md)
 - [The simulator](design/simulator.md)
 - [Checkpoints and snapshots](design/snapshots.md)
+- [Admission of a split](design/split-admission.md)
+- [The handover from a parent to its children](design/split-handover.md)
+- [Removing the parent of a split](design/split-parent-removal.md)
 - [Synonyms](design/synonyms.md)
 - [Tenant ranges](design/tenant-ranges.md)
 - [Time slots](design/time-slots.md)
@@ -130,6 +133,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An abandoned merge made a tenant's restore take an old backup](bugs/abandoned-merge-selects-old-backup.md)
 - [A rewrite gives space to absent vectors](bugs/absent-vectors-fill-disk.md)
 - [Two messages and a file did not depend on a version](bugs/additions-not-gated-on-version.md)
+- [Running peers dialed an adopted node at its old host name](bugs/adopted-node-dialed-at-old-alias.md)
 - [Changes of different aliases starved each other](bugs/alias-changes-starve.md)
 - [A session on an alias forgot a write that a rollback had lost](bugs/alias-session-forgets-lost-write.md)
 - [Terms depended on letter case and on neighboring text](bugs/analyzer-depends-on-case-and-context.md)
@@ -150,11 +154,13 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The balancer moved replicas back to a slow or full disk](bugs/balancer-moves-replicas-to-failing-disk.md)
 - [A page in batches repeated until its deadline](bugs/batched-page-repeats.md)
 - [The best chunk lacked the required phrase](bugs/best-chunk-lacks-required-phrase.md)
+- [A build that did not fit kept deletions from freeing a full disk](bugs/blocked-build-stops-reclamation.md)
 - [One broken link in a switch blocked writes through every node](bugs/broken-link-in-switch-blocks-writes.md)
-- [Builds take the space of the checkpoints that would free a disk (open)](bugs/builds-take-space-of-checkpoints.md)
+- [Builds take the space of the checkpoints that would free a disk](bugs/builds-take-space-of-checkpoints.md)
 - [`write_bulk` hid failed lines, and reordered the lines of one document](bugs/bulk-call-hides-or-reorders-lines.md)
 - [A bulk line applies after an earlier one got `no_quorum`](bugs/bulk-line-applies-after-no-quorum.md)
 - [A bulk line was rejected by a dropped collection's settings, and applied anyway](bugs/bulk-line-rejected-by-dropped-settings.md)
+- [A bulk write reports a committed line as refused after a forced recovery](bugs/bulk-refusal-hides-commit-after-recovery.md)
 - [The retry of a split bulk request conflicted after an upgrade](bugs/bulk-retry-conflicts-after-upgrade.md)
 - [A bulk retry was not recognized if its shard got other lines of the same body](bugs/bulk-retry-has-other-lines.md)
 - [A bulk retry with a renewed API key applied twice (partly open)](bugs/bulk-retry-with-renewed-key.md)
@@ -223,6 +229,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A mistaken filter passed a deletion's guard](bugs/deletion-filter-passes-guard.md)
 - [A deletion followed its alias into another collection](bugs/deletion-follows-moved-alias.md)
 - [A deletion misjudges some boundaries of identifiers](bugs/deletion-guesses-boundaries.md)
+- [An exclusion ignores a metadata flag](bugs/deletion-ignores-excluded-flag.md)
 - [A deletion ignored an exclusion in a field of weight 0](bugs/deletion-ignores-exclusion-in-unweighted-field.md)
 - [A deletion left an identifier after a Thai tone mark](bugs/deletion-leaves-identifier-after-tone-mark.md)
 - [A deletion left a phone number or an address in a list](bugs/deletion-leaves-listed-identifier.md)
@@ -231,6 +238,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A deletion matched the end of a longer amount or number](bugs/deletion-matches-end-of-amount.md)
 - [A deletion matched the scattered terms of one word](bugs/deletion-matches-scattered-terms.md)
 - [A deletion left an identifier beside its label](bugs/deletion-misses-identifier-beside-label.md)
+- [A deletion does not list a name in another charset](bugs/deletion-misses-other-charsets.md)
 - [Under analyzer version 1, a deletion leaves words beside punctuation](bugs/deletion-misses-words-at-version-1.md)
 - [One ticket lifted the refusal of `-status:open`](bugs/deletion-negates-metadata-key.md)
 - [A deletion neither removed nor listed documents with its text](bugs/deletion-omits-undecided-documents.md)
@@ -245,6 +253,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A deletion split some phone numbers, codes and host names into words](bugs/deletion-splits-phone-number.md)
 - [A deletion of `1234567,89` spared the identical text](bugs/deletion-splits-text-unlike-documents.md)
 - [A deletion of `3月5日` deleted `5月3日`](bugs/deletion-splits-word-between-scripts.md)
+- [A deletion with an exclusion stalls on raw e-mails](bugs/deletion-stalls-on-mail-attachments.md)
 - [A deletion took parts of its text for search terms](bugs/deletion-takes-text-for-terms.md)
 - [A deletion's text is read as HTML](bugs/deletion-text-read-as-html.md)
 - [A deletion trusted the analyzer's terms](bugs/deletion-trusts-analyzer-terms.md)
@@ -252,12 +261,14 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Reads from disk take all file descriptors](bugs/direct-reads-take-all-descriptors.md)
 - [A direction mark hid a phone number from searches for its other spellings](bugs/direction-mark-hides-phone-number.md)
 - [A second full follower left one copy of a shard](bugs/discard-leaves-one-copy.md)
+- [A full follower could truncate a file that another shard still read](bugs/discard-truncates-shared-file.md)
 - [A disk that release 0.1.0 has filled can stay full (open)](bugs/disk-filled-by-first-release.md)
 - [One distant node causes elections and red health (partly open)](bugs/distant-node.md)
 - [A drain moves replicas to a node with a full disk](bugs/drain-chooses-full-node.md)
 - [The drain of a down node waited for the replacement delay](bugs/drain-of-down-node-waits.md)
 - [A drain removed the node with a shard's only replica](bugs/drain-removes-unreported-replica.md)
 - [The drain of a node that could not store an incoming replica never ended](bugs/drain-waits-for-move-to-its-node.md)
+- [A drain waited while the only node of a split's child was down](bugs/drain-waits-for-split-parent.md)
 - [A drained founder founded a second cluster](bugs/drained-founder-founds-second-cluster.md)
 - [A drained node joined again or kept running](bugs/drained-node-joins-again.md)
 - [A drained node kept its quarantined data](bugs/drained-node-keeps-quarantine.md)
@@ -286,7 +297,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An expired key's deletion continued](bugs/expired-key-continues-deletion.md)
 - [`export` wrote an empty file when its alias moved](bugs/export-empty-after-alias-moves.md)
 - [`export` did not retry if the last node that it tried was down](bugs/export-gives-up-after-last-url.md)
-- [A slow backup beside overwrites fills the disk (open)](bugs/export-keeps-disk-space.md)
+- [A slow backup beside overwrites fills the disk (partly open)](bugs/export-keeps-disk-space.md)
 - [`export` omitted tenants if its alias moved and returned](bugs/export-misses-alias-round-trip.md)
 - [`export` mixed two collections, repeated tenants, or left its output empty](bugs/export-mixes-collections.md)
 - [`export` writes base64 although the manual promises arrays](bugs/export-mixes-vector-encodings.md)
@@ -368,6 +379,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Rows with the id `#REF!` replaced each other](bugs/import-takes-error-value-as-id.md)
 - [`import` took a row for the header of a data frame's CSV file (partly open)](bugs/import-takes-row-for-indexed-header.md)
 - [`import` took the row `type,Type,text` for a second header](bugs/import-takes-row-for-second-header.md)
+- [`import --text-column chunks` stores the vectors as metadata](bugs/import-text-column-chunks-loses-vectors.md)
 - [Two text columns got one field name](bugs/import-text-columns-collide.md)
 - [An imported patch erased the object around a nested column](bugs/imported-patch-erases-parent.md)
 - [`include_fields` omitted a text that is one string](bugs/include-fields-omits-string-text.md)
@@ -643,10 +655,12 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A session reported a transient failure as `invalid_token`](bugs/session-hides-transient-error.md)
 - [A session could miss its own writes after its alias moved](bugs/session-misses-copies-after-alias-move.md)
 - [A session with over 8,192 tokens could never search again](bugs/session-with-many-tokens-never-recovers.md)
+- [A short deadline on a healthy cluster got `no_quorum`](bugs/short-deadline-gets-no-quorum.md)
 - [A short prefix ranked below typing errors](bugs/short-prefix-ranks-below-typing-error.md)
 - [A reindex never ended while commits were slow (partly open)](bugs/slow-cluster-aborts-every-switch.md)
 - [A change to one replica did not end on slow disks](bugs/slow-disk-blocks-change-to-one-replica.md)
-- [A failover beside a slow disk gets `no_quorum` (open)](bugs/slow-election-gets-no-quorum.md)
+- [With syncs of 1.2 s, nodes registered forever](bugs/slow-disks-register-forever.md)
+- [A failover beside a slow disk got `no_quorum`](bugs/slow-election-gets-no-quorum.md)
 - [Slow readers got small searches refused](bugs/slow-readers-refuse-small-searches.md)
 - [Two replicas cannot repair the children of a slow split](bugs/slow-split-loses-log-proof.md)
 - [A split that takes over 5 s refuses requests at once](bugs/slow-split-refuses-requests.md)
@@ -656,13 +670,14 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A bulk request within 32 lines and 8 MiB was not atomic](bugs/small-bulk-not-atomic.md)
 - [A bulk load aborts a node under a small `RLIMIT_DATA` (open)](bugs/small-data-limit-aborts-node.md)
 - [A small disk stays full with little live data (partly open)](bugs/small-disk-stays-full.md)
-- [Overwrites below 4 KiB fill a small disk (open)](bugs/small-overwrites-fill-small-disk.md)
+- [Overwrites below 4 KiB fill a small disk](bugs/small-overwrites-fill-small-disk.md)
 - [A snapshot on a slow link never stored a byte](bugs/snapshot-never-ends-on-slow-link.md)
 - [`sort` dropped the ticket with the searched id](bugs/sort-drops-identifier-match.md)
 - [A sorted vector search's result set depended on `limit`](bugs/sorted-result-set-depends-on-limit.md)
 - [The advised `--source-node` discarded newer replicas of other shards](bugs/source-node-discards-newer-replicas.md)
 - [`recover --source-node` never finishes if that node missed a drop](bugs/source-node-missed-drop.md)
 - [The children of a split needed several elections](bugs/split-children-contest-election.md)
+- [The children of a split were not checked for divergence](bugs/split-children-inherit-unequal-hashes.md)
 - [Splits exceed the replicas' share of the memory](bugs/split-exceeds-replica-memory.md)
 - [After a split, deletions do not free a full disk](bugs/split-keeps-disk-full.md)
 - [A splitting shard stops without a metadata majority](bugs/split-needs-metadata-majority.md)
@@ -671,16 +686,20 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A split's parent keeps its idempotency keys for good](bugs/split-parent-keeps-idempotency-keys.md)
 - [A parent's quarantined files are never deleted](bugs/split-parent-stays-quarantined.md)
 - [A full follower and a split's parent wait for each other](bugs/split-parent-waits-for-full-follower.md)
+- [Requests failed during the pause of a split](bugs/split-pause-fails-requests.md)
 - [A split reports its intact parent as damaged](bugs/split-reports-intact-parent.md)
+- [Each split restarted a running purge](bugs/split-restarts-purge.md)
+- [Splits used up a collection's shard numbers](bugs/splits-exhaust-shard-numbers.md)
 - [A splitting shard without a majority queues writes](bugs/splitting-shard-queues-writes.md)
 - [Sporadic read errors quarantined an intact mirrored log](bugs/sporadic-errors-quarantine-mirrored-log.md)
 - [A stalled follower served default searches without a time limit](bugs/stalled-follower-serves-searches.md)
 - [A start exceeds a lowered memory limit (partly open)](bugs/start-exceeds-lowered-memory-limit.md)
 - [A start read the whole retained WAL into memory](bugs/start-loads-whole-wal.md)
 - [A start trusted its directory's knowledge of the cluster](bugs/start-waits-or-exits-wrongly.md)
-- [A starting node holds requests past their deadline](bugs/starting-node-holds-requests.md)
+- [A starting node held requests past their deadline](bugs/starting-node-holds-requests.md)
 - [Storage leads from the fault tests](bugs/storage-leads.md)
 - [Moves that could not finish blocked all others](bugs/stuck-moves-hold-incoming-slots.md)
+- [One stuck split blocked all others of its collection](bugs/stuck-split-blocks-others.md)
 - [A node that was suspended for 15 minutes applied a write again](bugs/suspended-node-repeats-write.md)
 - [Tenants' changes of synonyms starved each other](bugs/synonym-changes-starve.md)
 - [A synonym of one part of an identifier matched unrelated documents](bugs/synonym-splits-identifier.md)
@@ -704,10 +723,12 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An invalid Day.js date removed a key](bugs/typescript-invalid-date-becomes-null.md)
 - [The TypeScript client sends some idempotency keys as Latin-1](bugs/typescript-key-sent-as-latin-1.md)
 - [Two invalid tenants became one](bugs/typescript-merges-invalid-tenants.md)
+- [The TypeScript client reads arguments after the call has returned](bugs/typescript-reads-arguments-late.md)
 - [A filter with a symbol key became `{}`](bugs/typescript-symbol-key-widens-filter.md)
 - [`toJSON` bypassed the check of a filter](bugs/typescript-to-json-widens-filter.md)
 - [Unexplained failures, compared with the later fixes](bugs/unexplained-failures.md)
 - [A follower without space for its snapshot reports no full disk](bugs/unfitting-snapshot-is-not-reported.md)
+- [A node that had not joined held requests without naming the cause](bugs/unjoined-node-holds-requests.md)
 - [`get` took an unknown route for an absent document](bugs/unknown-route-is-absent-document.md)
 - [Many small shards made a disk count as full early](bugs/unsealed-memtables-fill-disk-early.md)
 - [An entry that no majority could store blocked its shard (partly open)](bugs/unstorable-entry-blocks-shard.md)

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. The client passes the value to `request.setTimeout` in a socket's event listener, outside the call's promise.
 
-**Open:** no fix has been tried yet.
+**Fix.** Building a request throws a `TypeError` unless its timeout is a finite number of at least 0.
 
-**Test.** `test_invalid_timeout_does_not_end_the_typescript_process`, an expected failure.
+**Test.** `test_invalid_timeout_does_not_end_the_typescript_process`, which was an expected failure.

@@ -6,6 +6,8 @@
 
 **Cause,** from reading. Any 16 digits, even in a text, send the whole response to `lossless-json`. That parser builds strings one character at a time, and the documents keep those unflattened strings.
 
-**Open:** no fix has been tried yet.
+**Fix.** Every response goes to `JSON.parse`. One pass before it turns the unsafe integers outside strings into marked strings.
 
-**Test.** `test_typescript_reads_integers_of_16_digits_in_linear_memory`, an expected failure.
+**Failed attempt.** A regular expression for a whole string overflowed its stack on 4 million escapes.
+
+**Test.** `test_typescript_reads_integers_of_16_digits_in_linear_memory`, which was an expected failure.

@@ -12,18 +12,14 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | The move of an only replica | `known_issue_a_node_with_late_metadata_finds_the_moved_only_replica`. The failures first showed at a load average of about 100; that they had this cause is not proven |
-| A distant node | `a_transfer_to_a_distant_voter_completes`, `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
+| A distant node | `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | A retry after a forced recovery has emptied a replaced shard; a purge in the child of a split of version 4 | The `should_panic` scenarios of `reindex_faults.rs` and `split_feed.rs` |
-| A failover beside a slow disk | `known_issue_failover_beside_a_slow_disk_refuses_no_write` |
 | The console | The expected failures of `python/tests/test_console.py` |
-| The timeout in a large body | A case of `test_lookup_of_an_api_key_ends_by_the_deadline` |
 
 Among the expected failures that are not strict, because they depend on a race or on the machine's speed, are
-[concurrent export pages](export-pages-exceed-memory.md), [the memory of waiting reads](lost-shard-refuses-other-tenants.md), [a joined node after splits](joined-node-receives-split-parents.md),
-[a splitting shard that queues writes](splitting-shard-queues-writes.md), [the write allowance](tenant-takes-write-allowance.md), [a slow restore](light-load-stalls-restore.md),
-[a proxy's early 413](typescript-bulk-misses-early-413.md), and the false reports of damage by a removed replica's [snapshot](removed-replica-deletes-snapshot.md) and [reads](read-of-removed-replica-reports-damage.md).
+[concurrent export pages](export-pages-exceed-memory.md), [a slow restore](light-load-stalls-restore.md), and the false reports of damage by a removed replica's [snapshot](removed-replica-deletes-snapshot.md) and [reads](read-of-removed-replica-reports-damage.md).
 
 A bug with several triggers or symptoms has a test for at least one: a reindex on slow disks only for 500 ms.
 
@@ -35,18 +31,13 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Low throughput in a flood | Tested floods of each kind of request | It is [a matter of CPU time](rule-overload.md), which the simulator does not charge |
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
-| `no_quorum` for a search that passes its deadline | Recorded histories under load | It showed in 4 of 68,000 searches, with a timeout of 20 ms |
-| The pause of a split; writes that wait behind a link that loses large packets; the gaps below cluster version 5 | Wrote or tested the splits | None was written |
-| A purge that each split restarts; a slow search in one field | Tested daily use | They take about a million documents, or continuous splits |
+| The pause of a split; budgets that grow with splits; an election that waits for a newer log; the gaps below cluster version 5 | Wrote or tested the splits | None was written |
+| A slow search in one field | Tested daily use | It takes about a million documents |
 | The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
-| The original of an adopted directory beside nodes that missed the adoption; a clone whose nodes were replaced under 0.4.0; a parent's copy that is deleted before a recovery; a merge within one collection's backup | Wrote the fixes around them | They were found by reading, and none was written |
-| 429 for other shards beside a hung majority | Tested the fix for lost shards | A simulated hung log did not show it |
-| A 507 beside slow builds | Ran its scenario on more seeds | [The failing seed changes](builds-take-space-of-checkpoints.md) with the order of events |
+| The original of an adopted directory beside nodes that missed the adoption; a clone whose nodes were replaced under 0.4.0; a merge within one collection's backup | Wrote the fixes around them | They were found by reading, and none was written |
 | Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
 | A node that loses 5% of its packets | Measured lossy nodes | None was written |
-| A slow `status` beside a missing founder | Followed the manual as a new user | It would wait 30 s |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
-| 507 for overwrites that fit | Changed the timing of metadata reads | `overwrites_that_fit_wait_for_a_follower_with_slow_builds` showed it at seed 3, only with a change that was not kept |
 
 The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.
 

@@ -6,6 +6,6 @@
 
 **Cause,** from reading. After each cooldown, the silent node gets every third request, until it holds all 16 slots for a whole timeout.
 
-**Open:** no fix has been tried yet.
+**Fix.** A request goes to the node with the fewest pending ones, and a node that has failed gets one at a time until it responds. The Rust client is unchanged.
 
-**Test.** `test_paused_node_delays_few_reads_of_a_client`, an expected failure.
+**Test.** `test_paused_node_delays_few_reads_of_a_client`, which was an expected failure.

@@ -6,6 +6,8 @@
 
 **Cause,** from reading. The proxy closes the connection before the body is sent. The client takes the write's EPIPE for the result, and never reads the 413.
 
-**Open:** no fix has been tried yet.
+**Fix.** The body is written in parts of 64 KiB, between which the response can be read. A request whose body was not written whole counts as not sent.
 
-**Test.** `test_typescript_bulk_requests_shrink_after_an_early_413`, an expected failure.
+**Failed attempt.** At first, the last part counted as sent even if its write failed. That left 1,033 of 25,000 lines unknown in one run.
+
+**Test.** `test_typescript_bulk_requests_shrink_after_an_early_413`, which was an expected failure.

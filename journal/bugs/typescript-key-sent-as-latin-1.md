@@ -6,6 +6,6 @@
 
 **Cause,** from reading. Node.js encodes headers like a string body, and as Latin-1 if there is no body.
 
-**Open:** no fix has been tried yet.
+**Fix.** Bodies are buffers, and the header has the key's UTF-8 bytes.
 
-**Test.** `test_typescript_treats_a_non_ascii_idempotency_key_equally_in_all_calls`, an expected failure.
+**Test.** `test_typescript_treats_a_non_ascii_idempotency_key_equally_in_all_calls`, which was an expected failure.

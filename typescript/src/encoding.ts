@@ -1,12 +1,15 @@
 // Encodes request bodies and paths, and decodes response bodies.
 
+import { randomUUID } from "node:crypto";
 import { types } from "node:util";
-import { isInteger, parse, stringify } from "lossless-json";
+import { stringify } from "lossless-json";
 import { checkString, convertFields, convertValue, createArgumentError } from "./values.js";
 import { encodeVector, isVectorArray } from "./vectors.js";
 
 const CHUNK_LIST_FIELDS = new Set(["chunks", "put_chunks"]);
 const LONG_INTEGER = /[:,[]-?\d{16}/;
+/** An escape, a quotation mark, or what outside a string is an integer of at least 16 digits. */
+const JSON_TOKEN = /\\.|"|(?<=[:,[])-?\d{16,}(?![\d.eE])/g;
 // A proxy may decode a path, even twice, and then merge its slashes, remove its dot segments, or end it at a delimiter.
 const PATH_SAFE = /^(?!\.)(?:(?![/\\%#?;])[!-~\u0080-\uffff])+$/;
 
@@ -51,7 +54,15 @@ function encodeVectorField(parameter: string, value: object, usesBase64: boolean
 
 /** Decodes `text`. An integer that a number cannot hold exactly becomes a bigint. */
 export function decodeJson(text: string): unknown {
-  const parseNumber = (literal: string): number | bigint =>
-    isInteger(literal) && !Number.isSafeInteger(Number(literal)) ? BigInt(literal) : Number(literal);
-  return LONG_INTEGER.test(text) ? parse(text, null, parseNumber) : JSON.parse(text);
+  if (!LONG_INTEGER.test(text)) return JSON.parse(text);
+  const marker = randomUUID();
+  let isInString = false;
+  const markInteger = (token: string): string => {
+    isInString = isInString !== (token === '"');
+    return isInString || token === '"' || Number.isSafeInteger(Number(token)) ? token : `"${marker}${token}"`;
+  };
+  const reviveInteger = (_key: string, value: unknown): unknown =>
+    typeof value === "string" && value.startsWith(marker) ? BigInt(value.slice(marker.length)) : value;
+  const markedText = text.replace(JSON_TOKEN, markInteger);
+  return JSON.parse(markedText, markedText.length === text.length ? undefined : reviveInteger);
 }

@@ -10,12 +10,13 @@ import { CertificateError, UnavailableError } from "./errors.js";
 
 const CONNECT_TIMEOUT_MS = 1000;
 const TRANSFER_TIMEOUT_MS = 1000;
+const BODY_PART_BYTES = 64 << 10;
 
 export interface HttpRequest {
   method: string;
   url: URL;
   headers: Record<string, string>;
-  body: string;
+  body: Buffer;
   /** How long the node may work on it. */
   timeoutMs: number;
 }
@@ -55,14 +56,25 @@ export class ConnectionPool {
     const usesTls = url.protocol === "https:";
     const agent = usesTls ? this.#httpsAgent : this.#httpAgent;
     const request = (usesTls ? https : http).request(url, { method, headers, agent });
-    let wasSent = false;
+    let [isConnected, wasSent] = [false, false];
     // After a blocked event loop, the immediate lets a finished connection attempt be noticed first.
-    const checkConnection = (): unknown => wasSent || request.destroy(new Error("the connection attempt timed out"));
+    const checkConnection = (): unknown =>
+      isConnected || request.destroy(new Error("the connection attempt timed out"));
     const connectTimer = setTimeout(() => setImmediate(checkConnection), CONNECT_TIMEOUT_MS);
+    // A proxy may answer and close before it has read the body. Between two parts, that answer can be read.
+    const sendParts = (offset: number): void => {
+      if (request.destroyed) return;
+      const end = offset + BODY_PART_BYTES;
+      // No node acts on an incomplete body.
+      wasSent = end >= body.length;
+      if (wasSent) request.end(body.subarray(offset));
+      else request.write(body.subarray(offset, end), () => setImmediate(sendParts, end));
+    };
     const sendBody = (): void => {
-      wasSent = true;
+      isConnected = true;
       request.setTimeout(timeoutMs + TRANSFER_TIMEOUT_MS, () => request.destroy(new Error("the response timed out")));
-      request.end(body);
+      if (body.length > 0) request.setHeader("Content-Length", body.length);
+      sendParts(0);
     };
     request.once("close", () => clearTimeout(connectTimer));
     request.once("socket", (socket) => {
@@ -70,15 +82,17 @@ export class ConnectionPool {
       else sendBody();
     });
     return new Promise((resolve) => {
-      const reportFailure = (error: Error): void => {
-        if (request.socket instanceof TLSSocket && request.socket.authorizationError && !wasSent) {
+      const reportFailure = (error: NodeJS.ErrnoException): void => {
+        if (request.socket instanceof TLSSocket && request.socket.authorizationError && !isConnected) {
           resolve(
             new CertificateError(
               `the certificate of ${url.origin} is not trusted; check the URL and \`caFile\`: ${error}`,
             ),
           );
         } else {
-          resolve(new UnavailableError(`no response from ${url.origin}: ${error}`, wasSent));
+          resolve(
+            new UnavailableError(`no response from ${url.origin}: ${error}`, wasSent && error.syscall !== "write"),
+          );
         }
       };
       request.on("error", reportFailure);

@@ -39,6 +39,13 @@ export interface Request {
   resource?: string;
 }
 
+interface NodeState {
+  url: string;
+  /** It is 0 unless the node has failed to respond, and has not responded since. */
+  skippedUntil: number;
+  pendingCount: number;
+}
+
 interface Attempt<T> {
   reply: T | RaftsearchError;
   response?: HttpResponse;
@@ -70,7 +77,7 @@ export class Transport {
   /** Whether the last successful response has shown that every node accepts base64 vectors. */
   acceptsBase64 = false;
   readonly pool: ConnectionPool;
-  readonly #nodes: { url: string; skippedUntil: number }[];
+  readonly #nodes: NodeState[];
   readonly #retryTimeoutMs: number;
   readonly #apiKey: string | undefined;
   #attemptCount = 0;
@@ -80,6 +87,7 @@ export class Transport {
     this.#nodes = (typeof urls === "string" ? urls.split(",") : urls).map((url) => ({
       url: new URL((url.includes("://") ? "" : "http://") + url.trim()).href.replace(/\/+$/, ""),
       skippedUntil: 0,
+      pendingCount: 0,
     }));
     if (this.#nodes.length === 0) throw createArgumentError("urls", urls, "name a node");
     if (!(maxConcurrency >= 1)) throw createArgumentError("maxConcurrency", maxConcurrency, "be at least 1");
@@ -152,11 +160,13 @@ export class Transport {
       if (Date.now() >= expiryTime) {
         return { reply: new UnavailableError("the idempotency key expired while the retry waited for a connection") };
       }
-      const [start, now] = [this.#attemptCount++ % this.#nodes.length, performance.now()];
-      const node = [...this.#nodes.slice(start), ...this.#nodes.slice(0, start)].reduce((best, other) =>
-        Math.max(other.skippedUntil, now) < best.skippedUntil ? other : best,
-      );
-      const result = await this.pool.sendRequest(this.#buildRequest(node.url, request));
+      const node = this.#selectNode();
+      const pendingResult = this.pool.sendRequest(this.#buildRequest(node.url, request));
+      // A node that has failed gets one request at a time until it responds.
+      if (node.skippedUntil > 0) node.skippedUntil = performance.now() + request.timeoutMs + NODE_COOLDOWN_MS;
+      node.pendingCount++;
+      const result = await pendingResult;
+      node.pendingCount--;
       const response = result instanceof UnavailableError ? undefined : result;
       const reply = (response ? parseResponse(node.url, response) : result) as T | RaftsearchError;
       node.skippedUntil = reply instanceof UnavailableError ? performance.now() + NODE_COOLDOWN_MS : 0;
@@ -167,8 +177,20 @@ export class Transport {
     });
   }
 
+  /** Prefers the node with the fewest pending requests, so that a silent one cannot take every connection. */
+  #selectNode(): NodeState {
+    const [start, now] = [this.#attemptCount++ % this.#nodes.length, performance.now()];
+    const compare = (left: NodeState, right: NodeState): number =>
+      Math.max(left.skippedUntil, now) - Math.max(right.skippedUntil, now) || left.pendingCount - right.pendingCount;
+    const nodes = [...this.#nodes.slice(start), ...this.#nodes.slice(0, start)];
+    return nodes.reduce((best, other) => (compare(other, best) < 0 ? other : best));
+  }
+
   #buildRequest(nodeUrl: string, request: Request): HttpRequest {
     const { method, path, timeoutMs, body = "", parameters = {} } = request;
+    if (!Number.isFinite(timeoutMs) || timeoutMs < 0) {
+      throw createArgumentError("timeout_ms", timeoutMs, "be a number of at least 0");
+    }
     const url = new URL(nodeUrl + path);
     for (const [name, value] of Object.entries(convertFields("options", parameters))) {
       const text = convertParameter(name, value);
@@ -176,8 +198,9 @@ export class Transport {
     }
     const headers: Record<string, string> = { "Content-Type": "application/json", "Raftsearch-Client-Version": "4" };
     if (this.#apiKey) headers.Authorization = `Bearer ${this.#apiKey}`;
-    if (request.idempotencyKey) headers["Idempotency-Key"] = request.idempotencyKey;
+    // Node.js sends each character of a header as one byte.
+    if (request.idempotencyKey) headers["Idempotency-Key"] = Buffer.from(request.idempotencyKey).toString("latin1");
     if (request.resource) headers["Raftsearch-Resource"] = request.resource;
-    return { method, url, headers, body, timeoutMs };
+    return { method, url, headers, body: Buffer.from(body), timeoutMs };
   }
 }

@@ -43,3 +43,10 @@ test("sends the vectors of chunks in base64", () => {
     assert.throws(() => encodeJson({ [name]: [{ id: "1", vector: [Number.NaN] }] }), TypeError);
   }
 });
+
+test("decodes only unsafe integers outside strings as bigints", () => {
+  const text = '{"a":[-9007199254740993,1736478000123456,12345678901234567.5],"b":"\\":9007199254740993"}';
+  const a = [-9007199254740993n, 1736478000123456, Number("12345678901234567.5")];
+  assert.deepEqual(decodeJson(text), { a, b: '":9007199254740993' });
+  assert.equal(decodeJson(`["${"\\n".repeat(4 << 20)}",9007199254740993]`)[1], 9007199254740993n);
+});

@@ -77,13 +77,13 @@ class Attempt:
     """A request for one node, which is selected only once a connection is free. It is not sent after `expiry_time`."""
 
     request: Request
-    select_url: Callable[[], str]
+    select_url: Callable[["Attempt"], str]
     expiry_time: float = math.inf
     _url: str = ""
 
     def get_url(self) -> str:
         """Return the node's URL."""
-        self._url = self._url or self.select_url()
+        self._url = self._url or self.select_url(self)
         return self._url
 
     def build_request(self, http: httpx.Client | httpx.AsyncClient) -> httpx.Request:
@@ -148,6 +148,8 @@ class Cluster:
         # Whether the last successful response has shown that every node accepts base64 vectors.
         self.accepts_base64 = False
         self._counter = itertools.count()
+        # The attempts that each node has not answered yet. Threads may share a set without a lock.
+        self._pending_attempts: dict[str, set[int]] = {url: set() for url in self._urls}
         self._skipped_until = dict.fromkeys(self._urls, 0.0)
 
     def send_idempotent(self, request: Request) -> Call[Json]:
@@ -205,17 +207,28 @@ class Cluster:
             yield delay
         return known
 
-    def _select_url(self) -> str:
+    def _select_url(self, attempt: Attempt) -> str:
+        """Prefer the node with the fewest pending attempts, so that a silent one cannot take every connection."""
         start, now = next(self._counter) % len(self._urls), time.monotonic()
-        return min(self._urls[start:] + self._urls[:start], key=lambda url: max(self._skipped_until[url], now))
+        urls = self._urls[start:] + self._urls[:start]
+        url = min(urls, key=lambda url: (max(self._skipped_until[url], now), len(self._pending_attempts[url])))
+        self._pending_attempts[url].add(id(attempt))
+        # A node that has failed gets one request at a time until it responds.
+        if self._skipped_until[url]:
+            self._skipped_until[url] = now + attempt.request.timeout + _NODE_COOLDOWN
+        return url
 
     def _send_once(
         self, request: Request, backoff: _Backoff, expiry_time: float = math.inf
     ) -> Call[tuple[Json | RaftsearchError, Reply]]:
         """Return the decoded reply and the response."""
         attempt = Attempt(request, self._select_url, expiry_time)
-        response = yield attempt
-        url = attempt.get_url()
+        try:
+            response = yield attempt
+            url = attempt.get_url()
+        finally:
+            for attempts in self._pending_attempts.values():
+                attempts.discard(id(attempt))
         reply, backoff.retry_after = _parse_reply(url, response), _parse_retry_after(response)
         if isinstance(response, httpx.Response) and response.is_success:
             version = response.headers.get("Raftsearch-Cluster-Version", "")

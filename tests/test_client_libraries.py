@@ -1,4 +1,4 @@
-"""Open bugs of the TypeScript and Python clients."""
+"""The TypeScript and Python clients beside unusual arguments, responses, proxies and nodes."""
 
 import asyncio
 import json
@@ -39,7 +39,6 @@ def read_typescript_output(urls, statements):
     return result.stdout
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="`setTimeout` throws in a socket's event listener")
 @pytest.mark.parametrize("timeout_ms", ["-2000", '"5000"'])
 def test_invalid_timeout_does_not_end_the_typescript_process(cluster, timeout_ms):
     call = f"await tickets.put('1', {{ text: 'refund' }}, {{ timeout_ms: {timeout_ms} }}).catch(() => {{}});"
@@ -47,7 +46,6 @@ def test_invalid_timeout_does_not_end_the_typescript_process(cluster, timeout_ms
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the exact parser builds each string one character at a time")
 def test_typescript_reads_integers_of_16_digits_in_linear_memory(cluster):
     document = {"text": "Where is my parcel? " * 300, "metadata": {"updated_at": 1736478000123456}}
     cluster.write_bulk("/v1/collections/tickets", [{"id": id, **document} for id in range(2000)])  # 12 MB.
@@ -58,7 +56,6 @@ def test_typescript_reads_integers_of_16_digits_in_linear_memory(cluster):
     assert result.stdout == "2000\n", result.stderr[:1000]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Node.js encodes the headers of a request without a body as Latin-1")
 def test_typescript_treats_a_non_ascii_idempotency_key_equally_in_all_calls(cluster):
     statements = """const printOutcome = (call) => call.then(() => "success", (error) => error.name).then(console.log);
         await printOutcome(tickets.put("1", { text: "refund" }, { idempotency_key: "caf\\u00e9-1" }));
@@ -76,7 +73,6 @@ class SizeLimitHandler(RequestHandler):
             self.serve_request()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the write's EPIPE races with the proxy's 413")
 def test_typescript_bulk_requests_shrink_after_an_early_413(cluster):
     with Proxy(cluster.get_port(1), lambda request, forward: forward(request)) as proxy:
         proxy.RequestHandlerClass = SizeLimitHandler
@@ -115,7 +111,6 @@ def time_python_reads(urls):
     return asyncio.run(time_reads())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="after each cooldown, the silent node takes all request slots again")
 @pytest.mark.parametrize("time_reads", [time_typescript_reads, time_python_reads])
 def test_paused_node_delays_few_reads_of_a_client(time_reads):
     with Cluster() as cluster:
