@@ -267,6 +267,7 @@ def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade(release)
                     assert [change["id"] for change in page["changes"]] == expected_ids
                     cursor = page["cursor"]
                 cluster.send_checked(node, "POST", f"{path}/resolve_tokens", {"tokens": session.tokens})
+        assert len(session.tokens) > 2 or release == 4
         assert session.count() == 3 * (len(steps) + 1)
         assert len(session.tokens) == 2
 

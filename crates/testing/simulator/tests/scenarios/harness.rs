@@ -60,34 +60,19 @@ pub fn run_scenario_with(
     scenario: impl AsyncFn(&Harness),
 ) {
     initialize_logging();
-    let forced = std::env::var("SEEDS").ok().map(|it| {
-        let (a, b) = it.split_once("..").unwrap();
-        a.parse::<u64>().unwrap()..b.parse().unwrap()
-    });
-    for seed in forced.clone().unwrap_or(seeds) {
-        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            let counters = Counters::default();
-            let _recorder = metrics::set_default_local_recorder(&counters);
-            let cluster = create_cluster(Simulation::new(seed));
-            cluster.run(async {
-                let client = Client::create_collection(&cluster, request).await.unwrap();
-                let harness = Harness { client, counters: &counters };
-                harness.converge().await;
-                scenario(&harness).await;
-                harness.converge().await;
-                harness.check_history();
-            });
-            assert_eq!(cluster.list_violations(), []);
-        }));
-        if forced.is_some() {
-            println!(
-                "SEED {seed} {} {}",
-                std::thread::current().name().unwrap(),
-                if result.is_ok() { "passed" } else { "FAILED" }
-            );
-        } else if let Err(error) = result {
-            std::panic::resume_unwind(error)
-        }
+    for seed in seeds {
+        let counters = Counters::default();
+        let _recorder = metrics::set_default_local_recorder(&counters);
+        let cluster = create_cluster(Simulation::new(seed));
+        cluster.run(async {
+            let client = Client::create_collection(&cluster, request).await.unwrap();
+            let harness = Harness { client, counters: &counters };
+            harness.converge().await;
+            scenario(&harness).await;
+            harness.converge().await;
+            harness.check_history();
+        });
+        assert_eq!(cluster.list_violations(), []);
     }
 }
 

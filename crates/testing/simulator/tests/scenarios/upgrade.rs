@@ -115,7 +115,7 @@ fn a_feed_cursor_from_right_after_the_upgrade_does_not_expire() {
 }
 
 #[test]
-fn a_node_that_missed_the_upgrade_refuses_nothing_as_invalid_for_its_version() {
+fn a_node_that_missed_the_upgrade_accepts_a_conditional_write() {
     for shard_count in 1..6 {
         run_scenario_on(0..1, create_held_cluster, (shard_count, 3), async |harness| {
             let [leader, stale, _] = harness.list_metadata_roles();
