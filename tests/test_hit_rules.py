@@ -114,6 +114,24 @@ def test_client_reports_a_reindex_that_was_cancelled_before_a_split(cluster, cha
         client.reindex("tickets", max_documents_per_second=1, **change)
 
 
+def test_client_reports_a_cancelled_reindex_to_the_current_shard_count(cluster):
+    def cancel_reindex(request, forward):
+        response = forward(request)
+        if request.path.endswith("/reindex"):
+            cluster.send_checked(1, "POST", f"{collection}/reindex/cancel")
+        return response
+
+    collection = cluster.create_collection(shards=2)
+    cluster.write_bulk(collection, [{"id": str(index)} for index in range(1000)])
+    cluster.send_checked(1, "POST", f"{collection}/shards/0/split")
+    with (
+        Proxy(cluster.get_port(1), cancel_reindex) as proxy,
+        Client(proxy.url) as client,
+        pytest.raises(RaftsearchError, match="cancelled"),
+    ):
+        client.reindex("tickets", shards=3, max_documents_per_second=1)
+
+
 def test_command_reports_a_reindex_that_the_cluster_has_cancelled(cluster):
     load_documents(cluster, [{"id": "1", "vector": [1, 0.5]}])
     arguments = ("reindex", "tickets", "--url", cluster.get_url())

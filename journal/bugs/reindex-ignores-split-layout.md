@@ -8,4 +8,6 @@
 
 **Fix.** A request that names `shards` repeats no finished reindex if the map has split shards, because no reindex leaves such a map.
 
+Its tester found that the Python client then took the cancellation of such a reindex for its end, because no setting changes. The client now always checks the generation.
+
 **Tests.** `test_reindex_to_the_current_shard_count_renumbers_split_shards`, which was an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** Options and selections were kept by reference, and encoded for each attempt.
 
-**Fix.** Each call copies its options, its selection and its array before its first `await`. The lines of a bulk write are still encoded one by one, so that a large one needs no second copy.
+**Fix.** Each call copies its options and its selection before its first `await`, and `writeBulk` encodes an array or a set at once. Any other iterable is still read line by line. The first fix copied the array but not its lines, and an iterator's request only at its first step; its tester found both.
 
 **Tests.** `sends each argument as it was at the call`.
 

@@ -30,17 +30,14 @@ export class BulkWriter {
 
   async writeLines(lines: Iterable<BulkLine> | AsyncIterable<BulkLine>): Promise<WriteResult[]> {
     try {
-      for await (const argument of lines) {
-        const line = convertFields("line", argument);
-        const content = this.encodeLine(line);
-        const byteCount = Buffer.byteLength(content) + 1;
-        this.#pendingLines.push({
-          documentKey: encodeJson({ tenant: line.tenant ?? "", id: line.id }),
-          content,
-          byteCount,
-        });
-        this.#pendingBytes += byteCount;
-        while (this.#pendingBytes > this.#maxBytes) await this.#sendBatch();
+      // The caller may change an array or a set after the call. Any other iterable may be too large to encode at once.
+      if (Array.isArray(lines) || lines instanceof Set) {
+        for (const line of lines) this.#enqueueLine(line);
+      } else {
+        for await (const line of lines) {
+          this.#enqueueLine(line);
+          while (this.#pendingBytes > this.#maxBytes) await this.#sendBatch();
+        }
       }
       while (this.#pendingLines.length > 0) await this.#sendBatch();
     } catch (cause) {
@@ -48,6 +45,17 @@ export class BulkWriter {
     }
     if (this.#items.some((item) => item instanceof ApiError)) throw new BulkError(this.#items);
     return this.#items as WriteResult[];
+  }
+
+  #enqueueLine(argument: BulkLine): void {
+    const line = convertFields("line", argument);
+    const content = this.encodeLine(line);
+    const [documentKey, byteCount] = [
+      encodeJson({ tenant: line.tenant ?? "", id: line.id }),
+      Buffer.byteLength(content) + 1,
+    ];
+    this.#pendingLines.push({ documentKey, content, byteCount });
+    this.#pendingBytes += byteCount;
   }
 
   /** Sends the first pending lines of up to `maxBytes`, or one longer line. */

@@ -92,7 +92,7 @@ export class Collection {
     const fields = convertFields("options", options);
     const sendRequest = (contents: string[]): Promise<Outcome[]> => this.#sendBulk(contents, fields, randomUUID());
     const writer = new BulkWriter((line) => this.#encodeBody(line), sendRequest);
-    return writer.writeLines(Array.isArray(lines) ? [...lines] : lines);
+    return writer.writeLines(lines);
   }
 
   /** Returns the current version of a document, or null. With `include_token`, its `token` is valid as `if_version`. */
@@ -139,8 +139,11 @@ export class Collection {
   }
 
   /** Yields the documents of all pages of a scroll. */
-  async *iterateDocuments(request: SearchRequest = {}): AsyncGenerator<Document> {
-    const fields = copyArgument("request", request);
+  iterateDocuments(request: SearchRequest = {}): AsyncGenerator<Document> {
+    return this.#iteratePages(copyArgument("request", request));
+  }
+
+  async *#iteratePages(fields: SearchRequest): AsyncGenerator<Document> {
     let cursor = fields.search_after;
     do {
       const page = await this.scroll({ ...fields, search_after: cursor });

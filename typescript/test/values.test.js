@@ -136,10 +136,13 @@ test("sends each argument as it was at the call", async () => {
   const [options, tenants] = [{}, Array.from({ length: 40 }, (_, index) => `t${index}`)];
   await Promise.all(tenants.map((tenant) => tickets.setSynonyms([], Object.assign(options, { tenant }))));
   const sentTenants = requests.map(({ url }) => new URL(url, "http://node").searchParams.get("tenant"));
-  assert.deepEqual(sentTenants.sort(), tenants.sort());
+  assert.deepEqual(sentTenants.sort(), tenants.toSorted());
   const lines = [{ id: "1" }, { id: "2" }];
   const write = tickets.writeBulk(lines);
-  lines.length = 0;
+  lines.pop().id = "3";
   await write.catch(() => {}); // The mock answers with one item.
-  assert.equal(requests.at(-1).body.split("\n").length, 2);
+  assert.equal(requests.at(-1).body, '{"id":"1"}\n{"id":"2"}');
+  const documents = tickets.iterateDocuments(options);
+  options.tenant = "other";
+  assert.equal((await readSentBody(documents.next())).tenant, "t39");
 });

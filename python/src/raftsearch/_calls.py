@@ -185,7 +185,7 @@ class ClusterCalls:
         start_request = Request("POST", f"{path}/reindex", _ADMINISTRATION_TIMEOUT, body, pin=pin)
         poll_request = Request("GET", path, _ADMINISTRATION_TIMEOUT, pin=pin)
         info = _parse_collection((yield from self._cluster.send_mutation(start_request)))
-        must_replace_shards = wait and routing and pin and info.reindex and info.reindex.phase != "switching"
+        must_replace_shards = wait and pin and info.reindex and info.reindex.phase != "switching"
         while wait and (status := info.reindex):
             yield _REINDEX_POLL_INTERVAL
             expected = (status.shards, status.analyzer, status.vector_type)

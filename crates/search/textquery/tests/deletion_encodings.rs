@@ -99,13 +99,20 @@ fn a_name_in_another_charset_or_order_of_encodings_makes_a_document_undecided() 
         ("José Müller", "{\"name\": \"Jos\\u00=\ne9 M\\u00fcller\"}".into()),
         ("jo@example.com", "From: =3D?utf-8?q?jo=3D40example=3D2Ecom?=3D".into()),
     ];
+    let utf16 = Vec::from_iter("\u{feff}Hi José Müller".encode_utf16().flat_map(u16::to_le_bytes));
+    cases.extend([
+        ("José Müller", format!("charset=utf-16\n\n{}", STANDARD.encode(utf16))),
+        ("José Müller", "charset=gbk ?name=Jos%C3%A9+M%C3%BCller&sig=%8F%A2".into()),
+        ("José Müller", r"\u001b[32mJos\u00e9 M\u00fcller".into()),
+        ("王小明", "?q=%E7%8E%8B%E5%B0%8F%E6%98%8E%E5%8D...".into()),
+    ]);
     for (label, name) in [("gb2312", "王小明"), ("iso-2022-jp", "山田太郎"), ("koi8-r", "Иван Петров")]
     {
         let bytes = encode(label, name);
-        let header = format!("Content-Type: text/plain; charset=\"{label}\"\n\n");
+        let header = format!("Content-Type: text/plain; charset=\"{label}\"\nContent-Transfer-Encoding: base64\n\n");
         cases.extend([
             (name, format!("From: =?{label}?B?{}?=", STANDARD.encode(&bytes))),
-            (name, format!("{header}{}", STANDARD.encode([b"Regards, ", &bytes[..]].concat()))),
+            (name, format!("{header}{}", STANDARD.encode([&bytes[..], b", regards"].concat()))),
             (name, bytes.iter().fold(header, |text, byte| format!("{text}={byte:02X}"))),
         ]);
     }

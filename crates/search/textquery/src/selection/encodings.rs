@@ -4,10 +4,12 @@
 //! in a decoded text is at most undecided.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
+use std::hash::{DefaultHasher, Hasher};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
-use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
+use encoding_rs::{Encoding, ISO_2022_JP, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 use raftsearch_analyzer::list_readings;
 use raftsearch_runtime::should_stop;
 
@@ -24,9 +26,9 @@ const MAX_ENCODED_WORD_BYTES: usize = 1000;
 /// How often Base64 is nested, as in the attachment of a forwarded e-mail.
 const MAX_BASE64_DEPTH: usize = 2;
 
-/// In a Base64 run with control bytes, the fewest bytes between them that are text in another charset than UTF-8.
+/// In a long Base64 body, the fewest bytes between two control bytes that are text in another charset than UTF-8.
 const MIN_LEGACY_TEXT_BYTES: usize = 64;
-/// The most charsets of one text that are tried.
+/// The most declared charsets of one text that are tried.
 const MAX_CHARSET_COUNT: usize = 3;
 
 /// Begins a switch of the character set in ISO-2022.
@@ -37,27 +39,38 @@ type Charset = &'static Encoding;
 /// A decoder of escapes, and how often its encoding may be nested.
 type Decoder = (fn(&str, Charset) -> Option<String>, usize);
 /// From the outside in, as in a log of a forwarded e-mail with a link that has JSON.
-const DECODERS: [Decoder; 4] =
-    [(decode_backslashes, 2), (decode_mail, 2), (decode_percent, MAX_PERCENT_DEPTH), (decode_backslashes, 1)];
+const DECODERS: [Decoder; 5] = [
+    (decode_backslashes, 2),
+    (decode_mail, 1),
+    (decode_headers, 1),
+    (decode_percent, MAX_PERCENT_DEPTH),
+    (decode_unicode_escapes, 1),
+];
 
 /// Returns whether `is_match` holds for `text` under a combination of encodings that changes it. There may be dozens, so
 /// only a few exist at a time.
 pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
-    list_charsets(text).into_iter().any(|charset| has_decoding_in_charset(text, charset, is_match))
+    let mut known_hashes = HashSet::new();
+    let mut is_new_match = |form: &str| {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(form.as_bytes());
+        known_hashes.insert(hasher.finish()) && is_match(form)
+    };
+    list_charsets(text).into_iter().any(|charset| has_decoding_in_charset(text, charset, &mut is_new_match))
 }
 
-/// Returns the charsets other than UTF-8 that `text` declares, as the parts of an e-mail do, or else Latin-1.
+/// Returns Latin-1, and the other charsets besides UTF-8 that `text` declares, as the parts of an e-mail do.
 fn list_charsets(text: &str) -> Vec<Charset> {
-    let mut charsets = Vec::new();
+    let mut charsets = vec![WINDOWS_1252];
     let declarations = ["charset=", "Charset=", "CHARSET="].into_iter().flat_map(|name| text.split(name).skip(1));
     for rest in declarations.take_while(|_| !should_stop(100)) {
         let rest = rest.strip_prefix("3D").unwrap_or(rest).trim_start_matches(['"', '\'', '\\']);
         let label = rest.split(|next: char| !next.is_ascii_alphanumeric() && !matches!(next, '-' | '_')).next();
         let charset = label.and_then(|label| Encoding::for_label_no_replacement(label.as_bytes()));
         charsets
-            .extend(charset.filter(|it| *it != UTF_8 && !charsets.contains(it) && charsets.len() < MAX_CHARSET_COUNT));
+            .extend(charset.filter(|it| *it != UTF_8 && !charsets.contains(it) && charsets.len() <= MAX_CHARSET_COUNT));
     }
-    if charsets.is_empty() { vec![WINDOWS_1252] } else { charsets }
+    charsets
 }
 
 fn has_decoding_in_charset(text: &str, charset: Charset, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
@@ -123,13 +136,27 @@ fn decode_repeatedly(text: &str, charset: Charset, (decode, max_depth): Decoder)
     form
 }
 
-/// Returns whether `bytes` are UTF-8, and not the escape sequences of ISO-2022.
-fn is_utf8(bytes: &[u8]) -> bool {
-    str::from_utf8(bytes).is_ok() && !bytes.contains(&ESCAPE)
+/// Returns whether `bytes` are UTF-8, and not the escape sequences of `charset`.
+fn is_utf8(bytes: &[u8], charset: Charset) -> bool {
+    str::from_utf8(bytes).is_ok() && !(charset == ISO_2022_JP && bytes.contains(&ESCAPE))
+}
+
+/// Reads the words of `bytes` that are no UTF-8 in `charset`. Latin-1 applies only to their invalid bytes, so that a link
+/// which is cut inside a character keeps its other ones.
+fn decode_bytes(bytes: Vec<u8>, charset: Charset) -> String {
+    if is_utf8(&bytes, charset) {
+        return String::from_utf8(bytes).expect("the bytes are UTF-8");
+    }
+    let decode = |bytes| charset.decode_without_bom_handling(bytes).0;
+    if charset == WINDOWS_1252 {
+        return bytes.utf8_chunks().flat_map(|chunk| [chunk.valid().into(), decode(chunk.invalid())]).collect();
+    }
+    let words = bytes.split_inclusive(u8::is_ascii_whitespace);
+    words.map(|word| if is_utf8(word, charset) { String::from_utf8_lossy(word) } else { decode(word) }).collect()
 }
 
 /// Returns `text` with its escapes replaced, if it has any. `read_escape` gets the text after each `sign`. If that is an
-/// escape, it appends its bytes and returns its length. A word that is then no UTF-8 is in `charset`.
+/// escape, it appends its bytes and returns its length.
 fn replace_escapes(
     text: &str,
     charset: Charset,
@@ -148,8 +175,7 @@ fn replace_escapes(
         return None;
     }
     bytes.extend_from_slice(&text.as_bytes()[copied_length..]);
-    let words = bytes.split_inclusive(u8::is_ascii_whitespace);
-    Some(words.map(|word| if is_utf8(word) { UTF_8 } else { charset }.decode_without_bom_handling(word).0).collect())
+    Some(decode_bytes(bytes, charset))
 }
 
 fn parse_hexadecimal(text: &str, length: usize) -> Option<u16> {
@@ -171,12 +197,7 @@ fn decode_backslashes(text: &str, charset: Charset) -> Option<String> {
     replace_escapes(text, charset, '\\', |rest, bytes| {
         let (character, length) = match rest.as_bytes().first()? {
             b'x' => return read_hexadecimal_byte(&rest[1..], bytes).map(|length| length + 1),
-            b'u' => {
-                let first_unit = parse_hexadecimal(&rest[1..], 4)?;
-                let second_unit = rest[5..].strip_prefix("\\u").and_then(|digits| parse_hexadecimal(digits, 4));
-                let character = char::decode_utf16([first_unit].into_iter().chain(second_unit)).next()?.ok()?;
-                (character, 6 * character.len_utf16() - 1)
-            }
+            b'u' => return read_unicode_escape(rest, bytes),
             b'n' | b'r' => ('\n', 1),
             b't' => ('\t', 1),
             &byte @ (b'/' | b'\\' | b'"') => (byte.into(), 1),
@@ -185,6 +206,25 @@ fn decode_backslashes(text: &str, charset: Charset) -> Option<String> {
         bytes.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
         Some(length)
     })
+}
+
+/// Reads `u0040`, or a surrogate pair.
+fn read_unicode_escape(rest: &str, bytes: &mut Vec<u8>) -> Option<usize> {
+    let first_unit = parse_hexadecimal(rest.strip_prefix('u')?, 4)?;
+    let second_unit = rest[5..].strip_prefix("\\u").and_then(|digits| parse_hexadecimal(digits, 4));
+    let character = char::decode_utf16([first_unit].into_iter().chain(second_unit)).next()?.ok()?;
+    bytes.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+    Some(6 * character.len_utf16() - 1)
+}
+
+/// Decodes each `\u0040`, as JSON inside another encoding has them.
+fn decode_unicode_escapes(text: &str, charset: Charset) -> Option<String> {
+    replace_escapes(text, charset, '\\', read_unicode_escape)
+}
+
+/// Decodes the encoded words of headers alone, as a forwarded e-mail has them inside quoted-printable.
+fn decode_headers(text: &str, charset: Charset) -> Option<String> {
+    replace_escapes(text, charset, '=', |rest, bytes| rest.starts_with('?').then(|| read_encoded_word(rest, bytes))?)
 }
 
 /// Decodes quoted-printable, whose `=` at the end of a line joins it to the next, and the encoded words of headers.
@@ -251,25 +291,44 @@ fn decode_base64(text: &str, charset: Charset, decoded: &mut String) {
         if !run[1..].iter().any(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit()) {
             continue;
         }
-        let mut digits = Vec::from_iter(run.iter().filter_map(|&byte| match byte {
-            b'-' => Some(b'+'),
-            b'_' => Some(b'/'),
-            _ => (is_in_run(byte) && !byte.is_ascii_whitespace()).then_some(byte),
-        }));
-        // `A` is the digit 0, so it completes the last group with bytes that are no letters.
-        let digit_count = digits.len();
-        digits.extend(b"AAA");
-        for offset in 0..digit_count.min(4) {
-            let groups = &digits[offset..][..(digit_count - offset).next_multiple_of(4)];
-            let bytes = STANDARD_NO_PAD.decode(groups).expect("the digits form whole groups");
+        let digits = list_digits(run);
+        for offset in 0..digits.len().min(4) {
+            let bytes = decode_digits(&digits[offset..]);
             let texts = bytes.utf8_chunks().map(|chunk| chunk.valid().trim_end_matches('\0'));
             decoded.extend(texts.filter(|text| text.len() >= MIN_DECODED_BYTES).flat_map(|text| [text, " "]));
-            // Any bytes are valid in most other charsets, but only a text has few control bytes.
-            let is_control = |&byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace() && byte != ESCAPE;
-            let min_length = bytes.len().saturating_sub(2).clamp(MIN_DECODED_BYTES, MIN_LEGACY_TEXT_BYTES);
-            for piece in bytes.split(is_control).filter(|piece| piece.len() >= min_length && !is_utf8(piece)) {
-                decoded.extend([&*charset.decode_without_bom_handling(piece).0, " "]);
-            }
         }
+        // The body of an e-mail follows an empty line, before which the run may have the last word of a header.
+        let run = String::from_utf8_lossy(run);
+        for body in run.split("\n\n").flat_map(|paragraph| paragraph.split("\n\r\n")) {
+            decode_legacy_body(&decode_digits(&list_digits(body.as_bytes())), charset, decoded);
+        }
+    }
+}
+
+/// Returns the digits of `run` in the standard alphabet.
+fn list_digits(run: &[u8]) -> Vec<u8> {
+    Vec::from_iter(run.iter().filter_map(|&byte| match byte {
+        b'-' => Some(b'+'),
+        b'_' => Some(b'/'),
+        _ => (is_in_run(byte) && !byte.is_ascii_whitespace()).then_some(byte),
+    }))
+}
+
+fn decode_digits(digits: &[u8]) -> Vec<u8> {
+    // `A` is the digit 0, so it completes the last group with bytes that are no letters.
+    let padding = &b"AAA"[..digits.len().next_multiple_of(4) - digits.len()];
+    STANDARD_NO_PAD.decode([digits, padding].concat()).expect("the digits form whole groups")
+}
+
+/// Appends the texts of `bytes` that are in `charset`, and no UTF-8.
+fn decode_legacy_body(bytes: &[u8], charset: Charset, decoded: &mut String) {
+    if [UTF_16LE, UTF_16BE].contains(&charset) {
+        return decoded.extend([&*charset.decode(bytes).0, " "]);
+    }
+    // Any bytes are valid in most charsets, but only a text has few control bytes.
+    let is_control = |&byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace() && byte != ESCAPE;
+    let min_length = (bytes.len() / 2).clamp(MIN_DECODED_BYTES, MIN_LEGACY_TEXT_BYTES);
+    for piece in bytes.split(is_control).filter(|piece| piece.len() >= min_length && !is_utf8(piece, charset)) {
+        decoded.extend([&*charset.decode_without_bom_handling(piece).0, " "]);
     }
 }
