@@ -33,7 +33,7 @@ pub(super) async fn control_cluster(
             down_since.clear();
             continue;
         };
-        let state = member.catalog.get_state();
+        let state = member.catalog.get_committed_state();
         let configuration = handle.get_configuration();
         let mut liveness = observe_liveness(member, &state, &configuration, &mut down_since);
         liveness.blocked_replicas = blocked_moves.list_replicas();

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use raftsearch_model::{
-    DocumentKey, ExpectedVersion, FormatVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token,
-};
+use raftsearch_model::{DocumentKey, ExpectedVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token};
 use raftsearch_routing::{Lineage, ShardMap, StaleRoute, TokenTranslator};
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, Import, VersionOrigin, decode_output};
@@ -30,11 +28,14 @@ pub struct Generation {
     pub lineage: Arc<Lineage>,
     /// The replaced generations that still remember their idempotency keys, oldest first.
     pub retired_routes: Vec<Arc<CollectionRoutes>>,
+    /// The children of the splits that have not ended, which may not have been derived yet.
+    pub new_children: Vec<ShardId>,
 }
 
 impl PartialEq for Generation {
     fn eq(&self, other: &Self) -> bool {
         (self.is_closed, self.is_retired, &self.lineage) == (other.is_closed, other.is_retired, &other.lineage)
+            && self.new_children == other.new_children
             && self.retired_routes.iter().map(Arc::as_ptr).eq(other.retired_routes.iter().map(Arc::as_ptr))
     }
 }
@@ -72,13 +73,9 @@ impl CollectionRoutes {
     }
 
     /// Checks `operation` against the settings, and the token of its `if_version` as far as its shard cannot.
-    pub fn check_operation(&self, operation: &Operation, cluster_version: FormatVersion) -> Result<()> {
+    pub fn check_operation(&self, operation: &Operation) -> Result<()> {
         self.settings.check_operation(operation)?;
-        if operation.change.has_chunks() {
-            cluster_version.check_feature(FormatVersion::V4, "a write of chunks")?;
-        }
         let Some(ExpectedVersion::Token(token)) = &operation.if_version else { return Ok(()) };
-        cluster_version.check_feature(FormatVersion::V4, "a token in `if_version`")?;
         self.get_translator().check_expected_version(token, &operation.key)
     }
 

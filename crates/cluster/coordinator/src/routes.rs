@@ -13,10 +13,12 @@ use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use crate::attempts::PendingWrites;
+use crate::children::ChildStart;
 use crate::cover::CoverCache;
 use crate::generation::Generation;
 use crate::leader::GroupRoute;
 use crate::probes::ProbeQueue;
+use crate::protocol::SplitRoute;
 use crate::shared_rounds::SharedRounds;
 use crate::shares::Shares;
 use crate::synonyms::CollectionSynonyms;
@@ -37,6 +39,7 @@ pub(crate) struct ShardRoute {
     pub pending_writes: PendingWrites,
     /// A read index and the last entry through it, so that polling the feed of an idle shard needs no further call.
     pub last_entry: Mutex<Option<(LogIndex, Position)>>,
+    pub start: ChildStart,
 }
 
 /// A coordinator's state for one collection. It numbers the writes, so a process creates it once for each collection.
@@ -61,6 +64,8 @@ pub struct CollectionRoutes {
     pub(crate) probes: ProbeQueue,
     /// The rounds that ask for the read indexes of all shards.
     pub(crate) read_index_rounds: SharedRounds<Vec<Option<LogIndex>>>,
+    /// The rounds of [`crate::Coordinator::fetch_split_routes`].
+    pub(crate) split_rounds: SharedRounds<Vec<(u64, SplitRoute)>>,
     pub(crate) last_feed_read: Mutex<Option<Instant>>,
     /// It is set once every shard is known to record its deletions.
     pub(crate) feed_support: std::sync::OnceLock<()>,
@@ -77,6 +82,7 @@ impl CollectionRoutes {
                     group: GroupRoute::new(group),
                     pending_writes: PendingWrites::default(),
                     last_entry: Mutex::default(),
+                    start: ChildStart::default(),
                 })
             })
             .collect();
@@ -94,6 +100,7 @@ impl CollectionRoutes {
             shares: Shares::default(),
             probes: ProbeQueue::default(),
             read_index_rounds: SharedRounds::default(),
+            split_rounds: SharedRounds::default(),
             last_feed_read: Mutex::default(),
             feed_support: Default::default(),
         })

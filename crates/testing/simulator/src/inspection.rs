@@ -17,7 +17,7 @@ use crate::{Cluster, SimulatedNode};
 /// These polls outlast the longest delay of a fault, which is a disk job of 2 s.
 const SETTLING_POLL_COUNT: usize = 50;
 
-fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
+pub(crate) fn read_state(replica: Arc<ReplicaHandle>) -> Option<Arc<ClusterState>> {
     Some(replica.get_reader()?.downcast_ref::<MetadataReader>()?.get_state())
 }
 
@@ -169,6 +169,20 @@ impl Cluster {
                         "retirement",
                         format!("group {group} serves reads after a write to its successor"),
                     );
+                }
+            }
+        }
+    }
+
+    /// Reports the replicas that are at one log index with unequal input hashes, which ends their check for divergence.
+    pub(crate) fn check_input_hashes(&self) {
+        let mut hashes = BTreeMap::new();
+        for replica in self.list_members().iter().flat_map(|member| self.list_replicas(member)) {
+            let Some(reader) = replica.get_reader().and_then(|it| it.downcast_ref::<ShardReader>()) else { continue };
+            if replica.is_ready() && replica.get_applied_index() == replica.get_last_term_and_index().1 {
+                let (group, index, hash) = (replica.get_group(), replica.get_applied_index(), reader.get_input_hash());
+                if hashes.insert((group, index), hash).is_some_and(|other_hash| other_hash != hash) {
+                    self.report_violation("hash", format!("group {group} has unequal input hashes at index {index}"));
                 }
             }
         }

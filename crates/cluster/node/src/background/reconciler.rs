@@ -9,7 +9,7 @@ use raftsearch_context::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot,
 use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
 use raftsearch_forced_recovery::REPLAY_POLL_INTERVAL;
 use raftsearch_index::CombinedIndex;
-use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Topology};
+use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Split, Topology};
 use raftsearch_model::{FormatVersion, NodeId, get_epoch};
 use raftsearch_multiraft::{GroupId, ReplicaHandle, Target};
 
@@ -25,8 +25,11 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
         let is_caught_up = handle.as_ref().is_some_and(|handle| handle.is_ready() && handle.get_leader().is_some());
         // A replica that is rebuilt starts at an older index, which the catalog never returns to.
         let is_newer = |state: &Arc<ClusterState>| state.index > member.catalog.get_state().index;
+        let (route_version, route_change) = member.catalog.early_routes.watch_version();
         if let Some(state) = reader.map(MetadataReader::get_state).filter(is_newer) {
             publish_state(member, state);
+        } else if member.catalog.snapshot.load().early_route_version < route_version {
+            publish_state(member, member.catalog.get_committed_state());
         }
         let snapshot = member.catalog.snapshot.load_full();
         follow_groups(member, &snapshot, &changed_groups);
@@ -54,11 +57,13 @@ pub(super) async fn follow_changes(member: &Member) -> Infallible {
             biased;
             changes = subscription.wait_for_changes() => changes.groups,
             () = next_state => BTreeSet::new(),
+            () = route_change => BTreeSet::new(),
         };
     }
 }
 
-fn publish_state(member: &Member, state: Arc<ClusterState>) {
+fn publish_state(member: &Member, committed_state: Arc<ClusterState>) {
+    let (early_route_version, state) = member.catalog.early_routes.extend_state(&committed_state);
     let previous = member.catalog.snapshot.load_full();
     member.catalog.raise_cluster_version(state.version);
     let have_nodes_changed = state.nodes != previous.state.nodes;
@@ -92,7 +97,7 @@ fn publish_state(member: &Member, state: Arc<ClusterState>) {
     for (_, entry) in previous.entries.iter().filter(|(first_group, _)| !entries.contains_key(first_group)) {
         member.catalog.close_combined_index(entry);
     }
-    let snapshot = Arc::new(Snapshot { state, entries });
+    let snapshot = Arc::new(Snapshot { state, committed_state, early_route_version, entries });
     member.catalog.snapshot.store(snapshot.clone());
     member.catalog.replaced.notify(usize::MAX);
     if snapshot.state.last_drop_index != previous.state.last_drop_index {
@@ -167,6 +172,7 @@ fn describe_generation(
     }
     let retired = state.iter_retired_generations(name).filter_map(|retired| entries.get(&retired.first_group));
     let retired_routes = retired.map(|entry| entry.routes.clone()).collect();
+    let find_children = |split: &Split| collection.shard_map.find_children(split.parent);
     Generation {
         is_earlier_alias_target: false,
         is_closed,
@@ -174,6 +180,7 @@ fn describe_generation(
         began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,
         lineage: state.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
+        new_children: state.iter_splits(collection.id).filter_map(find_children).flatten().collect(),
     }
 }
 
@@ -199,6 +206,7 @@ fn update_entry(
     };
     let mut routes = routes.inspect_err(|error| tracing::error!("cannot serve collection \"{name}\": {error}")).ok()?;
     routes.generation = generation;
+    routes.record_new_children(member.runtime.now());
     let combined = match old_entry {
         Some(old) if old.routes.shard_map == *shard_map => old.combined.clone(),
         // A combined index caches the shard of each row.
@@ -273,7 +281,7 @@ fn follow_replicas(member: &Member, state: &ClusterState, entry: &CollectionEntr
         views: ArcSwap::default(),
         combined: Some(entry.combined.clone()),
         is_importing: is_restoring || generation.is_closed && generation.lineage.ancestors.is_empty(),
-        import_indexes: generation.lineage.import_indexes.clone(),
+        import_indexes: generation.lineage.list_minimum_indexes(&collection.shard_map),
         metering_sequence: Default::default(),
     }));
     if entry.replicas.load().by_shard.iter().flatten().any(|replica| replica.handle.is_cold()) {

@@ -45,6 +45,7 @@ use self::write_throttle::WriteThrottle;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
 use crate::log::ReplicaLog;
+use crate::log_reports::LogQueries;
 use crate::log_writer::LogWriter;
 use crate::peers::Peers;
 use crate::record::ReplicaRecord;
@@ -95,6 +96,7 @@ pub(crate) struct Context {
     pub wal_read_count: usize,
     /// The groups that are processed again when such a read finishes.
     pub groups_awaiting_wal_read: BTreeSet<GroupId>,
+    pub log_queries: LogQueries,
     pub actions: Vec<(GroupId, Action)>,
     /// The groups to report to subscribers.
     pub changed_groups: Vec<GroupId>,
@@ -291,6 +293,7 @@ impl Group {
             self.tick_leader(context);
         } else {
             self.tick_follower(context);
+            self.query_awaited_logs(context);
         }
         if self.handle.is_damaged() {
             self.request_repair(context);
