@@ -130,6 +130,7 @@ impl Applier {
                 }
             }
             self.handle.is_under_pressure.store(pressure != Pressure::Normal, Relaxed);
+            self.handle.is_apply_paused.store(pressure == Pressure::PauseApply, Relaxed);
             if has_backlog {
                 self.handle.work.notify_one();
             }

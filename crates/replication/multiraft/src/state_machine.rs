@@ -47,7 +47,7 @@ pub enum Pressure {
     /// Proposals are accepted.
     #[default]
     Normal,
-    /// A leader refuses proposals as overloaded. Committed entries are still applied.
+    /// A leader refuses proposals as overloaded, except for a few of quiet tenants. Committed entries are still applied.
     RefuseProposals,
     /// In addition, no entry is applied until the pressure falls. This bounds a follower's memory.
     PauseApply,
@@ -157,7 +157,7 @@ pub trait StateMachineFactory: Send + Sync {
         EntryClass::Write
     }
 
-    /// Returns a hash of the tenant that the [`EntryClass::Write`] `data` belongs to, which is equal in all of its groups.
+    /// Returns a hash of the tenant that the write `data` belongs to, which is equal in all of its groups.
     fn hash_tenant(&self, _descriptor: &Bytes, _data: &[u8]) -> u64 {
         0
     }

@@ -3,6 +3,7 @@
 //! `raft-rs` decides votes, log matching and commitment. It is never ticked: timeouts, heartbeats, retransmission,
 //! reads from the WAL and snapshots are driven from here, so that they are per node and deterministic.
 
+mod backlog_allowance;
 mod compaction;
 mod election;
 mod heartbeat;
@@ -30,6 +31,7 @@ use raft::{Raft, StateRole};
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::{Instant, SpaceStatus};
 
+use self::backlog_allowance::BacklogAllowance;
 use self::compaction::Checkpoints;
 pub(crate) use self::compaction::CompactionLimits;
 use self::election::Election;
@@ -162,6 +164,8 @@ pub(crate) struct Group {
     leadership: Option<Leadership>,
     stalls: Stalls,
     proposals: Vec<Proposal>,
+    /// It exists while the state machine refuses proposals.
+    backlog_allowance: Option<Box<BacklogAllowance>>,
     reads: Vec<ReadSender>,
     /// The tick at which proposals of a past leadership get the outcome `Unknown`.
     abandon_tick: Option<u64>,
@@ -219,6 +223,7 @@ impl Group {
             leadership: None,
             stalls: Stalls::default(),
             proposals: Vec::new(),
+            backlog_allowance: None,
             reads: Vec::new(),
             abandon_tick: None,
             dispatched_index: checkpoint.index,

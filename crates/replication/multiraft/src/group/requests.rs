@@ -82,11 +82,20 @@ impl Group {
             refuse_proposals(context, proposals, ProposeError::Overloaded);
         }
         if self.handle.is_under_pressure.load(Relaxed) {
+            let (factory, allowance) = (&context.shared.factory, self.backlog_allowance.get_or_insert_default());
+            let is_applying = !self.handle.is_apply_paused.load(Relaxed);
             // Deletions add nothing to the backlog, and may be what lets its builds fit on the disk.
-            let adds_data = |proposal: &mut Proposal| {
-                !is_exempt(proposal) && context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance
+            let is_refused = |proposal: &mut Proposal| {
+                let class =
+                    if is_exempt(proposal) { EntryClass::Maintenance } else { factory.classify_entry(&proposal.data) };
+                let hash_tenant = || factory.hash_tenant(self.handle.get_descriptor(), &proposal.data);
+                let is_single = is_applying && class == EntryClass::Write;
+                class != EntryClass::Maintenance
+                    && !allowance.admit_proposal(hash_tenant, proposal.data.len() as u64, is_single)
             };
-            refuse_proposals(context, self.proposals.extract_if(.., adds_data), ProposeError::Overloaded);
+            refuse_proposals(context, self.proposals.extract_if(.., is_refused), ProposeError::Overloaded);
+        } else {
+            self.backlog_allowance = None;
         }
         if self.awaits_log_space(context) || self.proposals.is_empty() {
             return;
