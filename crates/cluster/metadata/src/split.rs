@@ -83,6 +83,13 @@ pub enum SplitCommand {
     /// Routes to the children of the decided split of this generation, which its parent may not have committed. It needs
     /// version 5.
     Route(CollectionId),
+    /// Ends a split that still awaits its [`SplitCommand::Decide`], and whose parent thus serves. It needs version 5.
+    Abort {
+        /// The group of the lower child.
+        first_group: u64,
+        /// The error of the request that has asked for the split.
+        cause: Error,
+    },
 }
 
 impl Collection {
@@ -138,9 +145,14 @@ impl ClusterState {
         }
         let begun_count =
             self.iter_splits(*id).filter(|it| !it.is_routed && it.parent != shard && self.needs_decision(it)).count();
-        if shard_map.get_id_limit() + 2 * (begun_count + 1) > MAX_SHARDS {
+        if shard_map.count_shards() as usize + begun_count + 1 > MAX_SHARDS {
+            return Err(Error::invalid_request(format!(
+                "collection \"{name}\" has the maximum of {MAX_SHARDS} shards"
+            )));
+        }
+        if self.version < FormatVersion::V5 && shard_map.get_id_limit() + 2 > MAX_SHARDS {
             let message = format!(
-                "collection \"{name}\" has used its {MAX_SHARDS} shard numbers; a reindex renumbers the shards"
+                "collection \"{name}\" has used the {MAX_SHARDS} shard numbers of cluster version 4; finish the upgrade"
             );
             return Err(Error::invalid_request(message));
         }
@@ -173,6 +185,7 @@ impl ClusterState {
             SplitCommand::Decide { first_group, decision } => self.decide_split(first_group, decision),
             SplitCommand::Route(collection) => self.route_decided_split(collection),
             SplitCommand::Restart(group) => self.restart_split(group, index),
+            SplitCommand::Abort { first_group, cause } => self.abort_split(first_group, cause, index),
             SplitCommand::Release(group) => {
                 self.splits.extract_if(group.0..=group.0, |_, it| it.is_routed).next().map(drop)
             }
@@ -189,7 +202,22 @@ impl ClusterState {
         let collection = self.find_live_generation(id).filter(|it| self.check_split(it, parent) == Ok(None))?;
         let group = collection.shard_map.get_group(parent);
         let first_group = self.reserve_child_groups(index);
+        self.split_errors.remove(&group);
         self.splits.insert(group, Split { collection: id, parent, first_group, ..Split::default() });
+        Some(())
+    }
+
+    /// Returns whether [`SplitCommand::Abort`] would end `split`.
+    pub fn may_abort_split(&self, split: &Split) -> bool {
+        self.needs_decision(split) && split.decision.is_none() && !split.is_routed
+    }
+
+    fn abort_split(&mut self, first_group: u64, cause: Error, index: LogIndex) -> Option<()> {
+        let (&group, _) =
+            self.splits.iter().find(|(_, it)| it.first_group == first_group && self.may_abort_split(it))?;
+        self.splits.remove(&group);
+        self.split_errors.insert(group, cause);
+        self.last_drop_index = index;
         Some(())
     }
 
@@ -216,12 +244,54 @@ impl ClusterState {
                 || (split.decision.is_some() && self.find_generation(split.collection).is_some_and(|it| it.is_dropping))
         });
         self.splits = splits;
+        let mut errors = std::mem::take(&mut self.split_errors);
+        errors.retain(|&group, _| self.find_placement(GroupId(group)).is_some());
+        self.split_errors = errors;
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn abort_ends_only_an_undecided_split_that_began_at_version_5() {
+        let mut state = ClusterState::create_initial([(1, String::new(), 1)]);
+        (state.version, state.first_version_5_group, state.next_group) = (FormatVersion::V5, Some(12), 18);
+        let decision = Some(SplitDecision { cut: RoutingKey(1), split_id: SplitId::from_random(1), epoch: 0 });
+        state.splits.insert(1, Split { first_group: 10, ..Split::default() });
+        state.splits.insert(2, Split { first_group: 12, decision, ..Split::default() });
+        state.splits.insert(3, Split { first_group: 14, is_routed: true, ..Split::default() });
+        state.splits.insert(4, Split { first_group: 16, ..Split::default() });
+        let cause = Error::new(ErrorCode::DiskFull, "no space");
+        for first_group in [10, 12, 14, 16] {
+            state.apply_split_command(5, SplitCommand::Abort { first_group, cause: cause.clone() });
+        }
+        let state = ClusterState::decode(&state.encode()).unwrap();
+        assert_eq!(Vec::from_iter((10..18).filter(|&group| state.is_group_dropped(GroupId(group)))), [16, 17]);
+        assert_eq!(state.split_errors, [(4, cause)].into());
+    }
+
+    #[test]
+    fn splits_reach_the_limit_of_shards_from_version_5() {
+        for (version, expected_count) in [(FormatVersion::V4, 3), (FormatVersion::V5, 6)] {
+            let mut state = ClusterState { version, ..ClusterState::create_initial([(1, String::new(), 1)]) };
+            let request = raftsearch_model::CollectionRequest {
+                shards: Some(MAX_SHARDS as u32 - 6),
+                ..raftsearch_model::CollectionRequest::new(1)
+            };
+            let mut collection = crate::plan_collection(&state, 1, "tickets", request, 1, |_| true).unwrap();
+            let mut split_count = 0;
+            while state.check_split(&collection, split_count).is_ok() {
+                let cut = collection.shard_map.get_range(split_count).last;
+                collection = collection.split_at(cut, state.next_group + 5000, SplitId::from_random(7), 0).unwrap();
+                (split_count, state.next_group) = (split_count + 1, state.next_group + 2);
+            }
+            assert_eq!(split_count, expected_count);
+            let token = collection.shard_map.create_token(1, collection.shards.len() as ShardId - 1, 9.into());
+            assert_eq!(token.to_string().parse(), Ok(token));
+        }
+    }
 
     #[test]
     fn restart_drops_the_children_of_an_unrouted_split_only() {

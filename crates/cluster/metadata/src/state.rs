@@ -60,6 +60,11 @@ impl ShardPlacement {
             || self.target.voters.iter().any(|node| !self.current_nodes.contains(node))
     }
 
+    /// Returns the number of voters. Of the current nodes, any surplus over the target may be learners.
+    pub fn count_voters(&self) -> usize {
+        self.current_nodes.len().min(self.target.voters.len())
+    }
+
     /// Returns the shard's recovery epoch.
     pub fn get_epoch(&self) -> u64 {
         get_epoch(self.configuration_index)
@@ -76,7 +81,7 @@ pub struct Collection {
     pub name: String,
     /// The settings.
     pub settings: CollectionSettings,
-    /// The group of shard 0, by which peer messages name the generation.
+    /// The number by which peer messages name the generation. Shard 0 has that group until it is split.
     pub first_group: u64,
     /// The recovery epoch in which the shards began.
     pub first_epoch: u64,
@@ -87,6 +92,9 @@ pub struct Collection {
     /// The range and the group of each shard.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "ShardMap::is_implied")]
     pub shard_map: Arc<ShardMap>,
+    /// See [`Self::get_initial_shard_count`]. It is present if the generation has begun with another count, from version 5 on.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
+    pub initial_shard_count: Option<u32>,
 }
 
 impl Serialize for Collection {
@@ -216,6 +224,9 @@ pub struct ClusterState {
     pub reindex_errors: BTreeMap<String, String>,
     /// The splits whose parents have not been released, by the parent's group.
     pub splits: BTreeMap<u64, crate::Split>,
+    /// Why the last split of a shard was aborted, by the shard's group, from version 5 on.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub split_errors: BTreeMap<u64, raftsearch_model::Error>,
     /// The generations of the latest dropped collections, from version 5 on.
     #[serde(skip_serializing_if = "crate::DroppedGenerations::is_empty")]
     pub dropped_generations: crate::DroppedGenerations,
@@ -293,9 +304,8 @@ impl ClusterState {
 
     /// Returns whether `node` has, or is about to receive, a shard's replica or a vote in the metadata group.
     pub fn is_node_needed(&self, node: NodeId) -> bool {
-        let mut placements = self.collections.values().flat_map(|collection| &collection.shards);
         self.metadata_target.voters.contains(&node)
-            || placements.any(|placement| placement.iter_nodes().any(|other| other == node))
+            || self.iter_placements().any(|placement| placement.iter_nodes().any(|other| other == node))
     }
 
     pub(crate) fn find_placement_mut(&mut self, group: GroupId) -> Option<&mut ShardPlacement> {

@@ -58,6 +58,8 @@ impl Node {
             let reindex_error = state.reindex_errors.get(&current.name).cloned();
             Ok(CollectionInfo {
                 settings: current.settings.clone(),
+                initial_shards: Some(current.get_initial_shard_count())
+                    .filter(|&count| count != current.settings.shards),
                 document_count,
                 reindex,
                 reindex_error,
@@ -114,7 +116,8 @@ impl Node {
         let describe = |entry: Arc<CollectionEntry>| async move {
             tenant.map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
             let span = entry.routes.shard_map.find_span(tenant);
-            let mut shards = member.coordinator.get_shards(&entry.routes, &span, with_digest, deadline).await?;
+            let mut shards =
+                member.coordinator.get_shards(&entry.routes, span.get_shards(), with_digest, deadline).await?;
             super::shard_loads::add_shard_loads(member, &entry.routes, &mut shards).await;
             // Only a confirmed leader shows that the collection still exists.
             let is_replaced = shards.iter().any(|shard| shard.leader.is_none())
@@ -187,7 +190,7 @@ impl Context<'_> {
         let analyzer_version = Analyzer::select_version(state.version);
         Analyzer::new(&request.analyzer, analyzer_version)?;
         let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
-        super::capacity::check_replica_memory(&self.member.runtime.memory, state, &collection)?;
+        raftsearch_context::check_replica_memory(&self.member.runtime.memory, state, &collection)?;
         Ok(collection)
     }
 
@@ -195,7 +198,7 @@ impl Context<'_> {
         let Self { member, deadline, .. } = *self;
         let (span, mut follower_deadline) = (entry.routes.shard_map.get_full_span(), None);
         loop {
-            let shards = member.coordinator.get_shards(&entry.routes, &span, false, deadline).await?;
+            let shards = member.coordinator.get_shards(&entry.routes, span.get_shards(), false, deadline).await?;
             let now = member.runtime.now();
             let leaderless_count = shards.iter().filter(|shard| shard.leader.is_none()).count();
             if leaderless_count == 0 {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
-use raftsearch_coordinator::CollectionRoutes;
+use raftsearch_coordinator::{CollectionRoutes, PurgeProgress};
 use raftsearch_metadata::Command;
 use raftsearch_model::limits::{MAX_RESULT_WINDOW, check_limit};
 use raftsearch_model::{
@@ -38,7 +39,7 @@ impl Node {
         let list_shards = |routes: &CollectionRoutes| {
             Vec::from_iter(BTreeSet::from_iter(keys.iter().map(|key| routes.shard_map.find_shard(key))))
         };
-        let result = context.await_read(&mut permit, collection, list_shards, read).await;
+        let result = context.await_read(&mut permit, collection, list_shards, true, read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -52,14 +53,15 @@ impl Node {
     ) -> Result<Vec<(String, u64)>> {
         check_limit("`limit`", limit, MAX_RESULT_WINDOW)?;
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let permit = context.admit_request(collection, "").await?;
+        let mut permit = context.admit_request(collection, "").await?;
         let list = |entry: Arc<CollectionEntry>| async move {
             if !entry.routes.settings.multi_tenant {
                 return Err(Error::invalid_request(format!("collection \"{collection}\" is not multi-tenant")));
             }
             member.coordinator.list_tenants(&entry.routes, after, limit, deadline).await
         };
-        let result = context.run_on_collection(collection, |_| false, list).await;
+        let list = context.run_on_collection(collection, |_| false, list);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), list).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -111,7 +113,7 @@ impl Node {
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        let permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
+        let mut permit = context.admit_request(collection, request.tenant.as_deref().unwrap_or_default()).await?;
         // A cursor of shards that a reindex has just replaced would expire at once.
         if !matches!(request.start, FeedStart::Cursor(_)) {
             context.sync_catalog().await?;
@@ -134,7 +136,8 @@ impl Node {
             }
             Ok(page)
         };
-        let result = context.run_on_collection(collection, |_| false, read).await;
+        let read = context.run_on_collection(collection, |_| false, read);
+        let result = context.await_across_split(collection, |_, _| true, || permit.release(), read).await;
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 
@@ -144,22 +147,39 @@ impl Node {
         let _permit = member.admission.admit_bulk_request()?;
         context.sync_catalog().await?;
         let (context, list_nodes) = (&context, || Vec::from_iter(member.catalog.get_state().nodes.keys().copied()));
+        // The generation and the nodes of the last attempt, with its progress.
+        let last_attempt = &Mutex::new(None);
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
             check_no_reindex(&member.catalog.get_state(), &routes.name)?;
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
-                context.wait_for_releases(routes.id).await?;
+                // Below version 5, a node of release 0.4.0 does not follow a shard to its children.
+                let follows_splits = member.catalog.get_state().removes_parents();
+                if !follows_splits {
+                    context.wait_for_releases(routes.id).await?;
+                }
                 context.check_shard_map(routes)?;
-                let nodes = list_nodes();
-                member.coordinator.purge(routes, &nodes, deadline).await?;
+                let scope = (routes.id, list_nodes());
+                let earlier = last_attempt.lock().take().filter(|(earlier_scope, _)| *earlier_scope == scope);
+                let progress: Arc<PurgeProgress> = earlier.map(|(_, progress)| progress).unwrap_or_default();
+                *last_attempt.lock() = follows_splits.then(|| (scope.clone(), progress.clone()));
+                let (_, nodes) = scope;
+                let result = member.coordinator.purge(routes, &nodes, &progress, deadline).await;
+                // A parent that is deleted leaves the outcome of its entry unknown.
+                if result.as_ref().is_err_and(|error| error.code == ErrorCode::ShardsUnreachable) {
+                    context.check_shard_map(routes)?;
+                }
+                result?;
                 context.sync_catalog().await?;
                 check_no_reindex(&member.catalog.get_state(), &routes.name)?;
                 // The children of a split that has begun meanwhile may have linked old files.
                 let is_splitting = member.catalog.get_state().iter_splits(routes.id).next().is_some();
-                context.check_shard_map(routes)?;
-                if !is_splitting && list_nodes().iter().all(|node| nodes.contains(node)) {
+                if !follows_splits {
+                    context.check_shard_map(routes)?;
+                }
+                if (follows_splits || !is_splitting) && list_nodes().iter().all(|node| nodes.contains(node)) {
                     return Ok(());
                 }
             }

@@ -4,23 +4,26 @@ use std::pin::pin;
 use std::time::Duration;
 
 use raftsearch_admission::{Bottleneck, Permit};
+use raftsearch_context::LocalReplica;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_model::{Error, ErrorCode, Result, ShardId};
+use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::MemoryUse;
 
 use super::Context;
 
-const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Context<'_> {
-    /// Awaits `read`, and releases `permit` once one of the shards of `list_shards` lacks a live majority. Such a read only
-    /// waits until its deadline, which must not get the requests of other shards refused. So it also fails early once the
-    /// memory that it holds is scarce.
+    /// Awaits `read`, and releases `permit` once a split pauses one of the shards of `list_shards`, or the read
+    /// `needs_majorities` and one of them lacks a live majority. Such a read only waits, which must not get the requests of
+    /// other shards refused. Without a majority, it also fails early once the memory that it holds is scarce.
     pub(super) async fn await_read<T>(
         &self,
         permit: &mut Permit<'_>,
         collection: &str,
         list_shards: impl Fn(&CollectionRoutes) -> Vec<ShardId>,
+        needs_majorities: bool,
         read: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let (member, mut read) = (self.member, pin!(read));
@@ -28,7 +31,7 @@ impl Context<'_> {
         let is_scarce = |memory_use| memory.get_used_bytes(memory_use) > memory.get_share_bytes(memory_use) / 2;
         let mut has_released_permit = false;
         loop {
-            let check_time = member.runtime.now() + MAJORITY_CHECK_INTERVAL;
+            let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
             if let Ok(result) = member.runtime.timeout_at(check_time, &mut read).await {
                 return result;
             }
@@ -38,7 +41,12 @@ impl Context<'_> {
             }
             let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
             let mut lost_shards = list_shards(&entry.routes);
-            lost_shards.retain(|&shard| !member.coordinator.has_live_majority(entry.routes.get_group(shard)));
+            if lost_shards.iter().any(|&shard| self.is_paused_by_split(&entry.routes, shard)) {
+                permit.release();
+            }
+            lost_shards.retain(|&shard| {
+                needs_majorities && !member.coordinator.has_live_majority(entry.routes.get_group(shard))
+            });
             if lost_shards.is_empty() {
                 continue;
             }
@@ -57,6 +65,43 @@ impl Context<'_> {
             permit.release();
             has_released_permit = true;
         }
+    }
+
+    /// Awaits `request`, and calls `release_permit` once a split pauses a shard of which `is_needed` is true.
+    pub(super) async fn await_across_split<T>(
+        &self,
+        collection: &str,
+        is_needed: impl Fn(&CollectionRoutes, ShardId) -> bool,
+        release_permit: impl FnOnce(),
+        request: impl Future<Output = T>,
+    ) -> T {
+        let (member, mut request) = (self.member, pin!(request));
+        let is_paused = |routes: &CollectionRoutes| {
+            routes.shard_map.iter_shards().any(|it| self.is_paused_by_split(routes, it) && is_needed(routes, it))
+        };
+        // Other requests need no timer. The few that are older than a split keep their permits.
+        while !member.catalog.snapshot.load().state.splits.is_empty() {
+            let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
+            if let Ok(result) = member.runtime.timeout_at(check_time, &mut request).await {
+                return result;
+            }
+            if member.catalog.find_by_name_or_alias(collection).is_some_and(|entry| is_paused(&entry.routes)) {
+                release_permit();
+                return request.await;
+            }
+        }
+        request.await
+    }
+
+    /// Returns whether `shard` is the parent or a child of a split, and no local replica shows that it serves.
+    fn is_paused_by_split(&self, routes: &CollectionRoutes, shard: ShardId) -> bool {
+        let (snapshot, shard_map) = (self.member.catalog.snapshot.load(), &routes.shard_map);
+        let mut shards = std::iter::once(shard).chain(shard_map.get_parent(shard));
+        let is_serving = |replica: LocalReplica| replica.is_ready() && !replica.reader.is_dropped();
+        let find_replica =
+            || LocalReplica::new(self.member.multiraft.get_replica(GroupId(shard_map.get_group(shard)))?);
+        shards.any(|it| snapshot.state.splits.contains_key(&shard_map.get_group(it)))
+            && !find_replica().is_some_and(is_serving)
     }
 
     /// Returns the error for the client. If `error` is a timeout that an overload explains, that is `overloaded`, unless

@@ -67,6 +67,13 @@ pub(crate) enum Command {
         descriptor: Bytes,
         configuration: Arc<Configuration>,
     },
+    /// Answers with the receiver of the group's next checkpoint.
+    CheckpointGroup(GroupId, oneshot::Sender<oneshot::Receiver<()>>),
+    PrepareDerivation {
+        parent: GroupId,
+        child: GroupId,
+        sender: oneshot::Sender<io::Result<()>>,
+    },
     /// The sender is dropped once the attempt has ended.
     DeriveGroup(Box<super::Derivation>, oneshot::Sender<()>),
     /// `snapshot` is `None` if its files could not be linked.
@@ -78,6 +85,7 @@ pub(crate) enum Command {
         _sender: oneshot::Sender<()>,
     },
     DestroyGroup(GroupId),
+    DeleteReplica(GroupId, ReplicaId),
     ListTombstones(oneshot::Sender<BTreeMap<GroupId, ReplicaId>>),
     HaltSupersededReplica(GroupId, ReplicaId),
     SetTarget(GroupId, Box<Target>),

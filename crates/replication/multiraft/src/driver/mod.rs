@@ -20,7 +20,7 @@ use std::time::Duration;
 
 pub use derivation::Derivation;
 use raftsearch_identity::NodeIdentity;
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::NodeId;
 use raftsearch_runtime::{HashMap, Instant};
 use raftsearch_transport::Lane;
 use raftsearch_wal::RecordLocation;
@@ -259,11 +259,21 @@ impl Driver {
             Command::CreateGroup { group, descriptor, configuration } => {
                 self.create_group(group, descriptor, configuration);
             }
+            Command::CheckpointGroup(id, sender) => {
+                self.maintenance.is_requested = true;
+                self.groups.get_mut(&id).map(|group| sender.send(group.request_new_checkpoint()));
+            }
+            Command::PrepareDerivation { parent, child, sender } => self.prepare_derivation(parent, child, sender),
             Command::DeriveGroup(derivation, sender) => self.begin_derivation(*derivation, sender),
             Command::FinishDerivation { group, replica, snapshot, log_proof, _sender } => {
                 self.finish_derivation(group, replica, snapshot, log_proof)
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
+            Command::DeleteReplica(id, replica) => {
+                if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
+                    self.remove_replica(id);
+                }
+            }
             Command::ListTombstones(sender) => _ = sender.send(self.tombstones.get_highest_replicas().clone()),
             Command::HaltSupersededReplica(id, replica) => {
                 if self.groups.get(&id).is_some_and(|group| group.get_replica_id() == replica) {
@@ -383,11 +393,10 @@ impl Driver {
                 Some(_) => {}
                 None => self.request_fetch(envelope.group, envelope.to, advice, Some(sender.node)),
             },
-            (_, Body::VoteRequest { is_pre_vote: true, .. })
-                if self.context.peers.get_identity().get_cluster_version() >= FormatVersion::V4 =>
-            {
+            (_, Body::VoteRequest { is_pre_vote: true, .. }) => {
                 let response = Envelope { from: envelope.to, to: envelope.from, body: Body::ReplicaAbsent, ..envelope };
                 self.context.peers.send_to_member(&sender, Lane::Control, &response);
+                self.request_fetch_from_candidate(envelope.group, envelope.to, sender.node);
             }
             _ => {}
         }

@@ -12,7 +12,7 @@ use raftsearch_model::FormatVersion;
 use raftsearch_runtime::{MemoryUse, Pool, Runtime, SpaceLevel};
 
 use super::deferral::Deferral;
-use super::space::estimate_output_bytes;
+use super::space::{estimate_output_bytes, is_shared};
 use super::state::{PendingBuild, State};
 use super::steps::{Step, find_smallest_rewrite, find_urgent_memtables, is_mostly_memtables, lacks_parity, plan_step};
 use crate::IndexError;
@@ -260,7 +260,10 @@ impl BuildJob {
         // If the free space is unknown, the build's own writes report the problem.
         let space = builder.directory.get_space().ok();
         let cost = state.lock().estimate_build_cost(&builder, inputs);
-        let reservation = space.map(|space| options.disk_budget.reserve_build(cost, space));
+        let may_start =
+            |space| !inputs.iter().any(is_shared) || options.disk_budget.leaves_rewrite_space(cost.file_bytes, space);
+        let reservation =
+            space.map(|space| may_start(space).then(|| options.disk_budget.reserve_build(cost, space))?);
         if matches!(reservation, Some(None)) {
             let lacks_space = space.is_some_and(|space| space.available_bytes < output_bytes);
             // While other jobs free space, the budget's rate limit divides it among the tenants.

@@ -61,7 +61,7 @@ impl Harness<'_> {
     }
 
     /// Destroys the disks of all nodes but `survivors`, and keeps these nodes stopped during `scenario`, which gets their ids.
-    async fn lose_other_nodes(&self, survivors: &[Rc<SimulatedNode>], scenario: impl AsyncFnOnce(&[NodeId])) {
+    pub async fn lose_other_nodes(&self, survivors: &[Rc<SimulatedNode>], scenario: impl AsyncFnOnce(&[NodeId])) {
         let mut lost = self.cluster.list_members();
         lost.retain(|member| survivors.iter().all(|survivor| survivor.id != member.id));
         for member in &lost {
@@ -153,8 +153,20 @@ fn parent_whose_split_is_only_in_its_log_keeps_its_documents() {
     run_at_both_versions(0..2, 3, async |harness| {
         let tokens = harness.create_tenant_collection(3, 2).await;
         let (parent, leader, survivors) = harness.isolate_metadata(1).await;
-        harness.cluster.simulation.get_network().block_link(&survivors[0].host, &leader.host);
-        leader.call(Duration::from_millis(100), async move |node| node.split_shard(NAME, parent).await).await;
+        let multiraft = harness.cluster.get_multiraft(survivors[0].id).unwrap();
+        let groups = multiraft.list_groups().into_iter().filter(|&group| group != GroupId::METADATA);
+        let handles = Vec::from_iter(groups.filter_map(|group| multiraft.get_replica(group)));
+        let sum_last_indexes = || handles.iter().map(|handle| handle.get_last_term_and_index().1).sum::<u64>();
+        let block_acknowledgement = async {
+            let earlier_sum = sum_last_indexes();
+            while sum_last_indexes() == earlier_sum {
+                harness.cluster.simulation.sleep(Duration::from_micros(5)).await;
+            }
+            harness.cluster.simulation.get_network().block_link(&survivors[0].host, &leader.host);
+        };
+        let split = leader.call(Duration::from_millis(200), async move |node| node.split_shard(NAME, parent).await);
+        join(split, block_acknowledgement).await;
+        assert!(handles.iter().any(|handle| handle.get_commit_index() < handle.get_last_term_and_index().1));
         let scenario = async |lost_nodes: &[NodeId]| {
             set_disk_latency(&survivors[0], 30);
             let plan = recover_groups(&survivors[0], lost_nodes, false).await.unwrap();
@@ -320,10 +332,14 @@ fn recover_with_replaced_node(survivor_count: usize) {
                 let find_replica = |node: &SimulatedNode| cluster.get_multiraft(node.id)?.get_replica(parent);
                 children.into_iter().find_map(|child| {
                     let mut nodes = cluster.list_members();
-                    nodes.retain(|node| find_replica(node).is_some() && !has_shard(std::slice::from_ref(node), child));
-                    nodes.sort_by_key(|node| !find_replica(node).unwrap().is_leader());
+                    // From version 5, no running node has the parent.
+                    let is_deleted = nodes.iter().all(|node| find_replica(node).is_none());
+                    let is_leader = |node: &SimulatedNode| is_deleted || find_replica(node).unwrap().is_leader();
+                    nodes.retain(|node| node.id != replaced.id && (is_deleted || find_replica(node).is_some()));
+                    nodes.retain(|node| !has_shard(std::slice::from_ref(node), child));
+                    nodes.sort_by_key(|node| !is_leader(node));
                     nodes.truncate(survivor_count);
-                    (nodes.len() == survivor_count && find_replica(&nodes[0])?.is_leader()).then_some(nodes)
+                    (nodes.len() == survivor_count && is_leader(&nodes[0])).then_some(nodes)
                 })
             };
             let survivors = splits.iter().find_map(find_survivors).expect("a child has moved away from its parent");
