@@ -278,6 +278,12 @@ impl crate::Client<'_> {
             read_state(self.cluster.get_multiraft(member.id)?.get_replica(GroupId::METADATA)?)
         };
         let newest = self.cluster.list_members().into_iter().filter_map(read_member).max_by_key(|state| state.index);
+        // The children of a decided split serve without the metadata.
+        let newest = newest.map(|mut state| {
+            let route = state.find_live_collection(COLLECTION_NAME).and_then(|it| state.find_decided_route(it.id));
+            route.inspect(|&route| _ = Arc::make_mut(&mut state).add_early_route(route));
+            state
+        });
         let generations = newest.iter().flat_map(|state| state.collections.values());
         for generation in generations.filter(|it| it.name == COLLECTION_NAME && !it.is_dropping) {
             let (map, id_limit) = (&generation.shard_map, generation.shards.len() as u32);

@@ -1,28 +1,37 @@
 //! What a retired parent and the derivation of its children must not do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_model::FormatVersion;
-use raftsearch_multiraft::GroupId;
+use raftsearch_multiraft::{GroupId, ReplicaHandle};
 use raftsearch_node::Tuning;
-use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::{Cluster, SplitStep};
+use raftsearch_simulator::{Cluster, SimulatedNode, SplitStep};
 
 use crate::harness::*;
 use crate::split_support::*;
 
+fn find_newest_replica(harness: &Harness, member: &SimulatedNode) -> Arc<ReplicaHandle> {
+    harness.cluster.list_replicas(member).into_iter().max_by_key(|replica| replica.get_group()).unwrap()
+}
+
 #[test]
 fn links_of_a_child_survive_a_power_loss_before_it_opens() {
     run_scenario(0..6, (1, 3), async |harness| {
-        let (member, latency) = (harness.cluster.get_member(1), Duration::from_millis(50));
+        let member = harness.cluster.get_member(1);
         harness.create_tenant_collection(1, 3).await;
         let hosts = harness.cluster.list_hosts();
-        hosts.iter().for_each(|host| host.set_pool_latency(Pool::Disk, latency..=latency));
+        // The log gets the lower child, whose files cannot leave the incoming directory.
+        let GroupId(parent) = find_newest_replica(harness, &member).get_group();
+        for host in &hosts {
+            host.get_disk().set_failing_paths(&format!("/node/data/groups/{}", parent + 1));
+            host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+        }
         harness.begin_split_until(&member, 0, SplitStep::Derived).await;
-        // The log has the child by then, and the job that opens it has not run.
         harness.sleep_millis(20).await;
         hosts.iter().for_each(|host| host.cut_power());
+        hosts.iter().for_each(|host| host.get_disk().set_failing_operation(None));
         harness.cluster.list_members().iter().for_each(|member| member.start());
         harness.sleep_millis(5_000).await;
         assert_eq!(harness.list_tenants(&member, 0..TENANT_COUNT, "open").await.len(), TENANT_COUNT);
@@ -35,7 +44,7 @@ fn new_disk_of_a_founding_node_does_not_take_over_its_replica_of_a_child() {
     run_scenario(0..2, (1, 3), async |harness| {
         let [first, second, wiped] = [1, 2, 3].map(|id| harness.cluster.get_member(id));
         harness.create_tenant_collection(1, 3).await;
-        let parent = harness.cluster.list_replicas(&wiped).pop().unwrap();
+        let parent = find_newest_replica(harness, &wiped);
         harness.begin_split_until(&first, 0, SplitStep::Fenced).await;
         // Without children on the other nodes, the parent stays and is repaired.
         for member in [&first, &second] {
@@ -85,9 +94,8 @@ fn purge_does_not_return_while_a_node_has_files_of_the_parent() {
     run_scenario(0..2, (1, 3), async |harness| {
         let [first, faulty] = [1, 3].map(|id| harness.cluster.get_member(id));
         harness.create_tenant_collection(1, 3).await;
-        let (parent, disk) =
-            (harness.cluster.list_replicas(&faulty).pop().unwrap().get_group(), faulty.host.get_disk());
-        let directory = format!("/node/groups/{parent}/");
+        let (parent, disk) = (find_newest_replica(harness, &faulty).get_group(), faulty.host.get_disk());
+        let directory = format!("/node/data/groups/{parent}/");
         let has_files = || disk.list_files().iter().any(|(path, _)| path.starts_with(&directory));
         harness.begin_split_until(&first, 0, SplitStep::Fenced).await;
         while harness.cluster.list_replicas(&faulty).iter().all(|it| it.get_group() <= parent) {
@@ -98,7 +106,8 @@ fn purge_does_not_return_while_a_node_has_files_of_the_parent() {
         harness.sleep_millis(1_000).await;
         let purge = async |timeout| call_node(&first, async move |node| node.purge(NAME, timeout).await).await;
         let result = purge(Duration::from_secs(5)).await;
-        assert!(has_files() && result.is_err(), "{result:?}");
+        assert!(has_files(), "{:?}", disk.list_files());
+        result.unwrap_err();
         disk.set_failing_operation(None);
         purge(TIMEOUT / 2).await.unwrap();
         assert!(!has_files());
