@@ -8,21 +8,25 @@ A collection could gain shards only by a reindex, which copies all of it. Under 
 
 The parent retires, and two new shards replace it. Ranges and descriptors therefore never change, and the fence of a reindex stops every path.
 
-| Step | Log | Proposer | Effect |
+| Step | Log | Actor | Effect |
 |---|---|---|---|
-| `Begin` | Metadata | The API, or the leader of a shard above `max_shard_documents` | Reserves two groups, and stops the parent's moves |
+| `Begin` | Metadata | The API, or the leader of a shard above `max_shard_documents`, once the voters have the resources | Reserves two groups, and stops the parent's moves |
+| Prepare | None | Each voter | Reserves disk space, and does the slow work while the parent serves |
+| `Decide` or `Abort` | Metadata | The parent's leader | Fixes the cut and the children's numbers once a majority is prepared, or ends the split once none can be |
 | `Split` | Parent, at index S | Its leader | Records the cut, both descriptors and the founding voters. Retires the parent, whose documents then stay unchanged |
+| `Finish` | Metadata | Any replica that has applied S | Puts the children into the shard map. A node that knows of the decision routes to them without it |
 | Derivation | None | Each founding disk | Checkpoints the parent, hard-links the files into each child's incoming directory, and installs them as a snapshot at S |
-| `Finish` | Metadata | Any replica that has applied S | Puts the children into the shard map |
-| `Release` | Metadata | Its leader, once each child has a majority | Ends the split. Each node [deletes its parent](split-parent-removal.md) by itself. Reindexes and splits of the children wait for it |
+| `Release` | Metadata | Its leader, once each child has a majority | Ends the split. Reindexes and splits of the children wait for it |
+| Deletion | None | Each node, once it has seen those majorities itself | Removes its replica of the parent |
 
-[The admission](split-admission.md) has the steps around `Begin`. From version 5, a `Decide` precedes `Split`. [The handover](split-handover.md) has the steps from there until the children serve.
+Three pages have the invariants, and the differences at cluster version 4: [the admission](split-admission.md) up to `Decide`, [the handover](split-handover.md) until the children serve,
+and [the removal of parents](split-parent-removal.md).
 
 ## Decisions
 
 - **A child is derived when it opens.** Its first checkpoint is the parent's, unchanged. A replica that finds another shard's split record there deletes the rows outside its range.
   A restart and a fetched snapshot thus take the same path as the derivation.
-- **The cut is chosen at `Split`, not at `Begin`.** The leader has the documents, so no new peer message is needed. It samples 4,096 keys, and cuts between tenants if that leaves a quarter on each side.
+- **The parent's leader chooses the cut, not `Begin`.** The leader has the documents, so no new peer message is needed. It samples 4,096 keys, and cuts between tenants if that leaves a quarter on each side.
 - **Tokens need no index S.** Children inherit the `History`, so a parent's position is valid in them as it is. Translation only replaces the shard id. Feed cursors do the same.
 - **Children inherit the idempotency table.** Asking the parent first would add a call to every keyed write. Bulk fingerprints cover the parent's lines, but results are also recorded by line number, which suffices.
 - **A split parent answers `Dropped`, as a retired shard does.** The request then takes a newer map, from the metadata or from the collection's nodes.
@@ -31,7 +35,7 @@ The parent retires, and two new shards replace it. Ranges and descriptors theref
 - **One unrouted split per collection, at version 4.** Ids are array indexes, and groups ascend with them.
 - **`settings.shards` counts the live shards.** `founding_settings` keeps the count for descriptors and for the combined index.
 - **Splits have no timer.** They run on changes of the metadata, and on the step that already updates the load meters. A run without splits thus keeps its simulator schedule.
-- **A keyed split records its generation**, not its children, whose ids are unknown until `Finish`. A retry reads them from that generation's map, which the lineage keeps.
+- **A keyed split records its generation**, not its children, whose ids are unknown at `Begin`. A retry reads them from that generation's map, which the lineage keeps.
 - **A backup keeps its finished exports across a split.** It follows the children that the export's error names. Restarting instead would starve the backup of a growing collection.
 - **A split that the metadata has lost is repeated.** If a forced recovery keeps the parent's `Split` but neither `Begin` nor a child, the parent's leader reserves new groups, and a second `Split` replaces the first.
   Only the state machine's part of this has a test.
@@ -73,32 +77,31 @@ Its two splits of 700,000 documents at that rate failed no request, with longest
 
 ## Planted mistakes
 
-Each ran on the seeds 2000 to 2199 of `raftsearch-simulator --split`. `experiments/planted-split-mistakes/` has the patch.
+`experiments/planted-split-mistakes/` has a patch in which the environment variable `MISTAKE` selects one. The first protocol's 200 random seeds caught the numbers 1, 2, 3 and 11 often, 8 and 12 twice each, and no other.
+Now each fails a test of CI that passes without it:
 
-| Mistake | Result |
-|---|---|
-| The parent applies writes after S | Caught in 7 of 37 seeds: `StaleRead`, `NotAPrefix`, `Idempotency`, `digest` |
-| A child keeps its sibling's rows | Caught in 26 of 26: `feed` |
-| A child inherits no idempotency keys | Caught in 25 of 29: `Idempotency` |
-| A feed cursor restarts in the children | Caught in 20 of 29: `feed` |
-| The parent answers a get after S | Caught in 2 of 200: `StaleRead` |
-| A forced recovery ignores the splits that its metadata lacks | Caught in 2 of 200: `progress` |
-| Votes ignore a `Split` entry in the log's tail | **Not caught** |
-| No directory sync after linking | **Not caught** |
-| A new disk of a founding node derives the children | **Not caught** |
-| The parent is released before its children are ready | **Not caught** |
-| A purge ignores splits in progress | **Not caught** |
-| A node refuses the token of a child that it does not know, without asking the metadata | **Not caught** |
-
-So the simulator is no evidence for those six rules. It has no fault that delays the metadata alone, and none that aims at the milliseconds of a derivation.
+| | Mistake | One test that fails |
+|---|---|---|
+| 1 | The parent applies writes after S | `children_divide_the_documents_that_the_parent_had_at_its_split` |
+| 2 | A child keeps its sibling's rows | The same |
+| 3 | A child inherits no idempotency keys | `shard_serves_without_a_metadata_majority_from_each_step_of_its_split` |
+| 4 | Votes ignore a `Split` entry in the log's tail | `unapplied_split_counts_as_a_write_of_every_key`, which checks only the entry's classification |
+| 5 | No directory sync after linking | `links_of_a_child_survive_a_power_loss_before_it_opens` |
+| 6 | A new disk of a founding node derives the children | `new_disk_of_a_founding_node_does_not_take_over_its_replica_of_a_child` |
+| 7 | A parent is deleted before its children have a majority | `parent_stays_until_its_children_have_a_majority` |
+| 8 | A forced recovery ignores the splits that its metadata lacks | `children_that_kept_their_majority_survive_an_interrupted_recovery_of_the_metadata` |
+| 9 | A purge does not wait for the deletion of parents | `purge_waits_for_the_parent_of_a_node_that_lacks_the_children` |
+| 10 | A node refuses the token of a child that it does not know, without asking | `node_that_missed_two_splits_follows_them_without_a_metadata_majority` |
+| 11 | A feed cursor restarts in the children | `seeds_160_to_175_keep_every_promise_during_splits` |
+| 12 | The parent answers a get after S | `parent_answers_no_get_after_its_split` |
 
 ## What remains
 
 Verification:
 
-1. The six mistakes above. The simulated disk also copies a file where the real one links it, so it does not show damage that siblings share.
+1. The checks of automatic splits in the simulator cover only the versions of documents that are written once. The full history is checked only across requested splits.
 2. The oracle's changes need an independent review.
-3. No test has limited API keys, imports or `empty_at` across a split. `verify` refuses `--split` together with `--reindex`.
+3. No test has limited API keys, imports or `empty_at` across a split.
 4. Not measured: the pause at 70% load, a suddenly busy tenant, and loading without hints.
 5. Under `--split --chunks`, seed 413 gets `overloaded` instead of `no_quorum` after a hung log, also from a shard that was never split. Its limit of 2 KiB of unapplied entries is the likely cause; this was not confirmed.
 

@@ -52,6 +52,8 @@ A node that has a committed early route, while the parent's leader has not even 
 
 - `Finish` gave the children the index of their first configuration, so their leaders never reported it. After a forced recovery, they kept the lost nodes of the parent's last report and were never repaired.
   One of 150 new seeds showed it. A leader now also reports a configuration whose members differ.
+- Once parents were deleted, no node could tell S to one that had missed an ended split, so its linearizable text searches needed the metadata again.
+  The answer now has the index of the children's configuration while that still has the founding nodes.
 
 ## Options that lost
 

@@ -113,3 +113,23 @@ fn purge_does_not_return_while_a_node_has_files_of_the_parent() {
         assert!(!has_files());
     });
 }
+
+#[test]
+fn purge_waits_for_the_parent_of_a_node_that_lacks_the_children() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [first, faulty] = [1, 3].map(|id| harness.cluster.get_member(id));
+        harness.create_tenant_collection(1, 3).await;
+        let (parent, disk) = (find_newest_replica(harness, &faulty), faulty.host.get_disk());
+        harness.begin_split_until(&first, 0, SplitStep::Fenced).await;
+        disk.set_failing_paths("incoming/");
+        disk.set_failing_operation(Some(DiskOperation::Sync));
+        harness.sleep_millis(1_000).await;
+        let purge = async |timeout| call_node(&first, async move |node| node.purge(NAME, timeout).await).await;
+        let result = purge(Duration::from_secs(5)).await;
+        assert!(!parent.is_closed());
+        result.unwrap_err();
+        disk.set_failing_operation(None);
+        purge(TIMEOUT / 2).await.unwrap();
+        assert!(parent.is_closed());
+    });
+}
