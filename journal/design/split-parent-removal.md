@@ -53,3 +53,15 @@ It counts in health, repairs, drains, purges and drops, but not in readiness, lo
 One run on 3 nodes of a debug build, which shared 3 cores with the client: a shard of 10,000 documents under `tenant` routing was split 2,000 times in 139 s, beside 9,688 keyed writes, none of which failed.
 Each node then had 2,002 groups and group directories, those of the metadata and of the 2,001 live shards. Its memory for replicas was exactly 2,001 times that of the first shard, and the idempotency keys took 4.6 MiB. A purge took 8.4 s.
 `many_splits_beside_keyed_writes_leave_no_group_file_or_reservation` repeats this with 30 splits.
+
+## Planted mistakes
+
+Each was planted alone, and failed at least one scenario of `split_parents.rs`:
+
+- A node deletes its parent without the descendants' majorities, or before its own derivation.
+- A voter fetches no snapshot from a candidate.
+- A deleted parent's attempts are forgotten, or a call or a search for it is answered as unavailable.
+- A recovery ignores the shard maps of other nodes.
+- A purge restarts at a split, or does not wait for a parent.
+
+One was not caught: a released parent confirms removals. It matters only in the moment between `Release` and the deletion of the members' replicas.

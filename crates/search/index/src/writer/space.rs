@@ -48,6 +48,11 @@ pub(super) fn is_shared(snapshot: &Snapshot) -> bool {
 }
 
 impl View {
+    /// Returns about how many bytes of the shared files are garbage here. Those are mostly the documents of a split's other child.
+    pub fn estimate_shared_garbage_bytes(&self) -> u64 {
+        self.snapshots.iter().filter(|snapshot| is_shared(snapshot)).map(estimate_garbage_bytes).sum()
+    }
+
     /// Returns about how many bytes a rewrite of all documents takes.
     pub fn estimate_rewrite_bytes(&self) -> u64 {
         self.snapshots.iter().map(estimate_output_bytes).sum()

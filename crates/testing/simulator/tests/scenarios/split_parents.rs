@@ -13,6 +13,7 @@ use raftsearch_simulation::Exit;
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
+use crate::loading;
 use crate::split_support::*;
 
 /// The group of shard 0 of the harness's collection.
@@ -263,6 +264,31 @@ fn purge_ends_although_splits_never_pause() {
         };
         join(split, purge).await;
         harness.assert_tickets(0..20).await;
+    });
+}
+
+#[test]
+fn sizes_of_children_count_their_shared_files_once() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let member = harness.cluster.get_member(1);
+        loading::create_load_collection(harness, 1).await;
+        for batch in 0..8 {
+            loading::load_batch(harness, batch).await.unwrap();
+        }
+        harness.sleep_millis(3_000).await;
+        let sum_bytes = async || {
+            let shards = call_node(&member, async |node| node.get_shards(loading::COLLECTION, false).await).await;
+            shards.unwrap().iter().map(|shard| shard.bytes).sum::<Option<u64>>().ok_or("no size".to_owned())
+        };
+        let parent_bytes = sum_bytes().await.unwrap();
+        let set_latency = |latency| {
+            harness.cluster.list_hosts().iter().for_each(|it| it.set_pool_latency(Pool::Background, latency..=latency))
+        };
+        set_latency(Duration::from_secs(2));
+        call_node(&member, async |node| node.split_shard(loading::COLLECTION, 0).await).await.unwrap();
+        let child_bytes = harness.cluster.wait_until(TIMEOUT, sum_bytes).await.unwrap();
+        assert!(child_bytes.abs_diff(parent_bytes) < parent_bytes / 4, "{parent_bytes} became {child_bytes}");
+        set_latency(Duration::ZERO);
     });
 }
 
