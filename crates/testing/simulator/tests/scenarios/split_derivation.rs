@@ -87,7 +87,7 @@ fn purge_does_not_return_while_a_node_has_files_of_the_parent() {
         harness.create_tenant_collection(1, 3).await;
         let (parent, disk) =
             (harness.cluster.list_replicas(&faulty).pop().unwrap().get_group(), faulty.host.get_disk());
-        let directory = format!("/node/groups/{parent}/");
+        let directory = format!("/node/data/groups/{parent}/");
         let has_files = || disk.list_files().iter().any(|(path, _)| path.starts_with(&directory));
         harness.begin_split_until(&first, 0, SplitStep::Fenced).await;
         while harness.cluster.list_replicas(&faulty).iter().all(|it| it.get_group() <= parent) {
