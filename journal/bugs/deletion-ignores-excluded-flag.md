@@ -11,3 +11,5 @@
 **Tests.** `an_excluded_flag_makes_a_document_undecided_if_it_is_set`.
 
 **Cost.** None measured.
+
+**What its tester found,** and what is open. `spam -hold` still deletes a ticket whose flag is spelled `"legalHold": true`, or whose value is `1`, `"true"` or `"yes"`. A search does not match those either.

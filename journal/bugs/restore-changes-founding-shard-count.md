@@ -12,3 +12,6 @@ Accepting every smaller count for a restored collection would have needed no fie
 **Not done.** The three counts are still plain integers, and not different types. The budgets of a child's memtable, deletions and deleted versions still follow the founding count, which is in its descriptor and decides the results of entries. So they grow with each split.
 
 **Tests.** `test_creation_request_stays_valid_after_the_restore_of_a_split_collection`, which was an expected failure, and `test_initial_shard_count_outlasts_restores_and_reindexes`.
+
+**What its tester found,** and what is open. After the restore of a collection that had split from 2 to 3 shards, `reindex --shards=3` has nothing to copy, and leaves the initial count at 2.
+A `PUT` with 3 is then a 409 after the next split. `PUT C` also stores any `initial_shards`, even 0, and ignores it at cluster version 4.
