@@ -68,6 +68,8 @@ def test_majority_behind_a_link_that_drops_large_packets_holds_no_write():
         path = f"{collection}/documents/1"
         assert cluster.send(leader, "PUT", f"{path}?timeout_ms=2000", {"text": "refund " * 1000}).status == 504
         for node in [leader, follower] * 10:
+            if node == follower:  # A write that is forwarded while the connection closes has an unknown outcome.
+                wait_until(lambda: f"disconnected from a peer peer={leader}" in cluster.read_log(follower))
             response = cluster.send(node, "PUT", f"{path}?timeout_ms=20000", {"text": "refund"})
             assert response.status == 503 and response.seconds < 10, response
             time.sleep(0.1)
