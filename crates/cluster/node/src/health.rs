@@ -201,6 +201,11 @@ impl HealthSnapshot {
             );
             reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message });
         }
+        if self.state.is_recovering() {
+            let message = "a forced recovery has not finished, so no shard can be created or split; if its command has \
+                           ended, repeat `raftsearch recover`";
+            reasons.push(HealthReason { code: HealthCode::ReducedRedundancy, message: message.into() });
+        }
         if let Some(cause) = self.upgrade_cause {
             reasons.push(HealthReason { code: HealthCode::UpgradeRequired, message: cause.into() });
         }

@@ -351,3 +351,26 @@ fn node_is_not_safe_to_stop_during_the_removals_of_an_undone_lower_replica_count
         }
     });
 }
+
+#[test]
+fn health_names_a_forced_recovery_that_has_not_finished() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [member, ..] = harness.list_metadata_roles();
+        let multiraft = member.get_node().unwrap().get_multiraft().unwrap();
+        member
+            .host
+            .run(async move { multiraft.force_recovery(GroupId::METADATA, 1.into()).await })
+            .await
+            .unwrap()
+            .unwrap();
+        harness.sleep_millis(20_000).await;
+        let health = call_node(harness, async |node| node.get_health().await).await.unwrap();
+        assert_eq!(health.status, HealthStatus::Yellow, "{health:?}");
+        assert!(
+            health.reasons.iter().all(|reason| reason.message.contains("repeat `raftsearch recover`")),
+            "{health:?}"
+        );
+        crate::forced_recovery::recover_groups(&member, &[], true).await.unwrap();
+        harness.wait_for_health(&[]).await;
+    });
+}
