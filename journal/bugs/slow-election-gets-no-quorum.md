@@ -12,4 +12,7 @@
 
 **Test.** `failover_beside_a_slow_disk_refuses_no_write`, which was an expected failure.
 
+**What its tester found.** A model that wrote none of the fix made the writes of a majority fail with `EIO`, and every write was held until its deadline. The jobs between the retries of an append counted as progress.
+They no longer do after a failed append (`followers_whose_writes_fail_are_no_storing_majority`).
+
 **Cost.** The bit needs cluster version 5. Until then the refusal remains. With syncs above 1.5 s, writes are still refused during a failover.

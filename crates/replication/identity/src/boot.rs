@@ -40,6 +40,7 @@ pub(crate) struct Boot {
     saved_revision: AtomicU64,
     /// See [`crate::Log::count_other_operations`].
     pub log_operation_count: AtomicU64,
+    pub has_last_append_failed: AtomicBool,
 }
 
 impl Boot {
@@ -71,6 +72,7 @@ impl Boot {
             files: Mutex::new(Some(files)),
             saved_revision: AtomicU64::new(0),
             log_operation_count: AtomicU64::new(0),
+            has_last_append_failed: AtomicBool::new(false),
         };
         Arc::new(boot)
     }
@@ -119,7 +121,9 @@ impl Boot {
     }
 
     fn count_log_operation(&self) {
-        self.log_operation_count.fetch_add(1, Ordering::Relaxed);
+        if !self.has_last_append_failed.load(Ordering::Relaxed) {
+            self.log_operation_count.fetch_add(1, Ordering::Relaxed);
+        }
     }
 
     /// Ends the boot's tasks and its handshakes.

@@ -121,6 +121,7 @@ impl Log {
     }
 
     /// Counts the jobs and syncs other than appends that have ended on the log's thread. An append may wait for them.
+    /// The count stops while an append keeps failing, which they do not explain.
     pub fn count_other_operations(&self) -> u64 {
         self.boot.log_operation_count.load(Ordering::Relaxed)
     }
@@ -202,6 +203,7 @@ fn append_batch(boot: &Boot, mut batch: Batch) -> Option<Result<Vec<RecordLocati
     if boot.wal.get_end_position() / interval_bytes > start_position / interval_bytes {
         measure_space(boot);
     }
+    boot.has_last_append_failed.store(result.is_err(), Ordering::Relaxed);
     match &mut result {
         Ok(locations) => locations.truncate(record_count),
         Err(refused) => {

@@ -2,7 +2,7 @@
 
 use raftsearch_multiraft::{Pressure, ProposeError, Tuning};
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::LinkConditions;
+use raftsearch_simulation::{DiskOperation, LinkConditions};
 
 use crate::harness::{Cluster, GROUP, milliseconds, run_group};
 
@@ -37,6 +37,23 @@ fn a_leader_that_cannot_commit_refuses_proposals_and_serves_reads() {
             cluster.wait_until_converged(GROUP, &[1, 2]).await;
         });
     }
+}
+
+#[test]
+fn followers_whose_writes_fail_are_no_storing_majority() {
+    run_group(Tuning::default(), async |cluster| {
+        let set_failure =
+            |operation| [2, 3].map(|node| cluster.get_host(node).get_disk().set_failing_operation(operation));
+        set_failure(Some(DiskOperation::Write));
+        drop(cluster.propose(1, GROUP, 8));
+        cluster.sleep(2_000).await;
+        for _ in 0..50 {
+            assert!(cluster.get_replica(1, GROUP).lacks_storing_majority());
+            cluster.sleep(100).await;
+        }
+        set_failure(None);
+        cluster.write_many(GROUP, 1).await;
+    });
 }
 
 #[test]
