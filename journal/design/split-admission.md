@@ -44,6 +44,17 @@ Timestamps in a development build showed where the children's opening went, for 
 | Each child hashed every id | 0.65 to 0.73 s at 70% load | The parent computes the routing keys, 16 bytes per row, and the children find them in a cache |
 | Waiting requests held their admission permits | | A request that has waited 100 ms for a split releases its permit |
 
+### Measurements
+
+Three nodes had one core each, which they shared with a Python client and with compilers. The documents had 8 dimensions and 3 words. The earlier code ran as a release build, and this one as a development build.
+
+| Load | Before | After |
+|---|---|---|
+| Bulk load of 1.4M documents: longest gap between two responses at the split | 3.0 s. With only the checkpoint before the fence, 2.8 and 3.4 s | 0.8 s in one run, as at its other merges |
+| 1.1M documents, 70% of the searches that 24 clients achieve, a cut inside a tenant: failed requests | 112 | 17, 89 and over 100 |
+| The same with five equal tenants, and a cut between two | 94 | 108 and 103 |
+
+So the target that no request fails at 70% load is missed. The children opened in 0.25 to 0.35 s instead of 0.9 s. For about another second, the threads that fill the block cache and the rewrites then took most of the CPU time.
 
 ## Cluster version 4
 
