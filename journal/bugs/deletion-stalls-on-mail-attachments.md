@@ -6,8 +6,10 @@
 
 **Cause.** A regression of the search for excluded words in encodings. Each decoding of a text was decoded again, so the work was the square of their number, and each repeated the whole attachment.
 
-**Fix.** The test for a sparing word decodes nothing again, and the decoders of escapes skip the inner lines of a Base64 block, which have none.
+**Fix.** The test for a sparing word decodes nothing again, and the decoders of escapes skip the inner lines of a Base64 block, which have none. The words with control bytes that an attachment yields by chance are compared, but not decoded again.
 
-**Tests.** The finder's script. The project has no timed test of it.
+**Tests.** `the_forms_of_an_attachment_are_smaller_than_the_attachment`.
 
 **Cost.** None measured.
+
+**Failed attempts.** Without the rule about control bytes, the finder's script still used 41 s of CPU.

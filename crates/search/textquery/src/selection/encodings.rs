@@ -76,16 +76,17 @@ fn list_charsets(text: &str) -> Vec<Charset> {
 fn has_decoding_in_charset(text: &str, charset: Charset, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
     let mut text = Cow::Borrowed(text);
     for _ in 0..MAX_BASE64_DEPTH {
-        if has_unescaped_form(&shorten_base64_blocks(&text), charset, &DECODERS, is_match) {
+        let short_text = shorten_base64_blocks(&text);
+        if has_unescaped_form(&short_text, charset, &DECODERS, is_match) {
             return true;
         }
         let mut runs = String::new();
         decode_base64(&text, charset, &mut runs);
         // Escapes and markup may interrupt a run.
-        let unescaped = DECODERS.iter().fold(Cow::Borrowed(&*text), |form, &decoder| {
+        let unescaped = DECODERS.iter().fold(Cow::Borrowed(&*short_text), |form, &decoder| {
             decode_repeatedly(&form, charset, decoder).map_or(form, Cow::Owned)
         });
-        if let Some(reading) = list_readings(&unescaped).pop().filter(|it| *it != text) {
+        if let Some(reading) = list_readings(&unescaped).pop().filter(|it| *it != short_text) {
             decode_base64(&reading, charset, &mut runs);
         }
         if runs.is_empty() {
@@ -93,7 +94,9 @@ fn has_decoding_in_charset(text: &str, charset: Charset, is_match: &mut dyn FnMu
         } else if is_match(&runs) {
             return true;
         }
-        text = Cow::Owned(runs);
+        // The words with a control byte are chance in binary data, and full of signs that every decoder would change.
+        let words = runs.split_inclusive(|next: char| next.is_ascii_whitespace());
+        text = words.filter(|word| !word.as_bytes().iter().any(is_control)).collect();
     }
     has_unescaped_form(&text, charset, &DECODERS, is_match)
 }
@@ -320,15 +323,41 @@ fn decode_digits(digits: &[u8]) -> Vec<u8> {
     STANDARD_NO_PAD.decode([digits, padding].concat()).expect("the digits form whole groups")
 }
 
+fn is_control(&byte: &u8) -> bool {
+    byte.is_ascii_control() && !byte.is_ascii_whitespace() && byte != ESCAPE
+}
+
 /// Appends the texts of `bytes` that are in `charset`, and no UTF-8.
 fn decode_legacy_body(bytes: &[u8], charset: Charset, decoded: &mut String) {
     if [UTF_16LE, UTF_16BE].contains(&charset) {
         return decoded.extend([&*charset.decode(bytes).0, " "]);
     }
     // Any bytes are valid in most charsets, but only a text has few control bytes.
-    let is_control = |&byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace() && byte != ESCAPE;
     let min_length = (bytes.len() / 2).clamp(MIN_DECODED_BYTES, MIN_LEGACY_TEXT_BYTES);
     for piece in bytes.split(is_control).filter(|piece| piece.len() >= min_length && !is_utf8(piece, charset)) {
         decoded.extend([&*charset.decode_without_bom_handling(piece).0, " "]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_forms_of_an_attachment_are_smaller_than_the_attachment() {
+        let hash = |index: u64| {
+            let mut hasher = DefaultHasher::new();
+            hasher.write_u64(index);
+            hasher.finish().to_le_bytes()
+        };
+        let attachment = Vec::from_iter((0..60_000).flat_map(hash));
+        let lines = Vec::from_iter(attachment.chunks(57).map(|line| STANDARD_NO_PAD.encode(line)));
+        let mail = format!("M=C3=BCller ?u=a%40b.example C:\\temp\n\n{}\n", lines.join("\n"));
+        let mut form_bytes = 0;
+        has_decoding(&mail, &mut |form| {
+            form_bytes += form.len();
+            false
+        });
+        assert!(form_bytes < mail.len(), "{form_bytes} bytes for an e-mail of {}", mail.len());
     }
 }
