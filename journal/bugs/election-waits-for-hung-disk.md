@@ -22,3 +22,9 @@ The ported test showed a second cause. If the hung node still led a shard, it co
 
 **Limits.** The election still waits for a voter whose log is newer, even if only by entries that were never committed, since those equal entries that a rolled-back voter has acknowledged. It also waits for one that cannot be dialed, or,
 with TLS, whose links drop a TLS handshake.
+
+**What its tester found.** A model that wrote none of the fix rolled a disk back to before a split or a drop, beside a hung node that had since deleted that replica. The hung node reported an empty log, so the old group
+elected a leader, served stale reads and lost a write. A deleted replica now counts as newer than any candidate (`a_deleted_replica_on_a_hung_disk_counts_as_newer`). Only its answer over a lane ends the wait, and
+that follows a handshake, which exposes the rollback.
+
+Still open: a voter whose disk hangs during its start-up has not read its log, so it cannot report, and is awaited (`known_issue_restarted_voters_do_not_wait_for_a_voter_whose_start_hangs`).

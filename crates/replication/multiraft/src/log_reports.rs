@@ -35,11 +35,11 @@ pub(crate) struct LogQuery {
 /// The answer to a [`LogQuery`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LogReport {
-    /// The last entry, durable or not. It is the default if the node has no replica.
+    /// The last entry, durable or not. It is the default if the disk never had the replica.
     LastEntry(Position),
     /// The node has not started its replicas yet.
     Starting,
-    /// The replica is halted, or belongs to a later epoch.
+    /// The replica is halted or deleted, or belongs to a later epoch.
     Incomparable,
 }
 

@@ -337,6 +337,8 @@ impl Driver {
     fn report_log(&mut self, query: LogQuery) -> LogReport {
         self.update_group(query.group, |group, context| group.step_down_if_disk_hangs(context));
         match self.groups.get(&query.group) {
+            // Its log went on to a split, a drop or a removal, which the candidate has missed or lost in a rollback.
+            _ if self.tombstones.contains(query.group, query.replica) => LogReport::Incomparable,
             Some(group) if !is_superseded_by(group.get_replica_id(), query.replica) => group.report_log(query.replica),
             _ => LogReport::LastEntry(Position::default()),
         }

@@ -157,7 +157,7 @@ impl Group {
         }
     }
 
-    /// Answers a query for the log of `replica`. A successor of that replica on this disk answers for it.
+    /// Answers a query for the log of `replica`.
     pub fn report_log(&self, replica: ReplicaId) -> LogReport {
         if self.handle.is_halted() || is_superseded_by(replica, self.raft.id) {
             return LogReport::Incomparable;

@@ -67,6 +67,21 @@ fn restarted_voters_do_not_wait_for_an_older_log_behind_links_that_drop_large_fr
 }
 
 #[test]
+#[should_panic(expected = "timeout until a write")]
+fn known_issue_restarted_voters_do_not_wait_for_a_voter_whose_start_hangs() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(1).kill();
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+        cluster.get_host(2).kill();
+        cluster.get_host(1).set_pool_latency(Pool::Disk, 10 * TIMEOUT..=10 * TIMEOUT);
+        cluster.start(1);
+        cluster.sleep(1_000).await;
+        cluster.start(2);
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+    });
+}
+
+#[test]
 fn a_leader_with_a_hung_disk_serves_reads_until_a_restarted_voter_can_replace_it() {
     run_group(Tuning::default(), async |cluster| {
         cluster.get_host(2).kill();
@@ -99,9 +114,8 @@ fn a_candidate_that_does_not_reach_a_faulty_voter_relies_on_the_report_to_anothe
     });
 }
 
-/// Rolls node 2 back to `image`, hangs the log of node 1, and starts nodes 2 and 3. Only node 1 has the last write.
-async fn check_wait_for_hung_disk(cluster: &Cluster, image: &DiskImage) {
-    cluster.write_many(GROUP, 1).await;
+/// Rolls node 2 back to `image`, hangs the log of node 1, and starts nodes 2 and 3. They must wait for node 1.
+async fn assert_wait_for_hung_disk(cluster: &Cluster, image: &DiskImage) {
     cluster.get_host(2).kill();
     cluster.get_host(2).get_disk().restore_image(image);
     cluster.get_host(1).set_pool_latency(Pool::Log, milliseconds(30_000)..=milliseconds(30_000));
@@ -113,6 +127,12 @@ async fn check_wait_for_hung_disk(cluster: &Cluster, image: &DiskImage) {
     assert_eq!(cluster.list_leaders(GROUP), [0; 0]);
     let is_awaited = |node| cluster.find_node(node).unwrap().get_problems().awaited_nodes.contains_key(&1);
     assert!(is_awaited(2) || is_awaited(3));
+}
+
+/// Like [`assert_wait_for_hung_disk`] after a write, which only node 1 then has, and which must survive.
+async fn check_wait_for_hung_disk(cluster: &Cluster, image: &DiskImage) {
+    cluster.write_many(GROUP, 1).await;
+    assert_wait_for_hung_disk(cluster, image).await;
     cluster.get_host(1).set_pool_latency(Pool::Log, milliseconds(1)..=milliseconds(1));
     cluster.wait_until("the rollback is exposed", || !cluster.get_host(2).is_running()).await;
     cluster.start(2);
@@ -125,6 +145,19 @@ fn a_newer_log_on_a_hung_disk_is_awaited_and_reported() {
         cluster.get_host(3).kill();
         cluster.sleep(2_000).await;
         check_wait_for_hung_disk(cluster, &cluster.get_host(2).get_disk().create_image()).await;
+    });
+}
+
+#[test]
+fn a_deleted_replica_on_a_hung_disk_counts_as_newer() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(3).kill();
+        cluster.sleep(2_000).await;
+        let image = cluster.get_host(2).get_disk().create_image();
+        cluster.write_many(GROUP, 1).await;
+        cluster.find_node(1).unwrap().destroy_group(GROUP);
+        cluster.sleep(100).await;
+        assert_wait_for_hung_disk(cluster, &image).await;
     });
 }
 
