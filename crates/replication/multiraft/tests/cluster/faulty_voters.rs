@@ -75,7 +75,8 @@ fn known_issue_restarted_voters_do_not_wait_for_a_voter_whose_start_hangs() {
         cluster.get_host(2).kill();
         cluster.get_host(1).set_pool_latency(Pool::Disk, 10 * TIMEOUT..=10 * TIMEOUT);
         cluster.start(1);
-        cluster.sleep(1_000).await;
+        // Node 3 steps down, if it leads.
+        cluster.sleep(3_000).await;
         cluster.start(2);
         cluster.write_through(&[2, 3], GROUP, 8).await;
     });
