@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
+use raftsearch_coordinator::is_lookup_outdated;
 use raftsearch_metadata::{Command, RestoreCommand, RestoreFence};
 use raftsearch_model::{CollectionId, LogIndex, Result};
 use raftsearch_multiraft::GroupId;
@@ -44,11 +45,18 @@ pub async fn fence_generations(
     metadata_index: LogIndex,
     deadline: Instant,
 ) -> Result<()> {
-    let snapshot = member.catalog.snapshot.load_full();
-    let mut fences = Vec::new();
-    for id in ids {
-        let entry = snapshot.state.find_successor(id).and_then(|current| snapshot.find_by_id(current.id));
-        fences.extend(entry.map(|it| member.coordinator.fence_restore_writes(&it.routes, metadata_index, deadline)));
+    loop {
+        let snapshot = member.catalog.snapshot.load_full();
+        let mut fences = Vec::new();
+        for &id in &ids {
+            let entry = snapshot.state.find_successor(id).and_then(|current| snapshot.find_by_id(current.id));
+            fences
+                .extend(entry.map(|it| member.coordinator.fence_restore_writes(&it.routes, metadata_index, deadline)));
+        }
+        let result = try_join_all(fences).await.map(drop);
+        if !is_lookup_outdated(&result) || member.runtime.now() >= deadline {
+            return result;
+        }
+        member.wait_for_metadata_change(snapshot.state.index, deadline).await;
     }
-    try_join_all(fences).await.map(drop)
 }

@@ -15,7 +15,7 @@ use raftsearch_shard::{
     Idempotency, IdempotencyScope, MAX_ENTRY_WORK_BYTES, compute_fingerprint, count_work_bytes, create_placeholder,
 };
 
-use crate::{CollectionRoutes, Coordinator, LeaderFailure, RequestKey, is_fenced};
+use crate::{CollectionRoutes, Coordinator, LeaderFailure, RequestKey, is_fenced, is_lookup_outdated};
 
 /// A bulk write up to this size is an application's edit and not a load.
 const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
@@ -65,6 +65,15 @@ impl Coordinator {
             let remaining = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let answers =
                 self.write_lines(generation, operations, &remaining, &check_operation, idempotency_key, deadline).await;
+            if answers.iter().any(is_lookup_outdated) {
+                // The caller repeats the fenced lines with newer routes.
+                lines
+                    .into_iter()
+                    .zip(answers)
+                    .filter(|(_, it)| !is_lookup_outdated(it))
+                    .for_each(|(line, it)| results[line] = it);
+                break;
+            }
             let is_outage = |error: &&Error| error.code == ErrorCode::Overloaded || error.code.get_http_status() >= 500;
             let outage = answers.iter().filter_map(|answer| answer.as_ref().err()).find(is_outage);
             let outage = outage.filter(|_| generation.generation.is_retired).cloned();

@@ -51,7 +51,7 @@ pub use purge::PurgeProgress;
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;
-pub use write::RequestKey;
+pub use write::{RequestKey, is_lookup_outdated};
 
 use crate::protocol::{CallTimes, Request, Response};
 

@@ -2,10 +2,11 @@
 
 use futures::future::join_all;
 use raftsearch_model::{Error, ErrorCode, LogIndex, Operation, Result, ShardId, WriteResult};
+use raftsearch_routing::StaleRoute;
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
     AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, decode_output, encode_keyed_write,
-    encode_lookup,
+    encode_lookup, is_lookup_entry,
 };
 
 use crate::protocol::LeaderAction;
@@ -18,6 +19,12 @@ pub struct RequestKey<'a> {
     pub text: &'a str,
     /// What else identifies the request.
     pub origin: &'a WriteOrigin,
+}
+
+/// Returns whether `result` is that of a lookup in a shard that has been split or removed. Unlike a fence, it does not show
+/// that the key has no result, so the lookup has to be repeated with a newer shard map. No other write fails with its code.
+pub fn is_lookup_outdated<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.code == ErrorCode::ShardsUnreachable)
 }
 
 impl Coordinator {
@@ -35,7 +42,9 @@ impl Coordinator {
         let retired_routes = routes.generation.retired_routes.iter().filter(|_| idempotency_key.is_some());
         for retired in retired_routes.filter(|retired| retired.settings.check_operation(&operation).is_ok()) {
             let result = Box::pin(write(retired)).await;
-            if !is_fenced(&result) {
+            if is_lookup_outdated(&result) {
+                return Err(routes.create_dropped_error());
+            } else if !is_fenced(&result) {
                 return result;
             }
         }
@@ -145,7 +154,11 @@ impl Coordinator {
         };
         let start = self.runtime.now();
         let last_offer = if is_bulk { start + (deadline - start) / 2 } else { start };
+        let is_lookup = matches!(&action, LeaderAction::Propose(entry) if is_lookup_entry(entry));
         let reply = self.offer_to_leader(&route.group, action, last_offer, deadline).await;
+        if is_lookup && matches!(reply, Err(LeaderFailure::Dropped)) {
+            return Err(StaleRoute::UnknownShard(shard).into_error(&routes.name));
+        }
         let results = decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output);
         // The shard's leader may not have learned that the switch was aborted. The caller repeats the write.
         if is_fenced(&results)

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use raftsearch_admission::{StepKind, WriteQuotas};
 use raftsearch_context::{LocalReplica, get_shard_reader, has_disputed_results};
+use raftsearch_coordinator::is_fenced;
 use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Response};
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{EntryClass, GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::{Instant, Pool};
-use raftsearch_shard::{RetiredAnswer, ShardReader, classify_entry, writes_documents};
+use raftsearch_shard::{RetiredAnswer, ShardReader, classify_entry, decode_output, is_lookup_entry, writes_documents};
 
 use super::{DroppedError, Service};
 
@@ -27,8 +28,11 @@ impl Service {
         if self.is_dropped_by_peer(group) {
             return Err(DroppedError);
         }
+        // A parent cannot tell that a key has no result, nor fence it, so the caller has to ask the children.
+        let is_lookup = matches!(&action, LeaderAction::Propose(entry) if is_lookup_entry(entry));
         let Some(handle) = self.multiraft.get_replica(group) else {
             if let LeaderAction::Propose(entry) = &action
+                && !is_lookup
                 && let Some(reply) = self.deleted_parents.answer_write(group, entry)
             {
                 return Ok(Response::Leader(Ok(reply)));
@@ -42,6 +46,7 @@ impl Service {
                 Ok(Response::Leader(Err(Refusal::NoQuorum)))
             };
         };
+        let lookup_handle = is_lookup.then(|| handle.clone());
         let response = async {
             match action {
                 LeaderAction::Propose(entry) => match find_output(&handle, &entry) {
@@ -73,7 +78,16 @@ impl Service {
             }
         };
         let result = self.runtime.timeout_at(deadline, response).await.unwrap_or(Ok(Err(Refusal::Unknown)));
-        result.map(Response::Leader)
+        // A drop can end a split of version 4 whose children never enter the shard map.
+        let has_children = |handle: Arc<ReplicaHandle>| {
+            get_shard_reader(&handle).is_some_and(|it| it.get_split().is_some() && !it.has_drop_entry())
+        };
+        match &result {
+            Ok(Ok(reply)) if lookup_handle.is_some_and(has_children) && is_fenced(&decode_output(&reply.output)) => {
+                Err(DroppedError)
+            }
+            _ => result.map(Response::Leader),
+        }
     }
 
     /// Returns whether `group` is a child whose parent has a local replica and a majority, and so will derive it.

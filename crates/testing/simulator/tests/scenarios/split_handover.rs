@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use raftsearch_model::{Consistency, ErrorCode, FormatVersion, NodeId, Operation, ShardId, WriteOptions};
+use raftsearch_model::{
+    CollectionRequest, Consistency, ErrorCode, FormatVersion, NodeId, Operation, ShardId, WriteOptions,
+};
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulator::{Cluster, SimulatedNode, SplitStep};
@@ -235,5 +237,49 @@ fn children_of_a_split_under_writes_have_equal_input_hashes() {
             is_finished.set(true);
         };
         futures::join!(split, join_all((0..12).map(write)));
+    });
+}
+
+/// The coordinator resolves the alias, and is paused until the collection that the alias has left has deleted a parent.
+#[test]
+fn retry_through_a_moved_alias_follows_a_split_of_the_earlier_collection() {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..3, create_cluster, (1, 3), async |harness| {
+        harness.create_tenant_collection(1, 3).await;
+        let nodes = harness.list_shard_nodes(&harness.cluster.get_member(1), 0).await;
+        let (member, clock) = (harness.cluster.get_member(nodes[0]), &harness.cluster.simulation);
+        let is_outsider = |it: &Rc<SimulatedNode>| !nodes.contains(&it.id) && !get_metadata_replica(it).is_leader();
+        let outsider = harness.cluster.list_members().into_iter().find(is_outsider).unwrap();
+        let write = async |id: usize| {
+            let operation = Operation { key: create_tenant_key(id), ..create_put(id, "closed") };
+            let options = WriteOptions { timeout: TIMEOUT / 2, idempotency_key: Some(id.to_string()) };
+            let result = match id % 2 {
+                0 => call_node(&outsider, async |node| node.write("alias", operation, options).await).await,
+                _ => {
+                    call_node(&outsider, async |node| {
+                        node.write_bulk("alias", vec![operation], options).await?.remove(0)
+                    })
+                    .await
+                }
+            };
+            result.unwrap().token
+        };
+        call_node(&member, async |node| node.set_alias("alias", NAME).await).await.unwrap();
+        let tokens = join_all((0..TENANT_COUNT).map(write)).await;
+        let request = CollectionRequest { multi_tenant: true, shards: Some(1), ..CollectionRequest::new(2) };
+        call_node(&member, async |node| node.create_collection("new", request).await).await.unwrap();
+        call_node(&member, async |node| node.set_alias("alias", "new").await).await.unwrap();
+        let retry = async |id: usize| {
+            clock.sleep(Duration::from_micros(100) * id as u32).await;
+            write(id).await
+        };
+        let split = async {
+            clock.sleep(Duration::from_micros(100) * TENANT_COUNT as u32).await;
+            outsider.host.pause();
+            split_shard(&member, 0).await;
+            harness.sleep_millis(200).await;
+            outsider.host.resume();
+        };
+        assert_eq!(join(join_all((0..TENANT_COUNT).map(retry)), split).await.0, tokens);
     });
 }
