@@ -135,6 +135,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Two messages and a file did not depend on a version](bugs/additions-not-gated-on-version.md)
 - [Running peers dialed an adopted node at its old host name](bugs/adopted-node-dialed-at-old-alias.md)
 - [Changes of different aliases starved each other](bugs/alias-changes-starve.md)
+- [A retry through a moved alias applied again after a split](bugs/alias-retry-misses-split.md)
 - [A session on an alias forgot a write that a rollback had lost](bugs/alias-session-forgets-lost-write.md)
 - [Terms depended on letter case and on neighboring text](bugs/analyzer-depends-on-case-and-context.md)
 - [Analyzer version 3 lost matches of version 2](bugs/analyzer-version-3-loses-matches.md)
@@ -677,6 +678,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The advised `--source-node` discarded newer replicas of other shards](bugs/source-node-discards-newer-replicas.md)
 - [`recover --source-node` never finishes if that node missed a drop](bugs/source-node-missed-drop.md)
 - [The children of a split needed several elections](bugs/split-children-contest-election.md)
+- [The console showed twice the size during a split](bugs/split-children-count-shared-files-twice.md)
 - [The children of a split were not checked for divergence](bugs/split-children-inherit-unequal-hashes.md)
 - [Splits exceed the replicas' share of the memory](bugs/split-exceeds-replica-memory.md)
 - [After a split, deletions do not free a full disk](bugs/split-keeps-disk-full.md)
@@ -727,6 +729,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A filter with a symbol key became `{}`](bugs/typescript-symbol-key-widens-filter.md)
 - [`toJSON` bypassed the check of a filter](bugs/typescript-to-json-widens-filter.md)
 - [Unexplained failures, compared with the later fixes](bugs/unexplained-failures.md)
+- [Health was green after an interrupted `recover`](bugs/unfinished-recovery-is-green.md)
 - [A follower without space for its snapshot reports no full disk](bugs/unfitting-snapshot-is-not-reported.md)
 - [A node that had not joined held requests without naming the cause](bugs/unjoined-node-holds-requests.md)
 - [`get` took an unknown route for an absent document](bugs/unknown-route-is-absent-document.md)
