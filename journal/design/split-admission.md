@@ -17,7 +17,7 @@ P is the size of a rewrite of the parent's documents. A **voter** is one of the 
 | `Decide` | Metadata | The parent's leader, once a majority is prepared | Makes the split final. The leader first gives other healthy voters up to 5 s |
 | `Abort` | Metadata | The parent's leader, once no majority can be prepared | Removes the split, and keeps the cause for the request. The groups count as dropped, so their files are removed |
 
-A voter cannot be prepared if it is down or has refused, or if it is still working and is degraded or being drained. No timeout aborts a split.
+A voter cannot be prepared if it is down or has refused, or if it is still working and has a hung or full disk, or is being drained. No timeout aborts a split.
 
 ## Invariants
 
@@ -68,5 +68,6 @@ So the target that no request fails at 70% load is missed. The children opened i
 
 - **An abort in the parent's log.** It was the first design. A review on paper showed that a leader's `Decide` could commit beside its successor's abort, and leave a routed range without a `Split`.
 - **An abort after 60 s.** A large shard on a slow disk would prepare and abort forever.
+- **An abort for a slow disk.** A test on a busy machine showed that it refused ordinary splits.
 - **Preparing only what the local catalog has.** A scenario in which the followers lack the metadata showed that the split then waited for them.
 - **Truncating a file that no other directory links.** A sibling's view may still read it. Tracking those readers would have left a discarded replica's own view holding the space.

@@ -10,6 +10,7 @@ use raftsearch_metadata::{Command, Split, SplitCommand};
 use raftsearch_model::{Error, ErrorCode, NodeId};
 use raftsearch_multiraft::Configuration;
 use raftsearch_protocol::splits::{ReadinessRequest, SplitReadiness};
+use raftsearch_runtime::SpaceLevel;
 
 use super::preparation::has_slow_work;
 
@@ -77,7 +78,7 @@ async fn survey_voters(
             return Ok(());
         }
     }
-    // Every voter is undecided for a moment, so slow disks alone abort no split that needs no slow work.
+    // Every voter is undecided for a moment, so obstacles alone abort no split that needs no slow work.
     if !refusals.is_empty() {
         refusals.extend(undecided_nodes.into_iter().filter_map(find_refusal));
     }
@@ -90,6 +91,7 @@ async fn wait_for_minority(member: &MemberContext, configuration: &Configuration
     for node in configuration.iter_voters().map(|voter| voter.node) {
         while member.runtime.now() < deadline
             && find_obstacle(member, node).is_none()
+            && !member.multiraft.list_degraded_nodes().contains(&node)
             && member.fetch_split_readiness(node, request).await == SplitReadiness::Preparing
         {
             member.runtime.sleep(MINORITY_POLL_INTERVAL).await;
@@ -97,10 +99,16 @@ async fn wait_for_minority(member: &MemberContext, configuration: &Configuration
     }
 }
 
-/// Returns why the split does not wait for `node`, which is not ready yet.
+/// Returns why the split does not wait for `node`, which is not ready yet. A slow disk is no obstacle, and a node
+/// that is stopping will soon count as down.
 fn find_obstacle(member: &MemberContext, node: NodeId) -> Option<Error> {
+    let is_full = match node == member.config.id {
+        true => member.config.tuning.index.disk_budget.get_status().level >= SpaceLevel::Full,
+        false => member.multiraft.list_full_peers().contains(&node),
+    };
     let cause = match member.catalog.get_state().nodes.get(&node) {
-        _ if member.multiraft.list_degraded_nodes().contains(&node) => "is stopping, or has a slow or full disk",
+        _ if member.multiraft.has_hung_disk(node) => "its disk hangs",
+        _ if is_full => "its disk is full",
         Some(record) if record.is_draining => "is being drained",
         _ => return None,
     };

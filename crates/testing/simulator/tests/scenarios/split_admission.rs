@@ -195,6 +195,23 @@ fn parent_serves_during_the_slow_work_and_a_restart_retakes_the_reservation() {
     });
 }
 
+#[test]
+fn slow_disks_do_not_abort_a_split() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        harness.load_shard().await;
+        let (members, multiraft) = (harness.cluster.list_members(), harness.cluster.get_multiraft(1).unwrap());
+        members.iter().for_each(|member| set_latency(member, Pool::Log, 400));
+        while multiraft.list_degraded_nodes().len() < 3 {
+            assert!(harness.cluster.simulation.get_elapsed() < 4 * TIMEOUT, "the disks do not count as slow");
+            load_batch(harness, 0).await.unwrap();
+        }
+        members.iter().for_each(|member| set_latency(member, Pool::Bulk, 500));
+        assert_eq!(harness.split_loaded_shard().await, Ok([1, 2]));
+        members.iter().for_each(|member| [Pool::Log, Pool::Bulk].into_iter().for_each(|it| set_latency(member, it, 0)));
+        harness.assert_loaded_documents().await;
+    });
+}
+
 /// Each seed hits another moment between `Begin` and the children, with another fault.
 #[test]
 fn split_ends_after_a_fault_at_any_step() {
