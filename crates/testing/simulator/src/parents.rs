@@ -37,7 +37,9 @@ impl Cluster {
         let has_all_data = |member: &SimulatedNode| {
             let disk = self.get_multiraft(member.id).map(|multiraft| multiraft.get_identity().get_disk_id());
             member.first_disk.set(member.first_disk.get().or(disk));
-            disk.is_some() && disk == member.first_disk.get() && !member.has_lost_disk.get() && !member.is_damaged.get()
+            // A node that shuts down has closed all of its replicas.
+            let is_running = self.find_replica(member.id, GroupId::METADATA).is_some();
+            is_running && disk == member.first_disk.get() && !member.has_lost_disk.get() && !member.is_damaged.get()
         };
         let may_have_replica =
             |node: NodeId, group| !has_all_data(&self.get_member(node)) || self.find_replica(node, group).is_some();
