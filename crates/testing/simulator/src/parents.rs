@@ -44,7 +44,11 @@ impl Cluster {
         let may_have_replica =
             |node: NodeId, group| !has_all_data(&self.get_member(node)) || self.find_replica(node, group).is_some();
         for member in self.list_members().iter().filter(|member| has_all_data(member)) {
-            let Some(state) = self.find_own_state(member) else { continue };
+            // The node's own metadata may lack a drop or a later split, which delete the children's replicas.
+            let members = self.list_members().into_iter();
+            let Some(state) = members.filter_map(|it| self.find_own_state(&it)).max_by_key(|it| it.index) else {
+                continue;
+            };
             let groups = BTreeSet::from_iter(self.list_replicas(member).iter().map(|it| it.get_group()));
             for &group in member.groups.replace(groups.clone()).difference(&groups) {
                 let parent = state.find_parent(group).filter(|_| state.removes_parents());
