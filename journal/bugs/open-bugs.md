@@ -16,7 +16,8 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
 | A retry after a forced recovery has emptied a replaced shard; a purge in the child of a split of version 4 | The `should_panic` scenarios of `reindex_faults.rs` and `split_feed.rs` |
-| Searches after a split that divides a tenant | `child_begins_without_the_rows_of_its_sibling` |
+| Searches after a split at 70% load | `child_begins_without_the_rows_of_its_sibling`, for one of two causes |
+| An election beside a voter whose start-up hangs | `known_issue_restarted_voters_do_not_wait_for_a_voter_whose_start_hangs` |
 | The console | The expected failures of `python/tests/test_console.py` |
 
 Among the expected failures that are not strict, because they depend on a race or on the machine's speed, are
@@ -33,6 +34,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | A slow reindex beside writes that get 429 | Tested client histories and the operator's tools | It [takes a saturated machine](leads-of-clients-histories-and-operations.md), and so depends on its speed |
 | A small disk that stays full after another program has filled it | Tested the fixes for full followers | It showed only under random faults. `test_deletions_free_a_disk_that_the_first_release_has_filled` shows the same lack of space for a checkpoint |
 | Budgets that grow with splits; an election that waits for a newer log; the gaps below cluster version 5 | Wrote or tested the splits | None was written |
+| Other spellings of an excluded flag; a charset that is declared inside Base64; the CPU time of a deletion in e-mails; a reindex that leaves the initial shard count | Tested the fixes around them | None was written |
 | A slow search in one field | Tested daily use | It takes about a million documents |
 | The console's map during a split, and its charts of bulk lines | Used the console in Chromium | None was written |
 | The original of an adopted directory beside nodes that missed the adoption; a clone whose nodes were replaced under 0.4.0; a merge within one collection's backup | Wrote the fixes around them | They were found by reading, and none was written |
