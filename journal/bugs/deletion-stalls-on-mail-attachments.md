@@ -12,4 +12,4 @@
 
 **Cost.** None measured.
 
-**Failed attempts.** Without the rule about control bytes, the finder's script still used 41 s of CPU.
+**Failed attempts.** Without the rule about control bytes, the finder's script still used 41 s of CPU. It now uses 8 s, which is five times as much as release 0.4.0, which decoded less.
