@@ -67,6 +67,11 @@ impl ParsedRow {
         self.signature
     }
 
+    /// Iterates over the hash of each value's column.
+    pub fn iterate_column_hashes(&self) -> impl Iterator<Item = u64> {
+        self.iterate_entries().map(|(hash, _)| hash)
+    }
+
     /// Returns the bytes that the row holds on the heap.
     pub fn get_heap_bytes(&self) -> usize {
         self.entries.len()

@@ -56,8 +56,19 @@ impl Sub for RowSizes {
 impl MemtableRow {
     /// Returns about how many bytes the row will take in a segment, without its vectors.
     pub fn estimate_content_bytes(&self) -> u64 {
-        let text_bytes = (self.id.len() + self.text.len() + self.layout.count_heap_bytes()) as u64;
-        ROW_OVERHEAD_BYTES + text_bytes * 7 / 4 + METADATA_FACTOR * self.metadata.as_json().len() as u64
+        ROW_OVERHEAD_BYTES
+            + self.count_text_bytes()
+            + self.metadata.as_json().len() as u64
+            + self.estimate_index_bytes()
+    }
+
+    /// Returns the part of that for the terms, postings and columns of a typical document.
+    pub fn estimate_index_bytes(&self) -> u64 {
+        self.count_text_bytes() * 3 / 4 + (METADATA_FACTOR - 1) * self.metadata.as_json().len() as u64
+    }
+
+    fn count_text_bytes(&self) -> u64 {
+        (self.id.len() + self.text.len() + self.layout.count_heap_bytes()) as u64
     }
 }
 
@@ -153,7 +164,10 @@ impl Snapshot {
                 let counts = [sizes.vector_count, sizes.chunk_vector_count];
                 let vector_bytes =
                     counts.map(|count| memtable.rows.vectors.get_space().estimate_section_bytes(count.into()));
-                sizes.content_bytes + vector_bytes[0] + vector_bytes[1]
+                let (excess_bytes, total_bytes) =
+                    (memtable.rows.estimate_excess_index_bytes(), memtable.rows.get_content_totals().0);
+                let index_bytes = scale_bytes(excess_bytes, sizes.content_bytes, total_bytes);
+                sizes.content_bytes + index_bytes + vector_bytes[0] + vector_bytes[1]
             }
             Source::Segment(segment) => segment.rows.estimate_row_bytes(row_count, sizes),
         }

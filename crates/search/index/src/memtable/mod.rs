@@ -3,6 +3,7 @@
 //! Everything is append-only and has a fixed address, so one writer and any number of readers need no lock. A reader
 //! ignores the rows from its view's row count on.
 
+mod distinct_sum;
 mod postings;
 mod tenant_rows;
 mod vocabulary;
@@ -24,8 +25,9 @@ pub(crate) use postings::{PostingChains, get_posting_key};
 use crate::chunk_vectors::MemtableChunkVectors;
 use crate::chunked_array::ChunkedArray;
 use crate::hashing::{HashedKey, HashedTenant, get_home_slot, hash_term, probe_slots, tagged_slot};
-use crate::posting::get_length_class;
+use crate::posting::{Posting, get_length_class};
 use crate::text::TextLayout;
+use distinct_sum::DistinctSum;
 use tenant_rows::TenantRows;
 use vocabulary::LazyVocabulary;
 
@@ -36,6 +38,9 @@ pub(crate) const SMALL_TABLE_BYTES: u64 = 32 << 10;
 const TABLE_ROW_BYTES: usize = 80;
 const MAX_POSTING_COUNT: u32 = 1 << 20;
 const MAX_PARSED_BYTES: u64 = 8 << 20;
+/// What a segment stores of each term of a tenant besides its characters, and of each column besides its values.
+const TERM_BYTES: u64 = 23;
+const COLUMN_BYTES: u64 = 56;
 /// The tokens for which a shard keeps a buffer between rows.
 const RETAINED_KEY_COUNT: usize = 2048;
 
@@ -95,6 +100,11 @@ pub(crate) struct Memtable {
     rows: ChunkedArray<OnceLock<MemtableRow>, 5>,
     pub vocabulary: LazyVocabulary,
     pub chunk_vectors: OnceLock<Box<MemtableChunkVectors>>,
+    /// The bytes of the distinct terms and columns in a segment.
+    dictionary_bytes: DistinctSum,
+    token_count: AtomicU64,
+    /// The sum of [`MemtableRow::estimate_index_bytes`].
+    assumed_index_bytes: AtomicU64,
 }
 
 impl Memtable {
@@ -121,6 +131,9 @@ impl Memtable {
             rows: ChunkedArray::default(),
             vocabulary: LazyVocabulary::default(),
             chunk_vectors: OnceLock::new(),
+            dictionary_bytes: DistinctSum::new(),
+            token_count: AtomicU64::new(0),
+            assumed_index_bytes: AtomicU64::new(0),
         }
     }
 
@@ -165,6 +178,15 @@ impl Memtable {
         (self.content_bytes.load(Relaxed), self.vector_count.load(Relaxed))
     }
 
+    /// Returns about how much the rows' terms, postings and columns exceed what [`Self::get_content_totals`] assumes.
+    pub fn estimate_excess_index_bytes(&self) -> u64 {
+        let posting_bytes = u64::from(self.postings.get_posting_count()) * size_of::<Posting>() as u64;
+        let position_bytes = self.token_count.load(Relaxed) * 3 / 2;
+        let index_bytes =
+            self.dictionary_bytes.get_sum() + posting_bytes + position_bytes + self.parsed_bytes.load(Relaxed);
+        index_bytes.saturating_sub(self.assumed_index_bytes.load(Relaxed))
+    }
+
     /// Appends `row`, which is the number of earlier rows, to a memtable that is not full. Returns its length in tokens.
     pub fn insert_row(
         &self,
@@ -186,10 +208,13 @@ impl Memtable {
         let length = layout.analyze(analyzer, &text, &content.metadata, &mut buffers.analysis, |term, _| {
             let posting_key = get_posting_key(key.tenant, hash_term(term));
             self.postings.prefetch_head(posting_key);
+            self.dictionary_bytes.insert_key(posting_key, TERM_BYTES + term.len() as u64);
             buffers.keys.push(posting_key);
         });
         self.vectors.push_row(content.vector.as_ref().map(|vector| vector.as_slice()));
         let parsed = ParsedRow::new(&content.metadata);
+        parsed.iterate_column_hashes().for_each(|hash| self.dictionary_bytes.insert_key(hash, COLUMN_BYTES));
+        self.token_count.fetch_add(buffers.keys.len() as u64, Relaxed);
         let row_bytes = size_of::<MemtableRow>() * 3 / 2
             + key.id.len()
             + text.len()
@@ -213,6 +238,7 @@ impl Memtable {
         );
         let (content_bytes, vector_count) = self.get_content_totals();
         self.content_bytes.store(content_bytes + self.get_row(row).estimate_content_bytes(), Relaxed);
+        self.assumed_index_bytes.fetch_add(self.get_row(row).estimate_index_bytes(), Relaxed);
         self.vector_count.store(vector_count + u32::from(content.vector.is_some()), Relaxed);
         key_slot.store(tagged_slot::encode(key.mix_hash(), row), Release);
         let word = &self.tenant_rows.get_words(tenant)[row as usize / 64];

@@ -6,6 +6,7 @@ use std::time::Duration;
 use raftsearch_index::{Index, IndexOptions};
 use raftsearch_model::{Change, Chunk, CollectionSettings, Content, DocumentKey, FormatVersion, Metadata, Text};
 use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::generator::TENANTS;
 use crate::model::Entry;
@@ -134,4 +135,33 @@ fn build_of_version_4_waits_for_the_space_of_absent_vectors() {
     assert_eq!(replica.host.get_disk().get_operation_count(), operation_count);
     replica.host.get_disk().set_available_bytes(None);
     replica.finish_builds();
+}
+
+#[test]
+fn estimate_of_a_memtable_covers_its_distinct_terms_and_columns() {
+    fn create_text(id: usize, count: usize, format_word: fn(u64) -> String) -> Content {
+        let words = (0..count).map(|index| format_word(xxh3_64(&(id * count + index).to_le_bytes())));
+        Content { text: Some(Text::Plain(words.collect())), ..Content::default() }
+    }
+    let factories: [ContentFactory; 5] = [
+        |id| create_text(id, 100, |hash| format!("{:06x} ", hash >> 40)),
+        |id| create_text(id, 20, |hash| format!("{hash:016x}{hash:016x} ")),
+        |id| create_text(id, 100, |hash| char::from_u32(0x4e00 + hash as u32 % 4000).unwrap().into()),
+        |id| create_text(id, 100, |hash| format!("word{} ", hash % 300)),
+        |id| {
+            let entries = (0..50).map(|key| (format!("{id}x{key}"), json!(1)));
+            Content { metadata: Metadata::from_object(&entries.collect()), ..Content::default() }
+        },
+    ];
+    for (case, create_content) in factories.into_iter().enumerate() {
+        let mut replica = Replica::new(0, &IndexOptions::default());
+        let puts = (0..200).map(|id| (create_key(id), Change::Put(create_content(id))));
+        apply_entries(&mut replica, [Entry::Write(puts.collect())]);
+        let estimated_bytes = replica.get_view().estimate_rewrite_bytes();
+        apply_entries(&mut replica, [Entry::Compact]);
+        replica.finish_builds();
+        let file_bytes = replica.get_view().estimate_garbage().1;
+        println!("case {case}: estimated {estimated_bytes} bytes, and wrote {file_bytes}");
+        assert!((file_bytes..2 * file_bytes).contains(&estimated_bytes), "case {case}");
+    }
 }
