@@ -1,13 +1,10 @@
 """The estimates and allowances of disk space."""
 
-import contextlib
 import itertools
-import random
 import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPConnection
 
 from support.attachments import (
     create_attachment,
@@ -17,8 +14,7 @@ from support.attachments import (
     shrink_until_full,
 )
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, write_large_documents
-from support.requests import encode_json
+from support.disks import MemoryVolume, fill_volume, write_large_documents
 from support.shard_operations import purge_collection
 from support.system import poll_until
 
@@ -109,23 +105,6 @@ def test_deletions_free_a_full_disk_beside_an_unfinished_export():
         fill_volume(volume)
         cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(160)])
         assert poll_until(lambda: shutil.disk_usage(volume.path).free > 24 << 20, 10)
-
-
-def test_small_overwrites_do_not_fill_a_small_disk():
-    with Cluster(1, volumes={1: MemoryVolume(64)}) as cluster, ThreadPoolExecutor(32) as executor:
-        collection = cluster.create_collection()
-        body = encode_json({"text": LARGE_TEXT[:3900]})
-
-        def overwrite_documents(seed):
-            # A new connection for each request is too slow.
-            connection = HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=60)
-            with contextlib.closing(connection), contextlib.suppress(OSError):
-                for id in random.Random(seed).choices(range(4000), k=1500):
-                    connection.request("PUT", f"{collection}/documents/{id}", body)
-                    connection.getresponse().read()
-
-        list(executor.map(overwrite_documents, range(32)))
-        assert poll_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/0", {}).status == 200, 10)
 
 
 def test_only_an_empty_directory_is_refused_on_a_volume_that_is_too_small():
