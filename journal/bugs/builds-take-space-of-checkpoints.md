@@ -12,7 +12,7 @@ a guess of the state files. Writes went on, because the last measurement still h
 
 **Fix.**
 
-- A build leaves the state files of the checkpoints that are due, and of its own. That also holds for the build that may take the last margins.
+- A build leaves the state files of the checkpoints that are due, and of its own. That also holds for the build that may take the last margins, except that one of memtables need not leave its own: only it shrinks that file.
 - While replaced files wait for a checkpoint, a build leaves all three margins. A refused build asks for those checkpoints.
 - A build's file counts against the headroom of [writes](small-overwrites-fill-small-disk.md) at once.
 

@@ -326,7 +326,9 @@ impl DiskBudget {
         let state_files = due_usages.map(|usage| usage.checkpoint_bytes);
         let fits = if is_last_resort {
             let fitting_files = state_files.filter(|&byte_count| self.leaves_log_space(byte_count, space));
-            self.leaves_log_space(needed_bytes + fitting_files.fold(cost.checkpoint_bytes, u64::max), space)
+            // A state file that does not fit shrinks only through the builds of its memtables, which may take several.
+            let own_bytes = if cost.memtable_bytes > 0 { 0 } else { cost.checkpoint_bytes };
+            self.leaves_log_space(needed_bytes + fitting_files.fold(own_bytes, u64::max), space)
         } else {
             let due_bytes = state_files.sum::<u64>().saturating_sub(cost.memtable_bytes);
             let pending_bytes = state.sum_usages(|usage| usage.pending_bytes).saturating_sub(cost.file_bytes);
@@ -621,6 +623,14 @@ mod tests {
                 .is_none()
         );
         assert!(budget.reserve_space(225, space).is_some());
+    }
+
+    #[test]
+    fn build_of_a_memtable_runs_although_the_state_file_does_not_fit_after_it() {
+        let (budget, space) = (DiskBudget::default(), create_space(299));
+        assert_eq!(budget.record_space(space, Instant::default() + IDLE_DELAY).level, Throttled);
+        let cost = BuildCost { file_bytes: 100, memtable_bytes: 200, checkpoint_bytes: 400 };
+        assert!(budget.reserve_build(cost, space).is_some());
     }
 
     #[test]
