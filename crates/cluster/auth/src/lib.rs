@@ -148,9 +148,11 @@ impl KeyLease {
     /// Returns once no node accepts a key whose revocation this node has applied.
     pub async fn wait_until_revocations_hold(&self, deadline: Instant) -> Result<()> {
         let own_index = self.member.catalog.get_state().get_revocation_index();
-        let (has_recent_departure, mut lease_end) = (self.observe_departures(), None);
+        let (mut has_recent_departure, mut lease_end) = (false, None);
         while self.held_index.load(Ordering::Acquire) < own_index {
             let state = self.member.catalog.get_state();
+            // A node may leave during the wait, and then no longer counts among those that have to confirm.
+            has_recent_departure |= self.observe_departures();
             let mut votes = self.collect_votes(&state).await;
             votes.retain(|_, vote| vote.revocation_index >= own_index);
             let now = self.member.runtime.now();

@@ -43,6 +43,24 @@ fn isolated_node_accepts_no_key_once_its_revocation_has_returned() {
 }
 
 #[test]
+fn node_that_is_removed_during_a_revocation_accepts_no_key_once_that_has_returned() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let (first, isolated) = (harness.cluster.get_member(1), harness.cluster.join_node());
+        harness.converge().await;
+        create_api_key(&first, "a").await;
+        harness.sleep_millis(8000).await;
+        harness.cluster.isolate_member(&isolated);
+        let drain = async {
+            harness.sleep_millis(700).await;
+            harness.cluster.wait_until(TIMEOUT, async || harness.cluster.drain_member(&isolated).await).await.unwrap();
+        };
+        futures::join!(revoke_api_key(&first, "a"), drain);
+        assert_ne!(is_key_accepted(&isolated, "a").await, Ok(true));
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
 fn keys_work_without_the_metadata_group_on_a_majority_of_nodes_that_missed_no_revocation() {
     run_scenario(0..2, (1, 3), async |harness| {
         let joiners = [(); 8].map(|()| harness.cluster.join_node());
