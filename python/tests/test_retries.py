@@ -22,6 +22,7 @@ from raftsearch import (
     UnavailableError,
 )
 from raftsearch._pools import Pool
+from raftsearch._retries import Attempt, Cluster, Request
 
 COMMITTED = {"token": "t", "shard": 0, "version": 5, "result": "deleted"}
 REFUSED = {"error": {"code": "no_quorum", "message": "scripted"}}
@@ -292,3 +293,27 @@ def test_idempotency_key_is_sent_as_utf8_or_refused() -> None:
             collection.delete("1", idempotency_key=key)
     collection.delete("1", idempotency_key="é 鍵")
     assert (b"Idempotency-Key", "é 鍵".encode()) in requests[0].headers.raw
+
+
+def send_attempts(cluster: Cluster, replies: list[Any]) -> tuple[list[str], Any]:
+    """Return the URLs of a call that gets `replies`, and that call, whose last attempt is pending."""
+    call: Any = cluster.send_idempotent(Request("GET", "/", 60))
+    urls = [next(call).get_url()]
+    for reply in replies:
+        assert not isinstance(call.send(reply), Attempt)
+        urls.append(next(call).get_url())
+    return urls, call
+
+
+def test_retry_after_a_refusal_goes_to_a_node_with_a_slow_call() -> None:
+    cluster = Cluster("busy,isolated", 60)
+    _, _slow_call = send_attempts(cluster, [])
+    assert send_attempts(cluster, [httpx.Response(503, json=REFUSED)])[0] == ["http://isolated", "http://busy"]
+
+
+def test_retry_goes_to_a_node_whose_probe_was_cancelled() -> None:
+    cluster = Cluster("recovered,dead", 60)
+    urls, probe = send_attempts(cluster, [httpx.ConnectError("scripted")] * 2)
+    probe.close()
+    assert urls[-1] == "http://recovered"
+    assert send_attempts(cluster, [httpx.ConnectError("scripted")])[0] == ["http://dead", "http://recovered"]

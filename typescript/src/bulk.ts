@@ -30,14 +30,11 @@ export class BulkWriter {
 
   async writeLines(lines: Iterable<BulkLine> | AsyncIterable<BulkLine>): Promise<WriteResult[]> {
     try {
-      // The caller may change an array or a set after the call. Any other iterable may be too large to encode at once.
+      // The caller may change an array or a set after the call, so a loop without `await` reads the first request.
       if (Array.isArray(lines) || lines instanceof Set) {
-        for (const line of lines) this.#enqueueLine(line);
+        for (const line of [...lines]) if (this.#enqueueLine(line)) await this.#sendFullBatches();
       } else {
-        for await (const line of lines) {
-          this.#enqueueLine(line);
-          while (this.#pendingBytes > this.#maxBytes) await this.#sendBatch();
-        }
+        for await (const line of lines) if (this.#enqueueLine(line)) await this.#sendFullBatches();
       }
       while (this.#pendingLines.length > 0) await this.#sendBatch();
     } catch (cause) {
@@ -47,7 +44,8 @@ export class BulkWriter {
     return this.#items as WriteResult[];
   }
 
-  #enqueueLine(argument: BulkLine): void {
+  /** Returns whether the pending lines now fill a request. */
+  #enqueueLine(argument: BulkLine): boolean {
     const line = convertFields("line", argument);
     const content = this.encodeLine(line);
     const [documentKey, byteCount] = [
@@ -56,6 +54,11 @@ export class BulkWriter {
     ];
     this.#pendingLines.push({ documentKey, content, byteCount });
     this.#pendingBytes += byteCount;
+    return this.#pendingBytes > this.#maxBytes;
+  }
+
+  async #sendFullBatches(): Promise<void> {
+    while (this.#pendingBytes > this.#maxBytes) await this.#sendBatch();
   }
 
   /** Sends the first pending lines of up to `maxBytes`, or one longer line. */

@@ -212,7 +212,7 @@ export class Collection {
   /** Removes deleted and replaced documents from the disks of all nodes. */
   async purge(parameters: { timeout_ms?: number } = {}): Promise<void> {
     await this.#transport.sendIdempotent({
-      ...this.#createRequest("POST", "purge", parameters.timeout_ms),
+      ...this.#createRequest("POST", "purge", parameters.timeout_ms ?? undefined),
       parameters: convertFields("options", parameters),
     });
   }
@@ -281,7 +281,9 @@ export class Collection {
 
   async #writeDocument(method: string, id: string, content: object, options: WriteOptions): Promise<WriteResult> {
     checkIdentifier("id", id);
-    const { idempotency_key, timeout_ms = DEFAULT_TIMEOUT_MS, ...fields } = convertFields("options", options);
+    const { idempotency_key, ...fields } = convertFields("options", options);
+    const timeout_ms = fields.timeout_ms ?? DEFAULT_TIMEOUT_MS;
+    delete fields.timeout_ms;
     checkString("idempotency_key", idempotency_key ?? "");
     const key = idempotency_key || randomUUID();
     let outcomes: Outcome[];

@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { OutcomeUnknownError, RaftsearchError, UnavailableError } from "./errors.js";
+import { ApiError, OutcomeUnknownError, RaftsearchError, UnavailableError } from "./errors.js";
 import {
   convertWriteError,
   createUnknownError,
@@ -44,6 +44,8 @@ interface NodeState {
   /** It is 0 unless the node has failed to respond, and has not responded since. */
   skippedUntil: number;
   pendingCount: number;
+  /** Whether its last response was a transient refusal. */
+  hasRefused: boolean;
 }
 
 interface Attempt<T> {
@@ -53,6 +55,7 @@ interface Attempt<T> {
 
 /** Exponential backoff with jitter. While nodes fail to respond, each other node is first tried at once. */
 class Backoff {
+  readonly attemptCounts = new Map<NodeState, number>();
   /** It is set at the first failure, so the wait for a free connection does not count. */
   #deadline: number | undefined;
   #delayMs = INITIAL_DELAY_MS;
@@ -88,6 +91,7 @@ export class Transport {
       url: new URL((url.includes("://") ? "" : "http://") + url.trim()).href.replace(/\/+$/, ""),
       skippedUntil: 0,
       pendingCount: 0,
+      hasRefused: false,
     }));
     if (this.#nodes.length === 0) throw createArgumentError("urls", urls, "name a node");
     if (!(maxConcurrency >= 1)) throw createArgumentError("maxConcurrency", maxConcurrency, "be at least 1");
@@ -100,7 +104,7 @@ export class Transport {
   async sendIdempotent<T>(request: Request): Promise<T> {
     const backoff = this.#createBackoff();
     while (true) {
-      const { reply, response } = await this.#sendOnce<T>(request);
+      const { reply, response } = await this.#sendOnce<T>(request, backoff);
       if (!(reply instanceof RaftsearchError)) return reply;
       if (!(await backoff.waitForRetry(reply, response))) throw reply;
     }
@@ -114,7 +118,7 @@ export class Transport {
     const [backoff, idempotencyKey] = [this.#createBackoff(), randomUUID()];
     let wasUnknown = false;
     while (true) {
-      const { reply, response } = await this.#sendOnce<T>({ ...request, idempotencyKey });
+      const { reply, response } = await this.#sendOnce<T>({ ...request, idempotencyKey }, backoff);
       if (!(reply instanceof RaftsearchError)) return reply;
       const error = convertWriteError(reply, response);
       if (response && "raftsearch-recorded" in response.headers) throw error;
@@ -133,7 +137,7 @@ export class Transport {
     let keyExpiry = Number.POSITIVE_INFINITY;
     // Unlike the monotonic clock, the wall clock advances while the machine is suspended.
     for (let start = Date.now(); start < keyExpiry; start = Date.now()) {
-      const { reply, response } = await this.#sendOnce<T>(request, keyExpiry);
+      const { reply, response } = await this.#sendOnce<T>(request, backoff, keyExpiry);
       const hasFailed = reply instanceof RaftsearchError;
       const outcomes = (
         hasFailed ? new Array<Outcome>(count).fill(convertWriteError(reply, response)) : parseBody(reply)
@@ -155,12 +159,12 @@ export class Transport {
   }
 
   /** The node is selected only once a connection is free. The request is not sent after `expiryTime`. */
-  #sendOnce<T>(request: Request, expiryTime = Number.POSITIVE_INFINITY): Promise<Attempt<T>> {
+  #sendOnce<T>(request: Request, backoff: Backoff, expiryTime = Number.POSITIVE_INFINITY): Promise<Attempt<T>> {
     return this.pool.runInSlot(async () => {
       if (Date.now() >= expiryTime) {
         return { reply: new UnavailableError("the idempotency key expired while the retry waited for a connection") };
       }
-      const node = this.#selectNode();
+      const node = this.#selectNode(backoff.attemptCounts);
       const pendingResult = this.pool.sendRequest(this.#buildRequest(node.url, request));
       // A node that has failed gets one request at a time until it responds.
       if (node.skippedUntil > 0) node.skippedUntil = performance.now() + request.timeoutMs + NODE_COOLDOWN_MS;
@@ -170,6 +174,7 @@ export class Transport {
       const response = result instanceof UnavailableError ? undefined : result;
       const reply = (response ? parseResponse(node.url, response) : result) as T | RaftsearchError;
       node.skippedUntil = reply instanceof UnavailableError ? performance.now() + NODE_COOLDOWN_MS : 0;
+      node.hasRefused = reply instanceof ApiError && reply.isTransient;
       if (response && !(reply instanceof RaftsearchError)) {
         this.acceptsBase64 = Number(response.headers["raftsearch-cluster-version"]) >= FIRST_BASE64_VERSION;
       }
@@ -177,13 +182,25 @@ export class Transport {
     });
   }
 
-  /** Prefers the node with the fewest pending requests, so that a silent one cannot take every connection. */
-  #selectNode(): NodeState {
+  /**
+   * Prefers a node that responds, then one that the call has tried least, then one with few pending requests. So a silent
+   * node cannot take every connection. One that refuses at once has none pending, and gets only its turn.
+   */
+  #selectNode(attemptCounts: Map<NodeState, number>): NodeState {
     const [start, now] = [this.#attemptCount++ % this.#nodes.length, performance.now()];
+    const criteria: ((node: NodeState) => number)[] = [
+      (node) => Number(node.skippedUntil > now),
+      (node) => attemptCounts.get(node) ?? 0,
+      (node) => Math.max(node.skippedUntil, now),
+      (node) => Number(node.hasRefused && node !== this.#nodes[start]),
+      (node) => node.pendingCount,
+    ];
     const compare = (left: NodeState, right: NodeState): number =>
-      Math.max(left.skippedUntil, now) - Math.max(right.skippedUntil, now) || left.pendingCount - right.pendingCount;
+      criteria.reduce((order, rankNode) => order || rankNode(left) - rankNode(right), 0);
     const nodes = [...this.#nodes.slice(start), ...this.#nodes.slice(0, start)];
-    return nodes.reduce((best, other) => (compare(other, best) < 0 ? other : best));
+    const node = nodes.reduce((best, other) => (compare(other, best) < 0 ? other : best));
+    attemptCounts.set(node, (attemptCounts.get(node) ?? 0) + 1);
+    return node;
   }
 
   #buildRequest(nodeUrl: string, request: Request): HttpRequest {

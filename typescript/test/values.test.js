@@ -146,3 +146,12 @@ test("sends each argument as it was at the call", async () => {
   options.tenant = "other";
   assert.equal((await readSentBody(documents.next())).tenant, "t39");
 });
+
+test("encodes only the first request of a large array at the call", async () => {
+  let readCount = 0;
+  const line = { toJSON: () => ({ id: `${readCount++}`, text: "x".repeat(1 << 20) }) };
+  const write = tickets.writeBulk(new Array(20).fill(line));
+  const countAtCall = readCount;
+  await write.catch(() => {}); // The mock answers with one item.
+  assert.equal(countAtCall, 4);
+});

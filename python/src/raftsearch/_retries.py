@@ -6,6 +6,7 @@ perform these steps, so they share all other logic.
 
 import contextlib
 import email.utils
+import functools
 import ipaddress
 import itertools
 import math
@@ -14,6 +15,7 @@ import re
 import secrets
 import ssl
 import time
+from collections import Counter
 from collections.abc import Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeAlias, TypeVar
@@ -120,6 +122,7 @@ class _Backoff:
 
     def __init__(self, retry_timeout: float, node_count: int) -> None:
         self.retry_after = 0.0
+        self.attempt_counts: Counter[str] = Counter()
         self._retry_timeout = retry_timeout
         self._deadline: float | None = None
         self._delay = _INITIAL_DELAY
@@ -151,6 +154,8 @@ class Cluster:
         # The attempts that each node has not answered yet. Threads may share a set without a lock.
         self._pending_attempts: dict[str, set[int]] = {url: set() for url in self._urls}
         self._skipped_until = dict.fromkeys(self._urls, 0.0)
+        # Whether each node's last response was a transient refusal.
+        self._has_refused = dict.fromkeys(self._urls, False)
 
     def send_idempotent(self, request: Request) -> Call[Json]:
         """Send a request that is safe to repeat."""
@@ -207,11 +212,26 @@ class Cluster:
             yield delay
         return known
 
-    def _select_url(self, attempt: Attempt) -> str:
-        """Prefer the node with the fewest pending attempts, so that a silent one cannot take every connection."""
+    def _select_url(self, attempt_counts: Counter[str], attempt: Attempt) -> str:
+        """Prefer a node that responds, then one that the call has tried least, then one with few pending attempts.
+
+        So a silent node cannot take every connection. One that refuses has none pending, and gets only its turn.
+        """
         start, now = next(self._counter) % len(self._urls), time.monotonic()
-        urls = self._urls[start:] + self._urls[:start]
-        url = min(urls, key=lambda url: (max(self._skipped_until[url], now), len(self._pending_attempts[url])))
+
+        def rank_url(url: str) -> tuple[bool, int, float, bool, int]:
+            skipped_until = max(self._skipped_until[url], now)
+            awaits_turn = self._has_refused[url] and url != self._urls[start]
+            return (
+                skipped_until > now,
+                attempt_counts[url],
+                skipped_until,
+                awaits_turn,
+                len(self._pending_attempts[url]),
+            )
+
+        url = min(self._urls[start:] + self._urls[:start], key=rank_url)
+        attempt_counts[url] += 1
         self._pending_attempts[url].add(id(attempt))
         # A node that has failed gets one request at a time until it responds.
         if self._skipped_until[url]:
@@ -222,7 +242,7 @@ class Cluster:
         self, request: Request, backoff: _Backoff, expiry_time: float = math.inf
     ) -> Call[tuple[Json | RaftsearchError, Reply]]:
         """Return the decoded reply and the response."""
-        attempt = Attempt(request, self._select_url, expiry_time)
+        attempt = Attempt(request, functools.partial(self._select_url, backoff.attempt_counts), expiry_time)
         try:
             response = yield attempt
             url = attempt.get_url()
@@ -234,6 +254,7 @@ class Cluster:
             version = response.headers.get("Raftsearch-Cluster-Version", "")
             self.accepts_base64 = version.isdecimal() and int(version) >= _FIRST_BASE64_VERSION
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
+        self._has_refused[url] = isinstance(reply, ApiError) and reply.is_transient
         return (reply if request.idempotency_key is None else _convert_indirect_refusal(reply, response)), response
 
 

@@ -133,6 +133,12 @@ fn an_excluded_flag_makes_a_document_undecided_if_it_is_set() {
 }
 
 #[test]
+fn a_link_beside_binary_data_in_base64_makes_a_document_undecided() {
+    let text = STANDARD.encode("\u{1}\u{2}https://shop.example/?email=jo.smith%40example.com\u{3}\u{4}");
+    assert_eq!(classify_document(&parse_selection(ADDRESS).unwrap(), "1", &text, json!({})), Verdict::Undecided);
+}
+
+#[test]
 fn an_id_counts_only_for_an_address_or_a_long_number() {
     for (text, id, expected) in [(ADDRESS, ADDRESS, Verdict::Undecided), ("12", "12", Verdict::Spared)] {
         assert_eq!(classify_document(&parse_selection(text).unwrap(), id, "refund", json!({})), expected);

@@ -94,11 +94,23 @@ fn has_decoding_in_charset(text: &str, charset: Charset, is_match: &mut dyn FnMu
         } else if is_match(&runs) {
             return true;
         }
-        // The words with a control byte are chance in binary data, and full of signs that every decoder would change.
-        let words = runs.split_inclusive(|next: char| next.is_ascii_whitespace());
-        text = words.filter(|word| !word.as_bytes().iter().any(is_control)).collect();
+        text = remove_binary_data(&runs).into();
     }
     has_unescaped_form(&text, charset, &DECODERS, is_match)
+}
+
+/// Removes the control bytes of `text`, and the short parts of words beside them, whose signs every decoder would change.
+fn remove_binary_data(text: &str) -> String {
+    let mut result = String::new();
+    for word in text.split_inclusive(|next: char| next.is_ascii_whitespace()) {
+        if word.as_bytes().iter().any(is_control) {
+            let parts = word.split(|next| u8::try_from(next).is_ok_and(|byte| is_control(&byte)));
+            result.extend(parts.filter(|part| part.trim_ascii().len() >= MIN_DECODED_BYTES).flat_map(|it| [it, " "]));
+        } else {
+            result.push_str(word);
+        }
+    }
+    result
 }
 
 /// Removes the Base64 lines between two others. They have no escapes, so each form would only repeat an attachment.
