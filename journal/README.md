@@ -265,6 +265,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A full follower could truncate a file that another shard still read](bugs/discard-truncates-shared-file.md)
 - [A disk that release 0.1.0 has filled can stay full (open)](bugs/disk-filled-by-first-release.md)
 - [One distant node causes elections and red health (partly open)](bugs/distant-node.md)
+- [Text with many distinct terms overran the reserve](bugs/distinct-terms-overrun-reserve.md)
 - [A drain moves replicas to a node with a full disk](bugs/drain-chooses-full-node.md)
 - [The drain of a down node waited for the replacement delay](bugs/drain-of-down-node-waits.md)
 - [A drain removed the node with a shard's only replica](bugs/drain-removes-unreported-replica.md)
@@ -563,6 +564,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A write that raised `invalid_request` applied later](bugs/rejection-through-alias-denies-earlier-attempt.md)
 - [One faulty link still failed some requests](bugs/relay-misses-metadata-and-large-packets.md)
 - [LangChain's relevance scores needed the action `monitor`](bugs/relevance-scores-need-monitor.md)
+- [A node that was removed during a revocation kept the key](bugs/removed-node-keeps-revoked-key.md)
 - [A removed replica deletes its successor's snapshot](bugs/removed-replica-deletes-snapshot.md)
 - [A pair stopped although its survivor had kept running](bugs/reopened-survivor-repairs-nothing.md)
 - [A repeated bulk request of deletions stalled a shard](bugs/repeated-deletions-stall-shard.md)
@@ -671,7 +673,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A bulk request within 32 lines and 8 MiB was not atomic](bugs/small-bulk-not-atomic.md)
 - [A bulk load aborts a node under a small `RLIMIT_DATA` (open)](bugs/small-data-limit-aborts-node.md)
 - [A small disk stays full with little live data (partly open)](bugs/small-disk-stays-full.md)
-- [Overwrites below 4 KiB fill a small disk](bugs/small-overwrites-fill-small-disk.md)
+- [Overwrites below 4 KiB fill a small disk (partly open)](bugs/small-overwrites-fill-small-disk.md)
 - [A snapshot on a slow link never stored a byte](bugs/snapshot-never-ends-on-slow-link.md)
 - [`sort` dropped the ticket with the searched id](bugs/sort-drops-identifier-match.md)
 - [A sorted vector search's result set depended on `limit`](bugs/sorted-result-set-depends-on-limit.md)

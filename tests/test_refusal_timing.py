@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+import pytest
+
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
 from support.requests import NO_RESPONSE, NOT_SENT, encode_json, open_requests
@@ -57,7 +59,9 @@ def test_health_names_a_founder_that_never_started():
         cluster.wait_until_green()
 
 
-def test_majority_behind_a_link_that_drops_large_packets_holds_no_write():
+@contextlib.contextmanager
+def stall_only_majority():
+    """Yield a cluster, its leader, the follower behind a link that drops large packets, and a document's path."""
     with PartitionableCluster() as cluster:
         collection = create_filled_collection(cluster, 1)
         cluster.wait_until_green()
@@ -67,9 +71,21 @@ def test_majority_behind_a_link_that_drops_large_packets_holds_no_write():
         cluster.set_link_faults(list_cut_links([leader], [follower], "mtu"))
         path = f"{collection}/documents/1"
         assert cluster.send(leader, "PUT", f"{path}?timeout_ms=2000", {"text": "refund " * 1000}).status == 504
+        yield cluster, leader, follower, path
+
+
+def test_majority_behind_a_link_that_drops_large_packets_holds_no_write():
+    with stall_only_majority() as (cluster, leader, follower, path):
         for node in [leader, follower] * 10:
-            if node == follower:  # A write that is forwarded while the connection closes has an unknown outcome.
+            if node == follower:  # The next test covers the time before the connection closes.
                 wait_until(lambda: f"disconnected from a peer peer={leader}" in cluster.read_log(follower))
             response = cluster.send(node, "PUT", f"{path}?timeout_ms=20000", {"text": "refund"})
             assert response.status == 503 and response.seconds < 10, response
             time.sleep(0.1)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a write is forwarded before the connection closes")
+def test_write_that_is_forwarded_over_a_stalled_link_is_not_held():
+    with stall_only_majority() as (cluster, _, follower, path):
+        response = cluster.send(follower, "PUT", f"{path}?timeout_ms=12000", {"text": "refund"})
+        assert response.status in (503, 504) and response.seconds < 10, response

@@ -35,3 +35,6 @@ counted the silence from then, so it held writes for 3 s. It now counts from the
 A write is held until its deadline only in the simulator, whose links deliver the small frames behind a lost one, so that no lane stalls.
 
 **What its tester found.** A model that wrote none of the fix found [a regression beside slow disks](slow-election-gets-no-quorum.md), which is fixed. That added the flag for a hung log after all.
+
+**Open.** Behind a link that drops large packets, a write that a follower forwards in the 300 ms before the stalled connection closes gets its 504 only at its deadline. A model that checked the changed tests found that; `267ccd1b` has it too.
+`test_write_that_is_forwarded_over_a_stalled_link_is_not_held` is its expected failure.

@@ -12,6 +12,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | The move of an only replica | `known_issue_a_node_with_late_metadata_finds_the_moved_only_replica`. The failures first showed at a load average of about 100; that they had this cause is not proven |
+| A write that is forwarded over a stalled link | `test_write_that_is_forwarded_over_a_stalled_link_is_not_held` |
 | A distant node | `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` |
 | Idle connections to the peer port | `test_idle_connections_to_the_peer_port_leave_descriptors_for_clients` |
 | A proxy's URL limit | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
