@@ -107,6 +107,9 @@ impl ClusterState {
         // The earlier split keeps its ids, whether or not its parent has a majority.
         self.route_decided_split(split.collection);
         self.splits.insert(group, Split { decision: Some(decision), ..split });
+        // The parent may be deleted before it reports its epoch, which shows that a step of a forced recovery has run.
+        let placement = self.find_placement_mut(GroupId(group))?;
+        placement.configuration_index = placement.configuration_index.max(decision.epoch << EPOCH_SHIFT);
         Some(())
     }
 
@@ -229,6 +232,15 @@ mod tests {
         assert_eq!([stuck.first_shard, later.first_shard], [2, 4]);
         assert!(later.first_group < stuck.first_group && state.splits.values().all(|it| it.decision.is_none()));
         assert_eq!(ClusterState::decode(&state.encode()).unwrap(), state);
+    }
+
+    #[test]
+    fn decision_records_the_epoch_of_its_parent() {
+        let (mut state, [SplitCommand::Decide { first_group, decision }, _]) = begin_two_splits() else {
+            unreachable!()
+        };
+        apply(&mut state, SplitCommand::Decide { first_group, decision: SplitDecision { epoch: 3, ..decision } });
+        assert_eq!(state.find_generation(1).unwrap().list_epochs(), [3, 0]);
     }
 
     #[test]
