@@ -613,6 +613,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
+- [A revocation returned while a removed node still had a lease](bugs/revocation-overlaps-removal.md)
 - [A revocation did not wait for the lease of a node that was just removed](bugs/revocation-skips-removed-node.md)
 - [A revocation waited for drained nodes (partly open)](bugs/revocation-waits-for-drained-nodes.md)
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)

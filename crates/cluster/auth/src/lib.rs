@@ -148,7 +148,7 @@ impl KeyLease {
     /// Returns once no node accepts a key whose revocation this node has applied.
     pub async fn wait_until_revocations_hold(&self, deadline: Instant) -> Result<()> {
         let own_index = self.member.catalog.get_state().get_revocation_index();
-        let (has_recent_departure, mut lease_end) = (self.observe_departures(), None);
+        let mut lease_end = None;
         while self.held_index.load(Ordering::Acquire) < own_index {
             let state = self.member.catalog.get_state();
             let mut votes = self.collect_votes(&state).await;
@@ -157,7 +157,8 @@ impl KeyLease {
             if has_every_majority(&state, &votes) {
                 lease_end.get_or_insert(now + LEASE + LEASE_MARGIN);
             }
-            let is_unanimous = votes.len() == state.nodes.len() && !has_recent_departure;
+            // Departures are read after `state`, which may lack a node that was a member in the previous iteration.
+            let is_unanimous = votes.len() == state.nodes.len() && !self.observe_departures();
             if is_unanimous || lease_end.is_some_and(|lease_end| now >= lease_end) {
                 self.held_index.fetch_max(own_index, Ordering::Release);
                 break;
@@ -183,7 +184,10 @@ impl KeyLease {
             .nodes
             .iter()
             .any(|(node, record)| previous.nodes.get(node).is_some_and(|old| old.disk != record.disk));
-        if has_new_disk || state.removed_nodes != previous.removed_nodes {
+        // Until its list of members is cleared, a removed node can renew its lease through nodes that missed the removal.
+        let may_have_renewed =
+            previous.earlier_member_lists.iter().flatten().any(|node| previous.removed_nodes.contains_key(node));
+        if has_new_disk || may_have_renewed || state.removed_nodes != previous.removed_nodes {
             *last_departure = Some(now);
         }
         *previous = state;

@@ -26,6 +26,16 @@ async fn is_key_accepted(member: &SimulatedNode, id: &'static str) -> Result<boo
     key.map(|key| key.is_some()).map_err(|error| error.code)
 }
 
+/// Drains `removed` through `member`, and waits until it is no longer listed.
+async fn remove_node(harness: &Harness<'_>, member: &SimulatedNode, removed: &SimulatedNode) {
+    let count_nodes = async || member.call(TIMEOUT, async |node| node.get_nodes().await).await.unwrap().unwrap().len();
+    let (id, initial_count) = (removed.id, count_nodes().await);
+    member.call(TIMEOUT, async move |node| node.drain_node(id).await).await.unwrap().unwrap();
+    while count_nodes().await == initial_count {
+        harness.sleep_millis(10).await;
+    }
+}
+
 #[test]
 fn isolated_node_accepts_no_key_once_its_revocation_has_returned() {
     run_scenario(0..3, (1, 3), async |harness| {
@@ -148,14 +158,52 @@ fn revocation_waits_for_the_lease_of_a_node_that_was_just_removed() {
         create_api_key(&initial_member, "a").await;
         harness.sleep_millis(7000).await;
         harness.cluster.isolate_member(&removed);
-        initial_member.call(TIMEOUT, async |node| node.drain_node(4).await).await.unwrap().unwrap();
-        while initial_member.call(TIMEOUT, async |node| node.get_nodes().await).await.unwrap().unwrap().len() == 4 {
-            harness.sleep_millis(10).await;
-        }
+        remove_node(harness, &initial_member, &removed).await;
         revoke_api_key(&initial_member, "a").await;
         assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
         harness.cluster.drain_member(&removed).await.ok();
         harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn revocation_waits_for_the_lease_of_a_node_that_is_removed_meanwhile() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let (initial_member, removed) = (harness.cluster.get_member(1), harness.cluster.join_node());
+        harness.converge().await;
+        create_api_key(&initial_member, "a").await;
+        harness.sleep_millis(7000).await;
+        harness.cluster.isolate_member(&removed);
+        futures::join!(revoke_api_key(&initial_member, "a"), async {
+            harness.sleep_millis(500).await;
+            remove_node(harness, &initial_member, &removed).await;
+        });
+        assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
+        harness.cluster.drain_member(&removed).await.ok();
+        harness.cluster.simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn revocation_waits_for_a_lease_that_a_node_renewed_after_its_removal() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [.., removed] = [(); 4].map(|()| harness.cluster.join_node());
+        harness.converge().await;
+        let (initial_member, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
+        create_api_key(&initial_member, "a").await;
+        harness.sleep_millis(7000).await;
+        let hosts = harness.cluster.list_hosts();
+        network.partition(&hosts[..3], &hosts[3..]);
+        remove_node(harness, &initial_member, &removed).await;
+        // 4 of 7 nodes miss the removal, and renew each other's leases.
+        harness.sleep_millis(10_000).await;
+        assert_eq!(is_key_accepted(&removed, "a").await, Ok(true));
+        network.heal();
+        harness.cluster.isolate_member(&removed);
+        revoke_api_key(&initial_member, "a").await;
+        assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
+        harness.cluster.drain_member(&removed).await.ok();
+        network.heal();
     });
 }
 
