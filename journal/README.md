@@ -535,6 +535,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A forced recovery skipped dead groups, forced live ones, and blocked joins](bugs/recovery-plans-wrong-groups.md)
 - [A forced recovery recreated a retired shard without its fence](bugs/recovery-recreates-retired-shard.md)
 - [`recover` failed after it had completed a lost node's drain, and hid the loss](bugs/recovery-refuses-drained-lost-node.md)
+- [The report of a recovery omitted a shard that was split at once](bugs/recovery-report-omits-split-shard.md)
 - [The report of a recovery kept a step that never ran](bugs/recovery-reports-step-that-never-ran.md)
 - [A forced recovery understated what it lost](bugs/recovery-understates-loss.md)
 - [A forced recovery mishandled damaged replicas](bugs/recovery-with-damaged-replicas.md)
@@ -564,7 +565,6 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A write that raised `invalid_request` applied later](bugs/rejection-through-alias-denies-earlier-attempt.md)
 - [One faulty link still failed some requests](bugs/relay-misses-metadata-and-large-packets.md)
 - [LangChain's relevance scores needed the action `monitor`](bugs/relevance-scores-need-monitor.md)
-- [A node that was removed during a revocation kept the key](bugs/removed-node-keeps-revoked-key.md)
 - [A removed replica deletes its successor's snapshot](bugs/removed-replica-deletes-snapshot.md)
 - [A pair stopped although its survivor had kept running](bugs/reopened-survivor-repairs-nothing.md)
 - [A repeated bulk request of deletions stalled a shard](bugs/repeated-deletions-stall-shard.md)
@@ -615,6 +615,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
+- [A revocation returned while a removed node still had a lease](bugs/revocation-overlaps-removal.md)
 - [A revocation did not wait for the lease of a node that was just removed](bugs/revocation-skips-removed-node.md)
 - [A revocation waited for drained nodes (partly open)](bugs/revocation-waits-for-drained-nodes.md)
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
