@@ -8,4 +8,4 @@
 
 **Fix.** The decision of a split records the parent's epoch in its placement.
 
-**Test.** `decision_records_the_epoch_of_its_parent`, which checks only the metadata. Three attempts at a scenario passed without the fix too, and were not kept.
+**Test.** `decision_records_the_epoch_of_its_parent`, which checks only the metadata. With the fix, the seed takes the same steps and reports the shard. Three attempts at a scenario passed without the fix too, and were not kept.

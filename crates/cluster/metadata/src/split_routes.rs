@@ -108,8 +108,9 @@ impl ClusterState {
         self.route_decided_split(split.collection);
         self.splits.insert(group, Split { decision: Some(decision), ..split });
         // The parent may be deleted before it reports its epoch, which shows that a step of a forced recovery has run.
-        let placement = self.find_placement_mut(GroupId(group))?;
-        placement.configuration_index = placement.configuration_index.max(decision.epoch << EPOCH_SHIFT);
+        if self.find_placement(GroupId(group))?.get_epoch() < decision.epoch {
+            self.find_placement_mut(GroupId(group))?.configuration_index = decision.epoch << EPOCH_SHIFT;
+        }
         Some(())
     }
 
