@@ -11,6 +11,7 @@ from support.attachments import delete_groups, fill_with_attachments, load_attac
 from support.clocks import FAKETIME_PATTERN, advance_log_time
 from support.cluster import Cluster
 from support.disks import MemoryVolume, copy_directory
+from support.missed_splits import can_read_documents, run_cluster_after_missed_split
 from support.requests import encode_lines
 from support.shard_operations import (
     create_filled_collection,
@@ -139,3 +140,13 @@ def test_health_names_only_listed_shards_after_a_split():
         cluster.stop_node(3)
         match = wait_until(lambda: re.search(r"starting with \[([\d, ]+)\]", str(cluster.get_health())))
         assert set(map(int, match[1].split(","))) <= {1, 2}
+
+
+def test_node_that_missed_a_split_completes_the_majorities_on_a_small_disk():
+    with run_cluster_after_missed_split(disk_mib=115, awaits_rewrites=True) as (cluster, collection):
+        assert poll_until(lambda: can_read_documents(cluster, collection), 40), cluster.get_health(2)
+
+
+def test_drop_finishes_with_a_node_that_missed_a_split_and_has_a_small_disk():
+    with run_cluster_after_missed_split(disk_mib=130, awaits_rewrites=False) as (cluster, collection):
+        assert cluster.send(2, "DELETE", collection).status == 200

@@ -17,6 +17,8 @@ and a majority of ready replicas. A ready replica has opened durable files. An o
 
 After `Release`, a descendant also counts if a peer offers this node a snapshot of it that does not fit. That copy is newer, and the shard may need this node for its majority.
 
+In a dropping collection, only that lack of space deletes a parent.
+
 The two steps are independent, and the parent's log gets no `Release` entry. Neither runs during a forced recovery of the metadata. The parents that 0.4.0 has left,
 empty or not, meet the same condition, so they need no migration. The parent of a generation that a reindex has replaced, or that only answers an alias's retries, is deleted at once.
 Both states follow an entry in every live shard, so those have had their majorities.

@@ -65,8 +65,7 @@ pub(crate) fn list_pending_parents(member: &MemberContext, state: &ClusterState)
     }
     let unreleased_groups = state.splits.keys().map(|&group| GroupId(group)).filter(|_| is_metadata_leader(member));
     for group in member.multiraft.list_groups().into_iter().chain(unreleased_groups) {
-        // The drop may still need the parent to found a child, and then removes all groups.
-        if let Some((collection, shard)) = state.find_parent(group).filter(|(it, _)| !it.is_dropping) {
+        if let Some((collection, shard)) = state.find_parent(group) {
             parents.entry(collection.id).or_default().insert(shard);
         }
     }
@@ -88,6 +87,14 @@ async fn remove_generation_parents(
 ) -> Option<()> {
     let (state, collection) = (&*snapshot.committed_state, snapshot.committed_state.find_generation(id)?);
     let shard_map = &collection.shard_map;
+    if collection.is_dropping {
+        // The drop may still need a parent to found a child, and then removes all groups.
+        for &parent in parents.iter().filter(|&&parent| blocks_descendants(member, collection, parent)) {
+            let missing_children = list_missing_children(member, collection, parent);
+            delete_parent(member, service, GroupId(shard_map.get_group(parent)), &missing_children).await;
+        }
+        return Some(());
+    }
     // No recovery revives a shard of a generation that is replaced or dropped.
     let is_live = state.find_live_generation(id).is_some();
     // Returns the live descendants that were not seen with a majority, neither themselves nor as part of a later parent.
@@ -127,6 +134,12 @@ async fn remove_generation_parents(
     Some(())
 }
 
+/// Returns whether this node lacks descendants of `parent`, and is offered a snapshot that does not fit for each of those.
+fn blocks_descendants(member: &MemberContext, collection: &Collection, parent: ShardId) -> bool {
+    let groups = list_missing_groups(member, collection, collection.shard_map.iter_successors(parent));
+    !groups.is_empty() && groups.iter().all(|&group| member.multiraft.find_blocked_snapshot_index(group).is_some())
+}
+
 /// Returns those of the live `shards` that have a confirmed leader and a majority of ready replicas.
 async fn list_secured_shards(
     member: &MemberContext,
@@ -145,11 +158,19 @@ async fn list_secured_shards(
 
 /// Returns the groups of the live children of `parent` that should have a local replica, and have none.
 fn list_missing_children(member: &MemberContext, collection: &Collection, parent: ShardId) -> Vec<GroupId> {
-    let shard_map = &collection.shard_map;
-    let children = shard_map.find_children(parent).into_iter().flatten().filter(|&child| {
-        shard_map.has_shard(child) && collection.shards[child as usize].target.voters.contains(&member.config.id)
-    });
-    let groups = children.map(|child| GroupId(shard_map.get_group(child)));
+    let children = collection.shard_map.find_children(parent).into_iter().flatten();
+    list_missing_groups(member, collection, children.filter(|&child| collection.shard_map.has_shard(child)))
+}
+
+/// Returns the groups of those `shards` that should have a local replica, and have none.
+fn list_missing_groups(
+    member: &MemberContext,
+    collection: &Collection,
+    shards: impl Iterator<Item = ShardId>,
+) -> Vec<GroupId> {
+    let placed_shards =
+        shards.filter(|&shard| collection.shards[shard as usize].target.voters.contains(&member.config.id));
+    let groups = placed_shards.map(|shard| GroupId(collection.shard_map.get_group(shard)));
     groups.filter(|&group| member.multiraft.get_replica(group).is_none()).collect()
 }
 

@@ -250,6 +250,7 @@ impl Driver {
             sources,
             min_index,
             local_files,
+            is_vote_requested: handle.is_none() && request.leader.is_none(),
             last_index: handle.as_ref().map_or(0, |handle| handle.get_last_term_and_index().1),
             handle,
             own_snapshot,

@@ -59,6 +59,8 @@ pub(crate) struct Fetch {
     pub is_cancelled: Arc<AtomicBool>,
     /// Whether a purge waits for the replica to be emptied.
     pub is_purge_waiting: bool,
+    /// Whether a candidate has asked for the vote of the replica, which does not exist. The group may have no majority without it.
+    pub is_vote_requested: bool,
     /// Set if the snapshot's files do not fit. A snapshot that is returned nevertheless has none of them.
     pub lacks_space: AtomicBool,
 }
@@ -198,7 +200,7 @@ impl Fetcher {
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
         let is_damaged = matches!(fetch.local_files, LocalFiles::Unverified);
         let is_discarded = fetch.handle.as_ref().is_some_and(|handle| handle.requires_snapshot.load(Relaxed));
-        let is_new = matches!(fetch.local_files, LocalFiles::Absent);
+        let (is_new, is_vote_requested) = (matches!(fetch.local_files, LocalFiles::Absent), fetch.is_vote_requested);
         let reserve = move || {
             let (disk, budget) = (&*shared.runtime.disk, &shared.disk_budget);
             let status = budget.get_status();
@@ -218,7 +220,7 @@ impl Fetcher {
             let space = disk.get_space(&shared.directory)?;
             let is_repair = match is_damaged {
                 true => sum_file_lengths(disk, &directory, |_| true)? > 0 || is_discarded,
-                false => has_lost_voter(&shared, &checkpoint),
+                false => is_vote_requested || has_lost_voter(&shared, &checkpoint),
             };
             let byte_count = missing_bytes.saturating_sub(received_bytes);
             let growth_bytes = byte_count.saturating_sub(sum_unshared_lengths(disk, &directory, is_replaced)?);
