@@ -443,6 +443,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [`restore --merge` took an old backup for all collections](bugs/merge-selects-backup-of-another-restore.md)
 - [One metadata request applied twice](bugs/metadata-request-applies-twice.md)
 - [The response limit of `mget` revealed hidden documents and fields](bugs/mget-limit-counts-hidden-data.md)
+- [A node that missed a split could not complete the children's majorities on a small disk](bugs/missed-split-on-small-disk.md)
+- [A node that missed many splits receives an ancestor's files once for each child](bugs/missed-splits-multiply-snapshots.md)
 - [A move to a down node blocked the repair of a replaced disk](bugs/move-to-down-node-blocks-disk-repair.md)
 - [A moved cluster waited forever for a drained founder](bugs/moved-cluster-waits-for-drained-founder.md)
 - [A moved node waited for a removed seed](bugs/moved-copy-waits-for-removed-seed.md)

@@ -59,3 +59,5 @@ The [keyword score just after the version rise](late-finds-in-deletions-and-upgr
 | 97100088 of `--split --upgrade`, at `688f87be` | The checker lacked a split that was pending when the cluster stopped | A gap of the checker, by reading |
 | 97100135 of `--split --upgrade`, at `688f87be` | A revocation waited for lost nodes | A known issue, by reading |
 | 7100093, at `c7f00090` | A search was `overloaded` just after a clock jump | Not traced. Its options were not recorded |
+
+The property test `noisy_loads_converge_and_then_move_almost_nothing` has random seeds. It failed once, with 28 moves for a limit of 25: `seed` 5960709300423574119, 5 zones, `noise` 0.19679794399840553.

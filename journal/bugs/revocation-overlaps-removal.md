@@ -23,3 +23,5 @@ Both failed without the fix.
 every 0.2 s, and are slow for 5.5 s from then. If a member has the id of a removed node, the same holds after a join.
 
 **Failed attempts.** None. The first suspect was node 1's restart 1.8 s earlier. A trace of the polls cleared it: the last one had the members 2 and 3, and no departure.
+
+**Open lead,** from reading. A node that has applied its own removal but keeps running may still renew its lease, if its peers answer it.

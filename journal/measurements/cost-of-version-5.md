@@ -32,3 +32,24 @@ Each commit has its runs in order, then their median and range. The last column 
   The evidence is three phases of 10 s per commit. The cause was not traced, and the highest sustained rate was not measured.
 - Bulk loads and single writes show no difference beyond the spread. The first load of `a6cce6b9`, which was the machine's first run, was slow for an unknown reason and widens that range.
   The new median is also between its other two loads.
+
+## After the fixes of splits, elections and disk space
+
+`a6cce6b9` and `e3a5072d` (with these fixes) alternated three times after one warm-up run each, with the same build, command and kind of machine; no run had a failed request, an election or a wrong answer.
+
+| Measure | `a6cce6b9` | Median (range) | `e3a5072d` | Median (range) | Change |
+|---|---|---|---|---|---|
+| Loaded documents/s | 116,299; 113,140; 127,950 | 116,299 (113,140–127,950) | 115,602; 129,575; 124,638 | 124,638 (115,602–129,575) | +7%, inside |
+| CPU µs per loaded document | 67.2; 68.9; 61.1 | 67.2 (61.1–68.9) | 67.3; 60.1; 63.1 | 63.1 (60.1–67.3) | −6%, inside |
+| 8,000 searches/s: CPU µs per search, with its writes | 421.3; 412.6; 434.5 | 421.3 (412.6–434.5) | 460.7; 429.8; 419.1 | 429.8 (419.1–460.7) | +2%, inside |
+| Search p50, ms | 1.62; 1.46; 1.93 | 1.62 (1.46–1.93) | 2.56; 1.87; 1.69 | 1.87 (1.69–2.56) | +15%, inside |
+| Search p99, ms | 5.76; 4.89; 6.21 | 5.76 (4.89–6.21) | 7.58; 6.08; 5.38 | 6.08 (5.38–7.58) | +6%, inside |
+| Write p50, ms | 3.15; 2.98; 3.55 | 3.15 (2.98–3.55) | 4.22; 3.52; 3.20 | 3.52 (3.20–4.22) | +12%, inside |
+| Write p99, ms | 8.32; 6.91; 9.34 | 8.32 (6.91–9.34) | 10.62; 8.89; 7.71 | 8.89 (7.71–10.62) | +7%, inside |
+| Search p99 in the 2 s warm-up, ms | 102.9; 167.9; 153.6 | 153.6 (102.9–167.9) | 217.1; 167.9; 158.7 | 167.9 (158.7–217.1) | +9%, inside |
+| Single writes/s | 38,029; 38,841; 38,001 | 38,029 (38,001–38,841) | 36,299; 37,677; 38,568 | 37,677 (36,299–38,568) | **−1%, outside** |
+| CPU µs per single write | 147.6; 139.1; 149.8 | 147.6 (139.1–149.8) | 164.5; 153.1; 147.3 | 153.1 (147.3–164.5) | **+4%, outside** |
+| Single write p99, ms | 33.5; 31.6; 29.9 | 31.6 (29.9–33.5) | 33.0; 33.0; 31.7 | 33.0 (31.7–33.0) | +4%, inside |
+
+Only the medians of single writes are outside the range of `a6cce6b9`, with 1% fewer writes per second and 4% more CPU time per write; the two commits' ranges overlap in every row.
+At 8,000 searches/s, the medians of the four latencies are 6% to 15% higher but inside that range: `e3a5072d` was slower in the first two pairs of runs and faster in the third.
