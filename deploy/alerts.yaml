@@ -125,6 +125,60 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} differ from their peers, and no majority decides."
+      - alert: RaftsearchUnreadyReplicas
+        expr: raftsearch_unready_replicas > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are recovering or lag behind their leaders."
+      - alert: RaftsearchIncompleteShards
+        expr: raftsearch_incomplete_shards > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards that {{ $labels.instance }} leads have fewer voting replicas than their collections ask for."
+      - alert: RaftsearchStalledDisk
+        expr: raftsearch_raft_slow_disk > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is too slow to lead shards, or hangs."
+      - alert: RaftsearchRelayedLink
+        expr: raftsearch_relayed_peers > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} peers only through another node. Check its links."
+      - alert: RaftsearchBlockedSnapshot
+        expr: raftsearch_blocked_snapshots > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The snapshots of {{ $value }} replicas do not fit on the disk of {{ $labels.instance }}."
+      - alert: RaftsearchUnfinishedDrop
+        expr: raftsearch_unfinished_drops > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The drop of {{ $value }} collections has not finished. Start their nodes, or run raftsearch recover."
+      - alert: RaftsearchUnfinishedRecovery
+        expr: raftsearch_unfinished_recovery > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "A forced recovery has not finished. If its command has ended, repeat raftsearch recover."
+      - alert: RaftsearchUnfinishedRestore
+        expr: raftsearch_unfinished_restores > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "A restore has not finished. If its command has stopped, repeat it or run raftsearch cancel-restore."
+      - alert: RaftsearchUpgradeRequired
+        expr: raftsearch_upgrade_required > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests until the upgrade from an earlier release has finished."
       - alert: RaftsearchDroppedLogLines
         expr: increase(raftsearch_log_dropped_lines_total[10m]) > 0
         labels: { severity: warning }

@@ -111,6 +111,7 @@ Runs of the whole system. The current figures are in the manual.
 - [Baseline](measurements/baseline.md)
 - [Both routings on 90 machines](measurements/both-routings-at-full-scale.md)
 - [Checks after the first fixes of version 5](measurements/checks-of-version-5.md)
+- [Combined features in the simulator, and what the checks catch](measurements/combined-checks.md)
 - [What the fixes of format version 3 cost](measurements/cost-of-version-3.md)
 - [The cost of version 4's fixes](measurements/cost-of-version-4.md)
 - [The cost of version 5's fixes](measurements/cost-of-version-5.md)
@@ -142,6 +143,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A node answered from metadata that it could not synchronize](bugs/answers-from-outdated-metadata.md)
 - [Appends to one large document indexed it again every few lines](bugs/appends-copy-their-document.md)
 - [Five assertions were lost with new features](bugs/assertions-lost-with-new-features.md)
+- [Automatic splits began all at once, and failed every search](bugs/automatic-splits-starve-searches.md)
 - [One tenant's write flood refused the others' writes](bugs/backpressure-ignores-tenant.md)
 - [A backup that passed its check could not be restored](bugs/backup-cannot-be-restored.md)
 - [A slow backup's exports ended each other](bugs/backup-exports-evict-each-other.md)
@@ -157,6 +159,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The best chunk lacked the required phrase](bugs/best-chunk-lacks-required-phrase.md)
 - [A build that did not fit kept deletions from freeing a full disk](bugs/blocked-build-stops-reclamation.md)
 - [One broken link in a switch blocked writes through every node](bugs/broken-link-in-switch-blocks-writes.md)
+- [The memory budgets of a collection grew with each split](bugs/budgets-follow-founding-shard-count.md)
 - [Builds take the space of the checkpoints that would free a disk](bugs/builds-take-space-of-checkpoints.md)
 - [`write_bulk` hid failed lines, and reordered the lines of one document](bugs/bulk-call-hides-or-reorders-lines.md)
 - [A bulk line applies after an earlier one got `no_quorum`](bugs/bulk-line-applies-after-no-quorum.md)
@@ -169,6 +172,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [With strict overcommit, the block cache ran out of mappings](bugs/cache-exhausts-mappings.md)
 - [A caching proxy served replaced and deleted documents](bugs/caching-proxy-serves-deleted-documents.md)
 - [A cancelled reindex to a new analyzer version was reported as finished](bugs/cancelled-analyzer-upgrade-reported-as-finished.md)
+- [A cancelled merge still raised external versions](bugs/cancelled-merge-raises-external-versions.md)
+- [A cancelled merge still replaced a tenant's synonyms](bugs/cancelled-merge-replaces-synonyms.md)
 - [Python reported a cancelled reindex as finished after a split](bugs/cancelled-reindex-before-split-reported-as-finished.md)
 - [The text of a CDATA section was neither found nor deleted (partly open)](bugs/cdata-is-not-indexed.md)
 - [Clones and misplaced directories started without confirmation](bugs/changed-addresses-need-no-confirmation.md)
@@ -197,7 +202,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The commands aborted under injected disk errors](bugs/commands-abort-on-unwritable-stderr.md)
 - [Large documents of compound words aborted a node at every start](bugs/compounds-exceed-memory.md)
 - [Two followers removed their files at once](bugs/concurrent-discards.md)
-- [Idle connections took every file descriptor and ended the node (partly open)](bugs/connections-take-all-descriptors.md)
+- [Idle connections took every file descriptor and ended the node](bugs/connections-take-all-descriptors.md)
+- [The console showed a split as a failure, and a wrong total](bugs/console-alarms-during-split.md)
 - [The console shows a restarted node's replicas as moving](bugs/console-calls-recovery-a-move.md)
 - [The console's charts count its own polls](bugs/console-counts-own-polls.md)
 - [The console forgets its collection at a reload](bugs/console-forgets-collection.md)
@@ -205,12 +211,14 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The console lost clicks, and hid the causes of some failures](bugs/console-loses-clicks-and-causes.md)
 - [The console's next page came from another collection](bugs/console-mixes-collections.md)
 - [The console offers a page after the last hit](bugs/console-offers-empty-page.md)
+- [The console showed only the failed lines of bulk requests](bugs/console-omits-written-lines.md)
 - [`/console/` is a 404](bugs/console-path-with-slash.md)
 - [The console showed outdated hits, and ended fused pages early](bugs/console-shows-outdated-hits.md)
 - [The console takes a vector without brackets for an id](bugs/console-takes-vector-for-id.md)
 - [A continued restore succeeded without a collection that its first attempt could not create](bugs/continued-restore-omits-refused-collection.md)
+- [Statements of release 0.4.0 that contradicted each other](bugs/contradictions-of-release-4.md)
 - [Statements that contradicted each other](bugs/contradictions.md)
-- [`reembed_documents` exceeded a proxy's URL limit (partly open)](bugs/copy-exceeds-url-limit.md)
+- [`reembed_documents` exceeded a proxy's URL limit](bugs/copy-exceeds-url-limit.md)
 - [A copy from before the cluster grew served alone](bugs/copy-from-before-growth-serves-alone.md)
 - [After a crash, a node searched with the synonyms or weights that it had replaced (partly open)](bugs/crash-reverts-search-settings.md)
 - [The record of a restore that was killed during creation stayed for good](bugs/creation-record-outlives-restore.md)
@@ -221,6 +229,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A node that dies while it receives a second replica blocks the shard's moves](bugs/dead-learner-blocks-shard.md)
 - [A dead learner in the metadata target blocked a drain](bugs/dead-learner-in-metadata-target.md)
 - [`decimal-comma` multiplied JSON and Parquet numbers by 1,000](bugs/decimal-comma-multiplies-numbers.md)
+- [A hybrid search gave no bonus to `12.7`](bugs/decimal-is-no-identifier.md)
 - [A client's delayed first attempt repeated a drop or a mass deletion](bugs/delayed-attempt-repeats-deletion.md)
 - [A delayed put took a released S3 lock back](bugs/delayed-put-retakes-released-lock.md)
 - [A deletion removed what an exclusion described](bugs/deletion-accepts-unlisted-syntax.md)
@@ -285,6 +294,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [During an upgrade, replicas of release 0.4.0 judged an upgraded node's deletion](bugs/earlier-replica-judges-deletion.md)
 - [After a restart, a healthy majority waits for a faulty link](bugs/election-waits-for-faulty-link.md)
 - [After a restart, a healthy majority waits for a hung disk](bugs/election-waits-for-hung-disk.md)
+- [An election waited for a voter whose start-up hangs](bugs/election-waits-for-hung-start.md)
+- [An election waits for a log that is newer only by uncommitted writes (partly open)](bugs/election-waits-for-uncommitted-write.md)
 - [An emptied founder missed its members' greetings](bugs/emptied-founder-misses-greetings.md)
 - [An emptied replica blocked the purges of other collections](bugs/emptied-replica-blocks-other-purges.md)
 - [A node with an emptied replica never became ready](bugs/emptied-replica-blocks-readiness.md)
@@ -324,6 +335,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A flapping node leaves shards without a leader for up to 2.5 s](bugs/flapping-node-delays-failover.md)
 - [An `offset` page ignored the replicas of a forwarded page](bugs/forwarded-page-has-another-hash.md)
 - [A forwarded search waited for an owner that could not answer](bugs/forwarded-search-waits-for-owner.md)
+- [A write that was forwarded over a stalled link waited until its deadline](bugs/forwarded-write-waits-for-deadline.md)
 - [A search forwarded to a node that has missed the upgrade](bugs/forwarding-across-an-upgrade.md)
 - [Two small placement groups kept their full copies in a large cluster](bugs/full-copies-block-rebalancing.md)
 - [On a full disk, a change to one replica did not wait for the parity](bugs/full-disk-keeps-one-replica-without-parity.md)
@@ -344,6 +356,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Joining nodes' handshakes timed out again and again](bugs/handshakes-collapse-under-load.md)
 - [Health and `safe_to_stop` counted a replica that stored nothing](bugs/health-counts-replica-that-stores-nothing.md)
 - [The health names the parents of splits](bugs/health-names-split-parents.md)
+- [Some reasons of the health had no metric and no alert](bugs/health-reasons-without-alerts.md)
 - [A hidden external version was exported after its document's deletion](bugs/hidden-external-version-exported.md)
 - [The scores of a key with `hidden_fields` differ in their last bit (fixed by rule-ranking.md)](bugs/hidden-fields-round-scores.md)
 - [Highlighting continued after the deadline](bugs/highlighting-ignores-deadline.md)
@@ -401,6 +414,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A leader whose large packets are lost is replaced only after 5.5 s](bugs/large-packet-loss-delays-failover.md)
 - [Reads of large documents waited for costly searches](bugs/large-read-waits-for-searches.md)
 - [Large replies between nodes were dropped](bugs/large-replies-are-dropped.md)
+- [One damaged block at the end of a file stopped an only replica](bugs/last-block-stops-only-replica.md)
 - [A late attempt applied in the collection that its alias had left](bugs/late-attempt-applies-in-old-collection.md)
 - [A delayed request of `reembed_documents` deleted a later document](bugs/late-copy-deletes-new-document.md)
 - [A delayed write of `reembed_documents` passed the fence of a new target](bugs/late-copy-passes-fence-of-new-target.md)
@@ -408,6 +422,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Late finds in deletions and upgrades](bugs/late-finds-in-deletions-and-upgrades.md)
 - [A read during a split blamed the metadata group](bugs/late-read-blames-metadata-group.md)
 - [After one slow upload, a later restore selected an old backup](bugs/late-restore-record-selects-old-backup.md)
+- [An import that resumed after ten minutes undid its own later rows](bugs/late-resume-undoes-versioned-row.md)
 - [A leader that receives no large packets keeps its shard](bugs/leader-loses-large-proposals.md)
 - [A leader that could not commit or apply kept its role](bugs/leader-without-progress.md)
 - [On slow links, leaders resign before a large write commits](bugs/leaders-resign-on-slow-links.md)
@@ -426,8 +441,10 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Re-embedding needs the writers to stop](bugs/limit-reembedding-needs-stopped-writers.md)
 - [A text with the identifiers of two documents ranks only one of them first](bugs/limit-text-with-two-identifiers.md)
 - [Versions and vectors reveal changes of hidden fields](bugs/limit-versions-reveal-hidden-changes.md)
+- [Each `add` or `remove` rebuilt its list](bugs/list-edits-rebuild-their-list.md)
 - [A takeover of the S3 lock broke retention](bugs/lock-takeover-breaks-retention.md)
 - [An integer of 16 digits makes the TypeScript client exhaust its heap](bugs/long-integer-exhausts-heap.md)
+- [A node that lost packets kept its leaderships, with green health](bugs/lossy-node-keeps-leaderships.md)
 - [A returning lost node wrote to a dropped collection](bugs/lost-node-serves-dropped-collection.md)
 - [A node that was declared lost served its old epoch (partly open)](bugs/lost-node-serves-old-epoch.md)
 - [At cluster version 2, a recovery that loses a reindex reuses its versions](bugs/lost-reindex-reuses-versions.md)
@@ -438,6 +455,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A lower replica count stopped shards beside an idle link that drops large packets](bugs/lower-replica-count-keeps-faulty-link.md)
 - [A lower replica count kept the replica on a hung disk](bugs/lower-replica-count-keeps-hung-disk.md)
 - [A lower replica count stopped shards beside a disk that hung while idle](bugs/lower-replica-count-keeps-idle-hung-disk.md)
+- [A merge that began during a split failed at its end](bugs/merge-during-split-is-not-published.md)
 - [A merge kept synonyms that the backup lacked](bugs/merge-keeps-later-synonyms.md)
 - [A merge makes the token of a lost write valid again](bugs/merge-revalidates-lost-token.md)
 - [`restore --merge` took an old backup for all collections](bugs/merge-selects-backup-of-another-restore.md)
@@ -449,9 +467,11 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A moved cluster waited forever for a drained founder](bugs/moved-cluster-waits-for-drained-founder.md)
 - [A moved node waited for a removed seed](bugs/moved-copy-waits-for-removed-seed.md)
 - [Nodes that moved together did not reach the other members](bugs/moved-founders-split-cluster.md)
+- [Requests failed while the only replica of a shard moved](bugs/moved-only-replica-fails-requests.md)
 - [A multilingual hit had no highlight](bugs/multilingual-hit-without-highlight.md)
 - [One connection reset let a rolled-back voter outvote the running node that had the write](bugs/new-leader-ends-unanimity-wait.md)
 - [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
+- [Noise in the loads moved replicas of a balanced cluster](bugs/noise-keeps-balancer-running.md)
 - [A search read `now` three times](bugs/now-read-several-times.md)
 - [A numeric `if_version` matches another write after a rollback (open)](bugs/numeric-if-version-after-rollback.md)
 - [An `offset` page used the replicas of another search](bugs/offset-page-of-another-search.md)
@@ -468,6 +488,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A request that was open during a revocation still ran](bugs/open-request-outlives-revocation.md)
 - [A reindex of bulk-loaded documents took quadratic time](bugs/ordered-keys-cluster-in-hash-tables.md)
 - [The repair of two replicas kept an outdated one](bugs/outdated-survivor-of-two-replicas.md)
+- [A segment from a much larger disk made a node full early](bugs/oversized-segment-fills-reserve.md)
 - [Padded greetings delayed restarts on slow links](bugs/padded-greetings-saturate-link.md)
 - [The padding of a state file filled a small disk](bugs/padded-state-file-fills-disk.md)
 - [A build with parity took the last space of the log](bugs/parity-takes-log-space.md)
@@ -485,8 +506,10 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Nothing bounded the offsets of posting lists](bugs/posting-offsets-overflow.md)
 - [A prefix dropped stop words, and counted an identifier three times](bugs/prefix-changes-other-terms.md)
 - [Behind nginx, the clients denied an applied write](bugs/proxy-retry-hides-applied-write.md)
+- [At cluster version 4, a write of a published merge reverted later edits](bugs/publication-at-version-4-fences-no-write.md)
 - [A purge copied deleted documents into the new WAL segment](bugs/purge-copies-old-checkpoint.md)
 - [A purge expired a feed cursor that lacked no deletion](bugs/purge-expires-cursor-in-sibling.md)
+- [A purge failed at once while a node was restarting](bugs/purge-fails-during-restart.md)
 - [A purge missed a node that joined during it](bugs/purge-misses-joining-node.md)
 - [A purge returned 200 while other copies remained](bugs/purge-misses-other-copies.md)
 - [A purge raced with a reindex and with a late derivation](bugs/purge-races-with-reindex-or-derivation.md)
@@ -498,6 +521,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Two purges left one copy of a shard](bugs/purges-empty-majority.md)
 - [Python reported a proxy's refused tunnel as an unknown outcome](bugs/python-refused-tunnel-is-unknown-outcome.md)
 - [A quarantine left no space to rebuild its node](bugs/quarantine-blocks-rebuild.md)
+- [The `query` syntax misread some values after `name:`](bugs/query-misreads-value-after-name.md)
 - [`x AND NOT x` had hits, and `2024-03-15` found other dates](bugs/query-negation-is-no-complement.md)
 - [`NOT note:*` matched every ticket](bugs/query-presence-ignores-text-field.md)
 - [The `query` syntax read operators as words](bugs/query-reads-operators-as-words.md)
@@ -513,6 +537,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [From a read-only location, `restore --merge` continued with another backup](bugs/read-only-restore-continues-with-other-backup.md)
 - [From a read-only location, `restore --merge` skipped its unfinished collection](bugs/read-only-restore-skips-omitted-collection.md)
 - [An emptied node was ready without its replicas](bugs/ready-before-replicas-after-recovery.md)
+- [A node that regained its majority answered 429](bugs/reconnection-counts-as-overload.md)
 - [A shard that was recovered on a draining node kept one voter](bugs/recovered-shard-keeps-one-voter.md)
 - [A shard that `recover` keeps on a removed node stays there](bugs/recovered-shard-stays-on-removed-node.md)
 - [`recover --source-node` kept an unfinished copy, and deleted the live shards](bugs/recovery-adopts-partial-copy.md)
@@ -545,6 +570,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Health reports no leader for a shard behind one cut link](bugs/red-health-behind-cut-link.md)
 - [Health was red in a reindex without a fault](bugs/red-health-without-a-fault.md)
 - [`reembed_documents` accepted a cursor after its target was created again](bugs/reembedding-accepts-cursor-of-dropped-target.md)
+- [`reembed_documents` reverted edits if its source was its target](bugs/reembedding-into-source-reverts-edits.md)
 - [A re-embedding did not notice that its target had lost external versions](bugs/reembedding-misses-lost-external-versions.md)
 - [A re-embedding got `invalid_token` instead of `CursorExpiredError`](bugs/reembedding-misses-lost-split.md)
 - [Re-embedding overwrote external versions, and kept old vectors](bugs/reembedding-overwrites-external-versions.md)
@@ -617,9 +643,10 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
+- [Revocations waited for lost nodes, and not for removed nodes that still ran](bugs/revocation-and-lost-nodes.md)
 - [A revocation returned while a removed node still had a lease](bugs/revocation-overlaps-removal.md)
 - [A revocation did not wait for the lease of a node that was just removed](bugs/revocation-skips-removed-node.md)
-- [A revocation waited for drained nodes (partly open)](bugs/revocation-waits-for-drained-nodes.md)
+- [A revocation waited for drained nodes](bugs/revocation-waits-for-drained-nodes.md)
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
@@ -652,6 +679,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A restarted node searched with the synonyms of its last checkpoint](bugs/search-during-metadata-replay.md)
 - [A linearizable search failed 0.4 s into a node's pause](bugs/search-fails-in-short-pause.md)
 - [A search ignored the token of its own tenant's lost write](bugs/search-ignores-token-of-lost-split.md)
+- [A search in one field passes its default timeout (open)](bugs/search-in-one-field-times-out.md)
 - [One search pinned all records of a tenant](bugs/search-pins-all-records.md)
 - [Searches saw a half-restored collection](bugs/search-sees-half-restored-collection.md)
 - [A search returned or matched the chunks of excluded fields](bugs/search-uses-excluded-chunks.md)
@@ -674,14 +702,15 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An election that needed a slow voter took 45 s (partly open)](bugs/slow-vote-arrives-too-late.md)
 - [Three small leaks and a lockout](bugs/small-access-leaks.md)
 - [A bulk request within 32 lines and 8 MiB was not atomic](bugs/small-bulk-not-atomic.md)
-- [A bulk load aborts a node under a small `RLIMIT_DATA` (open)](bugs/small-data-limit-aborts-node.md)
-- [A small disk stays full with little live data (partly open)](bugs/small-disk-stays-full.md)
-- [Overwrites below 4 KiB fill a small disk (partly open)](bugs/small-overwrites-fill-small-disk.md)
+- [A bulk load aborts a node under a small `RLIMIT_DATA`](bugs/small-data-limit-aborts-node.md)
+- [A small disk stays full with little live data](bugs/small-disk-stays-full.md)
+- [Overwrites below 4 KiB fill a small disk](bugs/small-overwrites-fill-small-disk.md)
 - [A snapshot on a slow link never stored a byte](bugs/snapshot-never-ends-on-slow-link.md)
 - [`sort` dropped the ticket with the searched id](bugs/sort-drops-identifier-match.md)
 - [A sorted vector search's result set depended on `limit`](bugs/sorted-result-set-depends-on-limit.md)
 - [The advised `--source-node` discarded newer replicas of other shards](bugs/source-node-discards-newer-replicas.md)
 - [`recover --source-node` never finishes if that node missed a drop](bugs/source-node-missed-drop.md)
+- [A split that met the switch of a reindex got a 404](bugs/split-at-reindex-switch-denies-collection.md)
 - [The children of a split needed several elections](bugs/split-children-contest-election.md)
 - [The console showed twice the size during a split](bugs/split-children-count-shared-files-twice.md)
 - [The children of a split were not checked for divergence](bugs/split-children-inherit-unequal-hashes.md)
@@ -700,7 +729,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A splitting shard without a majority queues writes](bugs/splitting-shard-queues-writes.md)
 - [Sporadic read errors quarantined an intact mirrored log](bugs/sporadic-errors-quarantine-mirrored-log.md)
 - [A stalled follower served default searches without a time limit](bugs/stalled-follower-serves-searches.md)
-- [A start exceeds a lowered memory limit (partly open)](bugs/start-exceeds-lowered-memory-limit.md)
+- [A start exceeds a lowered memory limit](bugs/start-exceeds-lowered-memory-limit.md)
 - [A start read the whole retained WAL into memory](bugs/start-loads-whole-wal.md)
 - [A start trusted its directory's knowledge of the cluster](bugs/start-waits-or-exits-wrongly.md)
 - [A starting node held requests past their deadline](bugs/starting-node-holds-requests.md)
@@ -711,6 +740,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Tenants' changes of synonyms starved each other](bugs/synonym-changes-starve.md)
 - [A synonym of one part of an identifier matched unrelated documents](bugs/synonym-splits-identifier.md)
 - [Synonyms depended on accents and hyphens, and lost their symbols](bugs/synonyms-depend-on-spelling.md)
+- [A reindex to `tenant` routing must count its tenants within 30 s (open)](bugs/tenant-count-is-quadratic.md)
 - [One tenant's deletion expires another's feed cursor](bugs/tenant-deletion-expires-other-cursors.md)
 - [A tenant deletion misreported its second step](bugs/tenant-deletion-misreports-synonyms.md)
 - [The clients cannot delete some tenants through nodes of earlier releases](bugs/tenant-deletion-needs-new-route.md)
@@ -750,6 +780,8 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A restore that stopped between collections can continue with a newer backup](bugs/whole-restore-record-is-lost.md)
 - [One tenant's overload got other tenants' writes refused](bugs/write-limiter-ignores-tenants.md)
 - [With a write-only key, `reembed_documents` copied nothing into an emptied target](bugs/write-only-copy-skips-emptied-target.md)
+- [Writes beside searches exceeded a small memory limit (partly open)](bugs/writes-exceed-small-memory-limit.md)
+- [Writes that saturated the nodes starved a reindex](bugs/writes-starve-reindex.md)
 - [Years and months as bounds matched wrongly](bugs/year-and-month-bounds.md)
 - [A fifth node gave one of three zones the metadata majority](bugs/zone-holds-metadata-majority.md)
 - [With more replicas than zones, a zone lacked some shards](bugs/zone-without-full-copy.md)

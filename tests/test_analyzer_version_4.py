@@ -66,7 +66,7 @@ def test_completion_of_the_typed_prefix_outranks_a_fuzzy_one():
         assert [hit["id"] for hit in hits] == list("2345610")
 
 
-@pytest.mark.parametrize("key_format", ["IT-{}", "2024-{:04}", "24/{}"])
+@pytest.mark.parametrize("key_format", ["IT-{}", "2024-{:04}", "24/{}", "12.{}"])
 def test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare(key_format):
     with Cluster(1) as cluster:
         collection = cluster.create_collection(dimensions=2)

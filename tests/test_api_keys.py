@@ -246,3 +246,15 @@ def test_end_of_a_filtered_feed_page_does_not_depend_on_the_size_of_hidden_field
             return pages
 
         assert read_pages(3_500_000) == read_pages(0) == [[0, 2, 3], []]
+
+
+def test_revocation_returns_after_a_recovery_and_joins():
+    with Cluster(use_tls=True) as cluster:
+        key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"]})
+        for node in (2, 3):
+            cluster.stop_node(node)
+        cluster.force_recovery(1, [2, 3])
+        for node in (4, 5, 6):
+            cluster.join_node(node)
+        cluster.wait_until_ready()
+        assert cluster.send(1, "DELETE", f"/v1/keys/{key['id']}", timeout=10).status == 200

@@ -26,12 +26,12 @@ def list_backup_ids(location):
     return sorted(path.stem for path in location.glob("manifests/*"))
 
 
-def run_backup_with_change(cluster, location, change):
-    """Call `change` before the first shard is read."""
+def run_backup_with_change(cluster, location, change, path="/shards/"):
+    """Call `change` before the first request whose path has `path`."""
     changes = [change]
 
     def apply_change(request, forward):
-        if "/shards/" in request.path and changes:
+        if path in request.path and changes:
             changes.pop()()
         return forward(request)
 
@@ -55,6 +55,20 @@ def test_backup_during_a_merge_fails_and_deletes_no_backup_that_the_job_needs(cl
     restore_backup(cluster, tmp_path, *options)
     back_up(cluster, tmp_path, *KEEP_ONLY_NEWEST)
     assert len(list_backup_ids(tmp_path)) == 1
+
+
+def test_backup_stores_no_half_of_a_merge_that_begins_and_ends_during_it(cluster, tmp_path):
+    def merge_source():
+        restore_backup(cluster, tmp_path / "source", "--merge")
+
+    collection = cluster.create_collection(shards=2)
+    cluster.write_bulk(collection, [{"id": id, "text": "merged"} for id in range(20)])
+    back_up(cluster, tmp_path / "source")
+    cluster.write_bulk(collection, [{"id": id, "text": "replaced"} for id in range(20)])
+    assert run_backup_with_change(cluster, tmp_path / "result", merge_source, "/shards/1/").returncode == 0
+    drop_collections(cluster)
+    restore_backup(cluster, tmp_path / "result")
+    assert [document["text"] for document in cluster.scroll_documents(collection).values()] == ["merged"] * 20
 
 
 def test_limited_key_backs_up_its_aliases_and_notices_a_merge_under_another_name(tmp_path):

@@ -1,10 +1,13 @@
 """The estimates and allowances of disk space."""
 
+import contextlib
 import itertools
+import random
 import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 
 from support.attachments import (
     create_attachment,
@@ -14,9 +17,10 @@ from support.attachments import (
     shrink_until_full,
 )
 from support.cluster import Cluster
-from support.disks import MemoryVolume, fill_volume, write_large_documents
+from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, write_large_documents
+from support.requests import encode_json
 from support.shard_operations import purge_collection
-from support.system import poll_until
+from support.system import poll_until, wait_until
 
 
 def measure_segment_mib(cluster):
@@ -135,3 +139,36 @@ def test_deletions_free_a_full_disk_whose_shard_waits_for_a_build():
         # The oldest file keeps its documents.
         cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(30, 100)])
         assert poll_until(lambda: shutil.disk_usage(volume.path).free > 24 << 20, 15), cluster.get_health()
+
+
+def test_deletions_free_a_full_disk_whose_documents_are_in_no_segment():
+    volume = MemoryVolume(128)
+    with Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(60))
+        wait_until(lambda: (cluster.get_data_directory(1) / "data/reserve").stat().st_size >= 4 << 20)
+        # The other program also takes the space of the log segments that the node releases.
+        poll_until(lambda: fill_volume(volume), 3)
+        # The remaining 2.5 MB fit into the reserve, but the estimate of their segment does not.
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(50)])
+        assert poll_until(lambda: shutil.disk_usage(volume.path).free > 10 << 20, 15), cluster.get_health()
+        cluster.restart_node(1)
+        cluster.wait_until_ready()
+        assert cluster.read_json(f"{collection}/documents/59")["text"] == LARGE_TEXT
+
+
+def test_small_overwrites_do_not_fill_a_small_disk():
+    with Cluster(1, volumes={1: MemoryVolume(64)}) as cluster, ThreadPoolExecutor(32) as executor:
+        collection = cluster.create_collection()
+        body = encode_json({"text": LARGE_TEXT[:3900]})
+
+        def overwrite_documents(seed):
+            # A new connection for each request is too slow.
+            connection = HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=60)
+            with contextlib.closing(connection), contextlib.suppress(OSError):
+                for id in random.Random(seed).choices(range(4000), k=1500):
+                    connection.request("PUT", f"{collection}/documents/{id}", body)
+                    connection.getresponse().read()
+
+        list(executor.map(overwrite_documents, range(32)))
+        assert poll_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/0", {}).status == 200, 10)

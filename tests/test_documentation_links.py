@@ -46,3 +46,14 @@ def test_missing_file_and_missing_heading_are_reported(tmp_path):
     page = tmp_path / "page.md"
     page.write_text("# A `b`\n# A b\n[1](#a-b) [2](page.md#a-b-1) [3](https://example.com) [4](#c) [5](absent.md)\n")
     assert list_broken_links(page) == ["#c", "absent.md"]
+
+
+def test_each_row_of_a_table_has_the_cells_of_its_header():
+    def count_cells(row):
+        return len(re.findall(r"(?<!\\)\|", row))
+
+    for page in (page for pattern in PAGE_PATTERNS for page in REPOSITORY.glob(pattern)):
+        for table in re.findall(r"(?:^ *\|.*\n)+", read_without_code_blocks(page), re.MULTILINE):
+            header, separator, *rows = table.splitlines()
+            assert "---" in separator and not any("|---" in row for row in rows), f"{page}: {header}"
+            assert [row for row in [separator, *rows] if count_cells(row) != count_cells(header)] == [], page

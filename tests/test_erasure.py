@@ -144,3 +144,15 @@ def test_search_uses_only_the_chunks_of_included_and_weighted_fields():
         assert search_ids(cluster, collection, {"vector": [1, 0]}) == ["1", "2"]
         cluster.send_checked(1, "PATCH", collection, {"field_weights": {"note": 0}})
         assert search_ids(cluster, collection, {"vector": [1, 0]}) == ["2", "1"]
+
+
+def test_purge_waits_for_a_node_that_is_stopped_and_started_during_it():
+    with Cluster() as cluster, ThreadPoolExecutor(1) as pool:
+        collection = cluster.create_collection(shards=2)
+        for delay in (0.005, 0.02, 0.05, 0.1):
+            cluster.write_bulk(collection, [{"id": id, "text": f"ticket {id}"} for id in range(3000)])
+            purge = pool.submit(cluster.send, 1, "POST", f"{collection}/purge")
+            time.sleep(delay)
+            cluster.restart_node(3, signal.SIGTERM)
+            assert purge.result().status == 200, purge.result()
+            cluster.wait_until_green()

@@ -142,6 +142,30 @@ def test_resumed_batch_is_repeated_only_under_keys_that_cannot_have_expired(clus
     assert importer.read_texts() == ["interrupt" if is_expired else "edited"]
 
 
+def test_expired_batch_repeats_no_row_that_would_undo_a_later_versioned_one(importer):
+    def resume_import():
+        return importer.run_import("--checkpoint", "checkpoint")
+
+    importer.write_rows(
+        {"id": 1, "text": "earlier"},
+        {"op": "delete", "id": 2},
+        *({"id": id, "text": "interrupt", "external_version": 2} for id in (1, 2)),
+        {"id": 3, "text": "plain"},
+        {"id": 4, "text": "deleted", "if_version": 0},
+        {"op": "delete", "id": 4, "external_version": 2},
+    )
+    assert resume_import().returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    checkpoint = json.loads((importer.directory / "checkpoint").read_text())
+    checkpoint["send_times"]["0"]["secs_since_epoch"] -= 3600
+    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    importer.held_request = None
+    assert resume_import().returncode == 1
+    result = resume_import()
+    assert importer.read_texts() == ["interrupt", "interrupt", "plain"]
+    assert result.returncode == 1 and "could undo a later row" in result.stderr
+
+
 def test_last_duplicate_wins_without_overwriting(importer):
     importer.write_rows(*({"id": index % 2, "text": str(index)} for index in range(5)))
     assert importer.run_import("--no-overwrite", "--batch-size", 1).stdout.startswith("2 rows imported, 3 skipped")

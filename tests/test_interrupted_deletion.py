@@ -1,5 +1,6 @@
 """A deletion that a deadline or a node's failure has interrupted continues when it is repeated."""
 
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -80,3 +81,28 @@ def test_client_retry_continues_the_deletion_of_a_killed_node(selection):
         for node in cluster.nodes:
             documents = cluster.scroll_documents(collection, node, consistency="local", tokens=session.tokens)
             assert set(documents) == SPARED_IDS
+
+
+def test_repeated_deletion_by_text_continues_its_scan():
+    generator = random.Random(1)
+    words = ["".join(chr(0xAC00 + 7 * generator.randrange(400)) for _ in range(6)) for _ in range(220)]
+    with Cluster(1, arguments=("--cores", "1")) as cluster:
+        collection = cluster.create_collection()
+        for start in range(0, 6000, 1000):
+            cluster.write_bulk(collection, [{"id": id, "text": " ".join(words)} for id in range(start, start + 1000)])
+        cluster.write_bulk(collection, [{"id": "last", "text": "from jo@example.com"}])
+        path, request = f"{collection}/delete_by_query", {"text": "jo@example.com"}
+
+        def measure_scan_ms(name):
+            """Return CPU time, which other processes do not inflate. Each `name` gives a text that no scan has seen."""
+            initial_ticks = cluster.read_cpu_ticks(1)
+            cluster.send_checked(1, "POST", path, {"text": f"{name}@example.com", "dry_run": True}, timeout=120)
+            return 10 * (cluster.read_cpu_ticks(1) - initial_ticks)
+
+        request["timeout_ms"] = min(map(measure_scan_ms, ["al", "bo", "cy"])) // 5
+        first = cluster.send(1, "POST", path, request)
+        assert first.status == 503 and "repeat the request" in str(first.body), first
+        cluster.write_bulk(collection, [{"id": 0, "text": "jo@example.com arrives behind the scan"}])
+        responses = (cluster.send(1, "POST", path, request) for _ in range(19))
+        assert any(response.status == 200 for response in responses), cluster.send(1, "POST", path, request)
+        assert [cluster.send(1, "GET", f"{collection}/documents/{id}").status for id in (0, "last")] == [404, 404]

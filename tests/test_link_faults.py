@@ -38,6 +38,7 @@ def test_health_is_not_red_for_a_writable_shard_behind_a_cut_link():
         cluster.set_link_faults(list_cut_links([2], [3]))
         cluster.write_bulk(collection, [{"id": "2"}], node=3)
         assert poll_until(lambda: cluster.get_health(3).get("status") == "yellow", 5), cluster.get_health(3)
+        assert poll_until(lambda: any(cluster.read_metric(node, "raftsearch_relayed_peers") for node in (2, 3)), 5)
 
 
 def limit_peer_egress(cluster, rate):
@@ -152,3 +153,16 @@ def test_reads_succeed_while_the_large_packets_of_their_leader_are_lost():
         assert set(pool.map(lambda node: cluster.send(node, "GET", f"{collection}/documents/1").status, followers)) == {
             200
         }
+
+
+def test_node_that_loses_packets_hands_over_its_leadership_and_is_named():
+    with PartitionableCluster() as cluster:
+        collection = create_collection_led_by_node_2(cluster)
+        cluster.set_link_faults(list_cut_links([2], [1, 3], "loss"))
+
+        def list_loss_messages():
+            cluster.write_bulk(collection, [{"id": "1"}], node=3)
+            return [it["message"] for it in cluster.get_health(3).get("reasons", []) if "lose packets" in it["message"]]
+
+        assert wait_until(list_loss_messages) == ["the nodes [2] lose packets on most of their links"]
+        assert poll_until(lambda: cluster.list_shards(collection)[0]["leader"] in (1, 3), 5)

@@ -92,6 +92,11 @@ def test_forms_have_their_usual_meaning(cluster):
         "owner:null": "abdef",
         "note:null": "abcf",
         'status:>"m"': "ab",
+        "balance: -0.5": "a",
+        "card NOT balance: -.5": "b",
+        'id:>"c"': "def",
+        'NOT id:<"f"': "ef",
+        "status:NOT OR status:TO": "",
     }
     for _ in ("memtables", "segments"):
         assert {text: find_ids(cluster, collection, text) for text in cases} == cases
@@ -109,6 +114,8 @@ def test_other_operators_are_refused(cluster):
     others = "card \u2013atm;priority:1..3;status:open,pending;status:'on hold';email:*@example.com;c*rd;c?rd"
     others += ';created:>yesterday;created:>03/15/2024;created:>2024-03-15 12:00;company:"Bar "Luna" SL";name:f(x)'
     others += ';card \u2013"atm fee";card \u2013(atm);card \u20134012;card&!atm;card \u200e-atm;balance:\u22125'
+    others += ";status:NOT closed;status: NOT closed;status: -closed;balance:(0 TO 5);created:2024-01 TO 2024-03"
+    others += ";balance: 0 TO 5;sku:(a TO c);status:NOT -closed"
     for text in f"{operators};{operators.translate(FULL_WIDTH)};{others}".split(";"):
         expect_invalid(send_query(cluster, collection, text), "quote")
     expect_invalid(send_query(cluster, collection, '"lost card”'), "not closed")

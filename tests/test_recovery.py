@@ -15,7 +15,7 @@ from support.disks import inject_fault
 from support.network import PartitionableCluster, list_cut_links
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_json, encode_lines
-from support.system import poll_until, run_checked_command, run_command, wait_until
+from support.system import BINARY, get_release_binary, poll_until, run_checked_command, run_command, wait_until
 
 
 def test_recreated_shards_begin_at_the_cluster_version():
@@ -134,8 +134,12 @@ def test_lost_node_serves_no_dropped_collection_while_the_metadata_has_no_leader
         assert not cluster.get_exit_codes()
 
 
-def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_new_shards():
-    with PartitionableCluster(5, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+@pytest.mark.parametrize("held_version", [3, 4])
+def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_new_shards(held_version):
+    # Only the previous release serves clients at version 3.
+    binary = get_release_binary(4) if held_version == 3 else BINARY
+    environment = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": str(held_version)}
+    with PartitionableCluster(5, binary=binary, environment=environment) as cluster:
         collection = cluster.create_collection(replicas=5)
         cluster.wait_until_green()
         # Node 1 leads the metadata unless it stalls. Node 2 stops before a relay can deliver the raise.
@@ -146,9 +150,20 @@ def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_n
         # Each majority then includes node 4.
         cluster.stop_node(5)
         run_checked_command("reindex", "tickets", "--shards=2", "--url", cluster.get_url(4))
+        if held_version == 3:
+            # The recovered metadata needs version 4 to route to the children.
+            for shard in range(2):
+                wait_until(
+                    lambda shard=shard: cluster.send(4, "POST", f"{collection}/shards/{shard}/split").status == 200
+                )
         cluster.write_bulk(collection, [{"id": "new"}], 4)
         for node in (1, 3):
             cluster.stop_node(node)
+        if held_version == 3:
+            for node in (2, 4):
+                cluster.binaries[node], cluster.environments[node] = BINARY, {}
+            cluster.stop_node(4)
+            cluster.start_node(4)
         cluster.start_node(2)
         request = {"lost_nodes": [1, 3, 5], "source_node": 2, "accept_data_loss": True}
         wait_until(lambda: cluster.send(4, "POST", "/v1/cluster/recovery", request).status == 200)

@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from support.cluster import Cluster
 from support.network import PartitionableCluster, list_cut_links
 from support.requests import NO_RESPONSE, NOT_SENT, encode_json, open_requests
@@ -84,7 +82,6 @@ def test_majority_behind_a_link_that_drops_large_packets_holds_no_write():
             time.sleep(0.1)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a write is forwarded before the connection closes")
 def test_write_that_is_forwarded_over_a_stalled_link_is_not_held():
     with stall_only_majority() as (cluster, _, follower, path):
         response = cluster.send(follower, "PUT", f"{path}?timeout_ms=12000", {"text": "refund"})

@@ -1,7 +1,8 @@
 """Reindexes and changes of the replica count."""
 
+import os
+
 from support.cluster import Cluster
-from support.disks import flip_byte
 from support.system import poll_until, wait_until
 
 LIMIT_MIB = 256
@@ -53,7 +54,8 @@ def test_reindex_does_not_switch_to_a_damaged_shard():
         wait_until(lambda: cluster.send_checked(1, "POST", f"{other}/purge") and any(directory.glob("*")))
         cluster.stop_node(1)
         file = max(directory.iterdir(), key=lambda file: file.stat().st_size)
-        flip_byte(file, file.stat().st_size - 10)
+        # An only replica repairs a single damaged block.
+        os.truncate(file, file.stat().st_size // 2)
         cluster.start_node(1)
         assert not poll_until(lambda: cluster.read_json(collection).get("shards") == 4, 22)
         assert len(cluster.scroll_documents(collection)) == len(lines) - len(deletions)

@@ -40,7 +40,7 @@ def check_documents_and_keys(cluster):
         hits = cluster.send_checked(node, "POST", f"{TICKETS}/search", {**search, "timeout_ms": 20_000})["hits"]
         assert [hit["id"] for hit in hits] == ["1080"]
     if "feed_cursor" in expected:
-        assert cluster.read_changes(expected["feed_cursor"]) == expected["changes"]
+        check_json_is_equal(cluster.read_changes(expected["feed_cursor"]), expected["changes"])
     for collection in (TICKETS, ARTICLES):
         check_replicas_are_equal(cluster, collection)
 

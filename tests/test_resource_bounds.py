@@ -307,3 +307,11 @@ def test_concurrent_export_pages_do_not_wait_for_their_deadline():
                 lambda _: cluster.send(1, "GET", f"{collection}/shards/0/export", timeout=20).status, range(100)
             )
             assert set(statuses) - {429} == {200}
+
+
+def test_bulk_request_stores_a_document_with_list_edits_once():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": 0, "metadata": {"k": [" " * 840_000]}}])
+        items = cluster.write_bulk(collection, [{"op": "patch", "id": 0, "add": {"k": [1]}}] * 24)
+        assert len({item["version"] for item in items}) == 1

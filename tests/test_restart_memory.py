@@ -3,13 +3,14 @@
 import contextlib
 import json
 import random
+import re
 import signal
 import string
 
 from support.cluster import Cluster
 from support.disks import MemoryVolume, attach_strace
 from support.requests import encode_lines
-from support.system import wait_until
+from support.system import poll_until, wait_until
 
 
 def test_start_does_not_load_the_log_that_is_kept_for_a_full_follower():
@@ -87,3 +88,45 @@ def test_start_stays_within_a_lowered_memory_limit():
         for id in range(0, 540, 9):
             assert wait_until(lambda id=id: cluster.read_json(f"{collection}/documents/{id}"))["id"] == str(id)
         assert cluster.read_memory_mib(1, "VmHWM") < 512
+
+
+def read_required_limit_mib(cluster):
+    """Start node 1 alone with 256 MiB, check that it exits within them, and return the limit that it names."""
+    for node in cluster.nodes:
+        cluster.stop_node(node, signal.SIGTERM)
+    cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
+    cluster.start_node(1)
+    wait_until(lambda: cluster.read_memory_mib(1, "VmHWM") >= 256 or cluster.get_exit_codes(), 180)
+    assert cluster.get_exit_codes() == {1: 1}
+    return int(re.search(r"--memory-limit of about (\d+)MiB", cluster.read_log(1))[1])
+
+
+def test_start_fits_the_memory_limit_that_its_refusal_names():
+    generator, metric = random.Random(1), 'raftsearch_memory_reserved_bytes{use="memtables"}'
+    with Cluster(2, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
+        collection = cluster.create_collection(shards=64)
+        for start in range(0, 4000, 200):
+            lines = [{"id": id, "text": generator.randbytes(6000).hex(" ", 4)} for id in range(start, start + 200)]
+            cluster.write_bulk(collection, lines)
+        memtable_bytes = cluster.read_metric(1, metric)
+        limit_mib = read_required_limit_mib(cluster)
+        cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": f"{limit_mib}MiB"}
+        cluster.start_node(1)
+        wait_until(lambda: cluster.send(1, "GET", "/metrics").status == 200)
+        # Without a majority, the last entries may not be known as committed.
+        wait_until(lambda: cluster.read_metric(1, metric) > 0.8 * memtable_bytes, 120)
+        assert not poll_until(cluster.get_exit_codes, 5)
+        assert cluster.read_memory_mib(1, "VmHWM") < limit_mib
+
+
+def test_start_without_a_majority_stays_within_a_lowered_memory_limit():
+    with Cluster(2, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
+        collection = cluster.create_collection(shards=64)
+        body = b'{"text": "refund' + b" " * (1 << 20) + b'"}'
+        for id in range(300):
+            wait_until(lambda id=id: cluster.send(1, "PUT", f"{collection}/documents/{id}", body).status == 200)
+        assert read_required_limit_mib(cluster) > 400
+        cluster.start_node(1)
+        cluster.start_node(2)
+        cluster.wait_until_ready(timeout=120)
+        assert wait_until(lambda: cluster.read_json(f"{collection}/documents/299"))["id"] == "299"

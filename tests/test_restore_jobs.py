@@ -80,6 +80,7 @@ def test_failed_restore_serves_nothing_and_is_reported_until_it_is_repeated(clus
     assert cluster.send(1, "POST", f"{collection}/search", {"text": "refund"}).code == "collection_not_found"
     assert cluster.read_json("/v1/collections")["collections"] == []
     assert "restore_unfinished" in [reason["code"] for reason in cluster.get_health()["reasons"]]
+    assert cluster.read_metric(1, "raftsearch_unfinished_restores") == 1
     assert cluster.send(1, "PUT", collection, {"dimensions": 2}).code == "already_exists"
     cluster.create_collection("other")
     assert cluster.send(1, "PUT", "/v1/aliases/tickets", {"collection": "other"}).code == "already_exists"

@@ -1,9 +1,10 @@
-"""Leadership beside a disk whose reads take seconds."""
+"""Leadership and writes beside a disk whose reads or syncs take seconds."""
 
 import random
+import time
 
 from support.cluster import Cluster
-from support.disks import inject_fault
+from support.disks import attach_strace, inject_fault
 from support.system import poll_until, wait_until
 
 
@@ -21,3 +22,20 @@ def test_idle_shard_serves_documents_while_the_reads_of_its_leader_hang():
 
         with inject_fault(cluster, [leader], "pread64", "delay_enter=15s"):
             assert poll_until(read_documents, 8)
+
+
+def test_slow_save_of_the_identity_files_delays_no_write():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.wait_until_green()
+        cluster.stop_node(3)
+        path = f"{collection}/documents/1?timeout_ms=4000"
+        wait_until(lambda: cluster.send(1, "PUT", path, {"text": "refund"}).status == 200)
+        identity_file = cluster.get_data_directory(2) / "identity-a"
+        with attach_strace(cluster, 2, f"-P{identity_file}", "-einject=fsync,fdatasync:delay_enter=20s") as trace:
+            # A node saves these files once its log has been idle for 250 ms.
+            for _ in range(3):
+                assert cluster.send(1, "PUT", path, {"text": "refund"}).status == 200
+                time.sleep(0.7)
+            wait_until(lambda: "sync(" in trace.read_text())
+            assert cluster.send(1, "PUT", path, {"text": "refund"}).status == 200

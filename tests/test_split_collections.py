@@ -1,6 +1,7 @@
 """Requests to a collection whose shards have split."""
 
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -73,5 +74,31 @@ def test_initial_shard_count_outlasts_restores_and_reindexes(tmp_path, routing, 
 
         run_checked_command("reindex", "tickets", "--analyzer=english", "--url", cluster.get_url())
         assert list_statuses() == [409, 200, 200, 409]
+        run_checked_command("reindex", "tickets", "--shards=3", "--url", cluster.get_url())
+        assert list_statuses() == [409, 409, 200, 409]
         run_checked_command("reindex", "tickets", "--shards=4", "--url", cluster.get_url())
         assert list_statuses() == [409, 409, 409, 200]
+
+
+def test_split_that_meets_the_switch_of_a_reindex_does_not_deny_the_collection():
+    with Cluster(3) as cluster, ThreadPoolExecutor(6) as pool:
+        collection = cluster.create_collection(shards=2)
+        cluster.write_bulk(collection, [{"id": id} for id in range(200)])
+
+        def split_after_reindex(node):
+            while (response := cluster.send(node, "POST", f"{collection}/shards/0/split")).status == 409:
+                pass
+            return response.status
+
+        for count in [4, 7] * 4:
+            wait_until(
+                lambda count=count: cluster.send(1, "POST", f"{collection}/reindex", {"shards": count}).status == 200
+            )
+            assert 404 not in list(pool.map(split_after_reindex, cluster.nodes * 2))
+
+
+def test_initial_shard_count_is_between_one_and_the_shard_count():
+    with Cluster(1) as cluster:
+        for count, expected_status in [(0, 400), (3, 400), (2, 200)]:
+            request = {"dimensions": 2, "shards": 2, "initial_shards": count}
+            assert cluster.send(1, "PUT", "/v1/collections/tickets", request).status == expected_status

@@ -1,7 +1,9 @@
 """A split leaves no parent that holds space or memory, or that counts as a shard."""
 
+import contextlib
 import glob
 import itertools
+import os
 import re
 import shutil
 
@@ -150,3 +152,29 @@ def test_node_that_missed_a_split_completes_the_majorities_on_a_small_disk():
 def test_drop_finishes_with_a_node_that_missed_a_split_and_has_a_small_disk():
     with run_cluster_after_missed_split(disk_mib=130, awaits_rewrites=False) as (cluster, collection):
         assert cluster.send(2, "DELETE", collection).status == 200
+
+
+def test_node_that_missed_a_split_has_room_for_children_that_are_not_rewritten():
+    with run_cluster_after_missed_split(disk_mib=115, awaits_rewrites=False) as (cluster, collection):
+        assert poll_until(lambda: can_read_documents(cluster, collection), 10), cluster.get_health(2)
+
+
+def test_node_that_missed_many_splits_stores_each_shared_segment_once():
+    with Cluster() as cluster:
+        collection = cluster.create_collection(routing="tenant", multi_tenant=True)
+        for start in range(0, 2000, 250):
+            documents = [(id, {"padding": os.urandom(2500).hex()}) for id in range(start, start + 250)]
+            lines = [{"tenant": f"t{id % 5}", "id": f"d{id}", "metadata": metadata} for id, metadata in documents]
+            cluster.write_bulk(collection, lines)
+        purge_collection(cluster, collection)
+        cluster.stop_node(3)
+        for shard in range(31):
+            wait_until(lambda shard=shard: send_split(cluster, collection, shard).status == 200)
+        cluster.start_node(3)
+        cluster.wait_until_green()
+        files = {}
+        for path in cluster.get_data_directory(3).glob("data/groups/*/*.segment"):
+            with contextlib.suppress(FileNotFoundError):
+                files[path.stat().st_ino] = path.name
+        # A fetch that begins just as another one ends may miss its file.
+        assert len(files) <= 1.4 * len(set(files.values())), files

@@ -1,5 +1,6 @@
 """Purges beside membership changes, damaged files and read errors."""
 
+import contextlib
 import os
 import random
 import signal
@@ -11,6 +12,7 @@ import pytest
 from support.cluster import Cluster
 from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault
 from support.requests import encode_lines
+from support.shard_operations import count_documents
 from support.system import poll_until, require_programs, require_root, wait_until
 
 # strace cannot inject errors in bursts. This library fails the last BURST_LENGTH of every 40 reads.
@@ -66,6 +68,58 @@ def test_only_replica_repairs_the_last_block_of_its_chunk_files(is_restarted):
         assert path.read_bytes() == content
         assert cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total") == 0
         cluster.write_bulk(collection, [{"id": "1", "text": "refund"}])
+
+
+NO_COPY_MARK = pytest.mark.xfail(raises=AssertionError, reason="a file of version 4 has no copy of its directory")
+
+
+@pytest.mark.parametrize("version", [5, pytest.param(4, marks=NO_COPY_MARK)])
+def test_only_replica_repairs_the_last_block_of_each_file_after_a_stop(version):
+    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": str(version)}) as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": str(id), "text": "refund"} for id in range(20_000)])
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        cluster.stop_node(1, signal.SIGTERM)
+        paths = [
+            path
+            for path in cluster.get_data_directory(1).glob("data/groups/*/*")
+            if path.suffix in (".segment", ".state")
+        ]
+        assert {path.suffix for path in paths} == {".segment", ".state"}
+        for path in paths:
+            content = path.read_bytes()
+            path.write_bytes(content[: (len(content) - 1) // 4096 * 4096].ljust(len(content), b"\xff"))
+        cluster.start_node(1)
+
+        def count_damaged_replicas():
+            response = cluster.send(1, "GET", "/metrics")
+            return response.status == 200 and cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total")
+
+        wait_until(lambda: count_damaged_replicas() or count_documents(cluster, collection))
+        assert not count_damaged_replicas()
+        assert cluster.send_checked(1, "POST", f"{collection}/count", {"text": "refund"})["count"] == 20_000
+        cluster.send_checked(1, "GET", f"{collection}/shards?digest=true")
+        assert cluster.read_metric(1, "raftsearch_parity_repairs_total") > 0
+        assert cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total") == 0
+
+
+def test_lower_replica_count_gives_upgraded_segments_a_directory_copy():
+    with Cluster(2, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+        collection = cluster.create_collection(replicas=2)
+        cluster.write_bulk(collection, [{"id": str(id), "text": "refund"} for id in range(5000)])
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+        cluster.environments = {node: {} for node in cluster.nodes}
+        cluster.upgrade_all_nodes()
+        cluster.wait_until_upgraded()
+        cluster.write_bulk(collection, [{"id": "new", "text": "refund"}])
+        cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
+
+        def has_only_directory_copies():
+            paths = [path for node in cluster.nodes for path in cluster.get_data_directory(node).rglob("*.segment")]
+            with contextlib.suppress(FileNotFoundError):
+                return paths and all(b"directory_copy" in path.read_bytes()[-4096:] for path in paths)
+
+        assert poll_until(has_only_directory_copies, 30)
 
 
 @pytest.mark.parametrize("failing_reads", ["5..7", "5+"])

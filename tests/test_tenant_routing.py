@@ -1,5 +1,6 @@
 """Tenant routing gives the answers of hash routing, and needs only the shards that can hold the tenant."""
 
+import random
 import signal
 
 import pytest
@@ -208,3 +209,21 @@ def test_invalid_routing_settings_are_refused_with_their_cause(tmp_path):
         cluster.send_checked(1, "DELETE", collection)
         result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--routing=tenant")
         assert result.returncode == 1 and "`multi_tenant` is false" in result.stderr
+
+
+def test_tenant_deletion_keeps_the_feed_cursor_of_another_tenant():
+    generator = random.Random(1)
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(shards=256, **ROUTED)  # Each shard keeps 256 KiB of deletions.
+        span, names = list_span(cluster, collection, "leaving"), map("tenant{}".format, range(5000))
+        tenant = next(name for name in names if list_span(cluster, collection, name) == span)
+        lines = [{"tenant": "leaving", "id": generator.randbytes(16).hex()} for _ in range(20_000)]
+        cluster.write_bulk(collection, [{"tenant": tenant, "id": "1"}, *lines])
+        path = f"{collection}/changes"
+        cursor = cluster.send_checked(1, "POST", path, {"tenant": tenant, "cursor": "now"})["cursor"]
+        leaving_cursor = cluster.send_checked(1, "POST", path, {"tenant": "leaving", "cursor": "now"})["cursor"]
+        cluster.send_checked(1, "DELETE", f"{collection}/documents/1?tenant={tenant}")
+        cluster.send_checked(1, "POST", f"{collection}/delete_tenant?tenant=leaving")
+        assert cluster.send(1, "POST", path, {"tenant": "leaving", "cursor": leaving_cursor}).status == 410
+        page = cluster.send_checked(1, "POST", path, {"tenant": tenant, "cursor": cursor})
+        assert [change["id"] for change in page["changes"]] == ["1"]

@@ -226,6 +226,7 @@ def check_no_client_is_served(cluster, collection, version):
         assert response.code == "no_quorum" and "cluster version is below 4" in response.error["message"], response
     health = cluster.get_health()
     assert health["status"] == "red" and "upgrade_required" in [reason["code"] for reason in health["reasons"]]
+    assert cluster.read_metric(1, "raftsearch_upgrade_required") == 1
     assert cluster.send(1, "GET", "/ready").status == 503
 
 

@@ -20,6 +20,7 @@ Three tests of `test_backup.py` expected the earlier behavior: status 0 during a
 
 **Cost.** Three more requests for each backup.
 
-**What remains.** A merge that begins and ends while one collection is being read is not noticed. Each shard is then still stored as it was at one instant.
+**A short merge.** One that began and ended while a collection was being read was not noticed, so the backup had some shards from before it and some from after it.
+From version 5 on, a collection records the index at which its last merge began, and the command reads the collection again if that has changed (`test_backup_stores_no_half_of_a_merge_that_begins_and_ends_during_it`, which failed before).
 
 **What its tester found.** A model that wrote none of the fix found three variants. Later commands took a half-merged backup for a whole one, so its manifest now marks it (`test_half_merged_backup_is_neither_restored_by_default_nor_counted`). A limited key saw no job that also had another name, so the list of jobs now has its part of those (`test_limited_key_notices_the_jobs_that_also_have_other_names`). Such a key also lost an alias that left a dropped collection; the backup then stores every new name, which only the finder's script checks.

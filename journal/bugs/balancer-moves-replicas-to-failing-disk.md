@@ -12,4 +12,4 @@
 
 **Cost.** The replica counts stay uneven while a node is degraded.
 
-**Limits.** A move that has begun is redirected only if [its snapshot does not fit](drain-chooses-full-node.md). A faulty link does not make a node degraded.
+**Limits.** A move that has begun is redirected only if [its replica cannot be stored](drain-chooses-full-node.md). A faulty link does not make a node degraded.

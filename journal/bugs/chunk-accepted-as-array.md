@@ -4,8 +4,10 @@
 
 **How it showed.** The chunk `[id, text, field, vector]` got 200 instead of 400, and was stored with its text and field exchanged.
 
-**Cause,** from reading. Serde accepts a sequence for a struct.
+**Cause.** Serde accepts a sequence for a struct.
 
-**Open:** no fix has been tried yet.
+**Fix.** Only the body itself had been checked. One wrapper of the deserializer now reads every struct, at any depth, only from an object. The same mistake was in `put_chunks`, `boosts`, `fusion` and its `weights`, `highlight`, `facets` and their `ranges`, synonym rules, imported versions and the parts of a restore request. `"rules": [[["a", "b"]]]` and `"highlight": []` are now a 400 too.
 
-**Test.** `test_chunk_that_is_an_array_is_refused`, an expected failure.
+**Test.** `test_array_in_place_of_an_object_is_refused`, which failed before.
+
+**Cost.** Not measured. The wrapper adds no pass over the input.

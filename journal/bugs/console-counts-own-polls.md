@@ -4,8 +4,10 @@
 
 **How it showed.** After one search, the charts showed further searches, failures and latencies on an idle cluster.
 
-**Cause,** from reading. While hits are shown, the page checks its access with a search every 2 s.
+**Cause.** While hits are shown, the page checks its access with a search every 2 s.
 
-**Open:** no fix has been tried yet.
+**Fix.** The check sends the search's tokens to `resolve_tokens`, which the charts do not count.
 
-**Test.** `test_polls_of_the_page_do_not_count_as_searches`, an expected failure.
+**Test.** `test_polls_of_the_page_do_not_count_as_searches`, which failed before.
+
+**Cost.** The check needs the metadata group. While that has no majority, the hits stay.

@@ -4,8 +4,10 @@
 
 **How it showed.** After a reload, the page showed another collection.
 
-**Cause,** from reading. The page stores no selection, and selects the first collection.
+**Cause.** The page stores no selection, and selects the first collection.
 
-**Open:** no fix has been tried yet.
+**Fix.** The page keeps the name in its address, as `?collection=`.
 
-**Test.** `test_reload_keeps_the_selected_collection`, an expected failure.
+**Test.** `test_reload_keeps_the_selected_collection`, which failed before.
+
+**Cost.** None.

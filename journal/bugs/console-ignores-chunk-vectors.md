@@ -4,8 +4,10 @@
 
 **How it showed.** A search by such a document's id said that it has no vector, although `similar_to` finds neighbors.
 
-**Cause,** from reading. The page reads the document's own vector, instead of sending `similar_to`.
+**Cause.** The page reads the document's own vector, instead of sending `similar_to`.
 
-**Open:** no fix has been tried yet.
+**Fix.** For such a document, the page sends `similar_to`. It still sends a document's own vector itself, because an API key with a filter may not use that field.
 
-**Test.** `test_id_of_a_document_with_only_chunk_vectors_finds_neighbors`, an expected failure.
+**Test.** `test_id_of_a_document_with_only_chunk_vectors_finds_neighbors`, which failed before.
+
+**Cost.** None.

@@ -4,8 +4,10 @@
 
 **How it showed.** Next led from a full last page to an empty one.
 
-**Cause,** from reading. The button is disabled only on a page with fewer than ten hits, whatever the total.
+**Cause.** The button is disabled only on a page with fewer than ten hits, whatever the total.
 
-**Open:** no fix has been tried yet.
+**Fix.** After a full page, the console asks for one further hit. The total would not do: a fused ranking has none, and a deletion on an earlier page lowers it.
 
-**Test.** `test_full_last_page_has_no_next_page`, an expected failure.
+**Test.** `test_full_last_page_has_no_next_page` and `test_each_ranking_ends_with_its_last_hit`, which failed before.
+
+**Cost.** One more search for each full page.

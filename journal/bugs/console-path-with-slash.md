@@ -4,8 +4,10 @@
 
 **How it showed.** The console's address with a trailing slash got 404.
 
-**Cause,** from reading. Only the path without the slash has a route.
+**Cause.** Only the path without the slash has a route.
 
-**Open:** no fix has been tried yet.
+**Fix.** Both paths serve the page.
 
-**Test.** `test_path_with_a_trailing_slash_opens_the_page`, an expected failure.
+**Test.** `test_path_with_a_trailing_slash_opens_the_page`, which failed before.
+
+**Cost.** None.

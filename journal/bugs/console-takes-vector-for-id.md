@@ -4,8 +4,10 @@
 
 **How it showed.** The vector `0.1, 0.2` got the message that no such document exists.
 
-**Cause,** from reading. Any input that does not begin with a bracket counts as an id, and the message names no other reading.
+**Cause.** Any input that does not begin with a bracket counts as an id, and the message names no other reading.
 
-**Open:** no fix has been tried yet.
+**Fix.** The input can be either, so the message names both readings, and shows a vector with brackets.
 
-**Test.** `test_vector_without_brackets_gets_a_message_on_vectors`, an expected failure.
+**Test.** `test_vector_without_brackets_gets_a_message_on_vectors`, which failed before.
+
+**Cost.** None.

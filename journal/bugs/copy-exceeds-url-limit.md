@@ -1,4 +1,4 @@
-# `reembed_documents` exceeded a proxy's URL limit (partly open)
+# `reembed_documents` exceeded a proxy's URL limit
 
 **Found by** a model that tested the clients, and wrote none of the code.
 
@@ -8,10 +8,10 @@
 
 **Fix.** That parameter only removes conflicts with earlier copies, so only the lines that get such a conflict are repeated with it. A new target has none.
 
-**Still open.** An emptied target has them, and concurrent calls can cause them. No encoding of an index for each of 4,096 shards fits 8 KiB.
-One generation could replace the cursor if each record of a copy held its generation. That changes the stored records and the parameter, and was not built.
+**Second fix.** An emptied target has such conflicts, and concurrent calls can cause them. No encoding of an index for each of 4,096 shards fits 8 KiB, and proxies limit headers too.
+So with `empty_at=body`, the cursor is the first line of the body. The client sends that from cluster version 5 on, because a node of 0.4.0 would refuse it.
 
-**Test.** `test_url_length_of_a_copy_is_independent_of_the_shard_count`, whose second case is an expected failure.
+**Test.** `test_url_length_of_a_copy_is_independent_of_the_shard_count`, whose second case failed until the second fix. At version 4 it is still an expected failure.
 
 **Cost.** A second request for a page with such conflicts.
 

@@ -27,3 +27,6 @@ and a read of synonyms that changed since the disk hung with 429. Answering anyw
 
 **Independent test.** A model that wrote none of the second fix cut the power after about 400 changes and reads of synonyms, also on a frozen disk and at
 cluster version 2. No acknowledged change was lost, but three searches [ran before the replay](search-during-metadata-replay.md).
+
+**A third design, not built.** The hung node could answer once half the replicas of every shard have the change, if every restarted node confirmed its settings with one shard's majority before it searched.
+But a restarted node that had merely missed a change would then fail its searches while the metadata group has no majority, and shards must serve without that. Avoiding this needs a replicated record of the node's own answers.

@@ -12,4 +12,8 @@
 
 **Cost.** None measured.
 
-**What its tester found,** and what is open. `spam -hold` still deletes a ticket whose flag is spelled `"legalHold": true`, or whose value is `1`, `"true"` or `"yes"`. A search does not match those either.
+**What its tester found.** `spam -hold` still deleted a ticket whose flag was spelled `"legalHold": true` or `"hold": {"active": true}`, or whose value was `1`, `"true"` or `"yes"`.
+Now the usual spellings of `true` count, and so do the words of the flag's whole path. The test failed for these before.
+
+**What its next tester found.** `"legal_hold": "active"`, `2` and a date were still deleted, and so was the tag `LegalHold`. No list of true values is complete, so for an exclusion the rule is reversed:
+a key counts unless its value is false, 0 or empty. `-status` now does leave every ticket with a status undecided, which loses nothing, and the response says so.

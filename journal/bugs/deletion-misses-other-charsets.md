@@ -13,4 +13,17 @@
 **Cost.** A text with escapes of every kind now has up to 72 forms for each charset, instead of 18.
 
 **What its tester found.** The first fix read a whole word as Latin-1 if one byte was invalid, which lost names in cut links. It missed bodies in double-byte charsets, because a header's last word shifted them. It also took three to ten times the CPU time on e-mails.
-Now Latin-1 replaces only invalid bytes, a body is decoded from its first digit only, the two added decoders each read one kind of escape, and equal forms are tested once. A charset that is declared only inside Base64 is still not tried.
+Now Latin-1 replaces only invalid bytes, a body is decoded from its first digit only, the two added decoders each read one kind of escape, and equal forms are tested once. A charset that is declared only inside Base64 was still not tried.
+
+**What its next tester found.** These forms were not listed either, and an exclusion of the name deleted their tickets. Each is a case of the same test now.
+
+| Form | Cause |
+|---|---|
+| 谢伟 in GB2312, 홍철호 in EUC-KR | Their bytes are valid UTF-8 too, and only other words were read in the declared charset |
+| A plain ISO-2022-JP body | It has no escape sign, so no decoder ran |
+| Quoted-printable inside quoted-printable | The first fix of the CPU time had removed the second pass. It is back, so a text has up to 108 forms |
+| A file name in the sections of RFC 2231 | Nothing joined them |
+| `charset=&quot;koi8-r&quot;`, `charset=cp932`, and a declaration inside Base64 | They were not read as declarations |
+
+**Open,** by the tester of that fix. Base64 that decodes to fewer than 7 bytes counts as chance, so a body or a token that is only a short name is missed (`a_base64_body_that_is_only_a_short_name_makes_a_document_undecided`).
+So is an encoded HTML e-mail whose source is itself wrapped in `<pre>` or `<br>`, which has no test.

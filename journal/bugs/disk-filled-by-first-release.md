@@ -15,6 +15,8 @@ The cluster then became green in 10 of 12 runs. In the others it accepted single
 works on a disk with less free space than that. With peers, the node could give up its replicas, which it does only for a purge, and did not
 in these runs, which preceded a fix of that. Enlarge the disk, or empty the directory.
 
+Deleting more does free it. With 1 MiB free, 200 remaining documents of 20 KB kept the log of 16 MB, and 10 did not.
+
 **Test.** `tests/known_issues/test_disk_faults.py`, an expected failure.
 
 **Cost.** A node whose checkpoints keep failing for lack of space now counts as full, and so gives up its leaderships. Nothing was timed.

@@ -21,7 +21,10 @@ The cost is that leaderships are not balanced across longer links, and that the 
 
 `a_distant_preferred_leader_causes_no_election_and_leads_once_it_is_near` replaces the expected failure `a_transfer_to_a_distant_voter_completes`, which required what the failed attempt did.
 
-**Still open.** `health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` is an expected failure: a node that leads already and then becomes distant keeps its leaderships. The reindex has no test of its own.
+**Third fix.** Health took a read of over 1 s for a missing leader, although it saw that leader and its majority. It now waits up to 4 s while it does.
+`health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms` was an expected failure.
+
+**Still open.** A linearizable search takes two round trips, which exceeds its default timeout from 500 ms. And a node that leads already and then becomes distant keeps its leaderships. A reindex [now ends](slow-cluster-aborts-every-switch.md#second-fix) beside such a node.
 
 **Independent test.** A model that wrote none of the fix gave each of three idle nodes a round trip of 150, 250 and 350 ms in turn. All 207 health responses were
 green. Without a majority, health was red and `safe_to_stop` false after 1 s.

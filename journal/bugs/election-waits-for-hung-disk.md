@@ -20,11 +20,14 @@ The ported test showed a second cause. If the hung node still led a shard, it co
 
 **Cost.** It needs cluster version 5. A new shard's first election waits up to 1.5 s for a voter that has just been paused or cut off.
 
-**Limits.** The election still waits for a voter whose log is newer, even if only by entries that were never committed, since those equal entries that a rolled-back voter has acknowledged. It also waits for one that cannot be dialed, or,
-with TLS, whose links drop a TLS handshake.
+**Limits.** The election still waits for [some newer logs](election-waits-for-uncommitted-write.md), for a voter that cannot be dialed, and, with TLS, for one whose links drop a TLS handshake.
 
 **What its tester found.** A model that wrote none of the fix rolled a disk back to before a split or a drop, beside a hung node that had since deleted that replica. The hung node reported an empty log, so the old group
 elected a leader, served stale reads and lost a write. A deleted replica now counts as newer than any candidate (`a_deleted_replica_on_a_hung_disk_counts_as_newer`). Only its answer over a lane ends the wait, and
 that follows a handshake, which exposes the rollback.
 
-Still open: a voter whose disk hangs during its start-up has not read its log, so it cannot report, and is awaited (`known_issue_restarted_voters_do_not_wait_for_a_voter_whose_start_hangs`).
+A voter [whose disk hangs during its start-up](election-waits-for-hung-start.md) reports too.
+
+**Still open: a voter that cannot be dialed.** It shows that it runs only by its own handshake requests, and a block-level clone with its settings sends the same ones. A report that it pushed could
+therefore be the clone's, and end the wait for the original. A safe fix would await a report from each boot that sends such requests, over connections that the voter opens. That was not built.
+`test_majority_serves_after_a_restart_beside_a_voter_that_cannot_be_dialed` is the expected failure.

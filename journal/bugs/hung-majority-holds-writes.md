@@ -32,9 +32,9 @@ counted the silence from then, so it held writes for 3 s. It now counts from the
 
 **Links that lose large packets.** A voter also counts as lost if the backlog of its replication lane has not moved for 1 s, unless the other voters are a majority by themselves
 (`only_a_backlog_that_does_not_move_makes_a_lane_stalled`). On real TCP the gain is small, because such a lane is closed after 2.5 s: `test_majority_behind_a_link_that_drops_large_packets_holds_no_write` passed before too.
-A write is held until its deadline only in the simulator, whose links deliver the small frames behind a lost one, so that no lane stalls.
+`majority_behind_a_stalled_link_refuses_writes_before_it_is_disconnected` fails without it: the refusal took 190 ms longer. That test's links lose every frame behind a large one, as TCP does.
+The simulator's other links deliver those, so no lane stalls there, and a write is held until its deadline.
 
 **What its tester found.** A model that wrote none of the fix found [a regression beside slow disks](slow-election-gets-no-quorum.md), which is fixed. That added the flag for a hung log after all.
 
-**Open.** Behind a link that drops large packets, a write that a follower forwards in the 300 ms before the stalled connection closes gets its 504 only at its deadline. A model that checked the changed tests found that; `267ccd1b` has it too.
-`test_write_that_is_forwarded_over_a_stalled_link_is_not_held` is its expected failure.
+**A gap that it left.** [A write that is forwarded over a stalled link](forwarded-write-waits-for-deadline.md) was still held.

@@ -21,8 +21,7 @@ through more than that bound, no entry has two lines of one document, and each l
 a request could build its rows in unpublished files, and one entry could publish them all. The shard would then have to hold back, or reconcile, other writes to those
 documents for the whole time. That was not built. An interleaved line costs what a single `PATCH` does, and `timeout_ms` bounds the request.
 
-The review also found that [grouped appends](appends-copy-their-document.md) were quadratic, which is fixed, and that list edits still are.
-Each `add` or `remove` rebuilds its list: 100 lines for a list of 100,000 numbers took 3.5 CPU seconds. A draft would need an index of each list, with incremental lengths. That was not tried.
+The review also found that [grouped appends](appends-copy-their-document.md) were quadratic, which is fixed, and that [list edits](list-edits-rebuild-their-list.md) were too, which is also fixed.
 
 **Test.** `tests/known_issues/test_remaining_bounds.py`. The limits test does check each node's peak resident size.
 

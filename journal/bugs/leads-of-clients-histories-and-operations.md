@@ -19,4 +19,4 @@ admitted, and reached their deadlines. The documented measurement without such e
 
 On four nodes with a limit of 256 MiB, two writers sent documents of 6 KB without a pause, and a third of their lines were refused as `overloaded`. Copying 9,600 documents
 took 320 s, with 150 s in which the count did not move. The reindex ended 24 s after the writers had paused, without an aborted switch. By the code, the copy has no priority over
-those writes, and `following` then waits up to 10 minutes for the new shards' merges. Whether it ends under that load was not measured, and no fix was tried.
+those writes, and `following` then waits up to 10 minutes for the new shards' merges. It was [fixed later](writes-starve-reindex.md).

@@ -6,3 +6,5 @@
 
 **Why it is a limit.** The [promise](../../docs/changes.md#expiry) is 24 hours up to 64 MiB per collection, and a 410 instead of an omission. Both hold. A bounded log
 must discard something, and knowing whose deletions it has discarded takes state that grows with the number of tenants.
+
+It was [fixed later](tenant-deletion-expires-other-cursors.md) with bounded state.

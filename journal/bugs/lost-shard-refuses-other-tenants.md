@@ -16,5 +16,5 @@
 
 | Variant | Cause | Fix | Test |
 |---|---|---|---|
-| With two frozen disks, 25% of the intact shards' reads got 429 | A majority counted as live by its heartbeats, also if its logs hung | From version 5, a [hung disk](slow-election-gets-no-quorum.md) does not count, and a replica whose election it prevents refuses reads at once | `reads_of_a_shard_whose_hung_logs_prevent_an_election_are_no_overload`. It passes without the first change, and was not run without the second |
+| With two frozen disks, 25% of the intact shards' reads got 429 | A majority counted as live by its heartbeats, also if its logs hung | From version 5, a [hung disk](slow-election-gets-no-quorum.md) does not count, and a replica whose election it prevents refuses reads at once | `searches_that_wait_for_a_majority_with_hung_logs_are_no_overload` fails without the first change, and `reads_of_a_shard_whose_hung_logs_prevent_an_election_are_no_overload` without the second |
 | With vectors of 768 dimensions, 62% did | A waiting read keeps the memory of its connection | Once half of the memory for connections or requests is in use, such a read fails with `shards_unreachable` before its deadline | `test_searches_of_a_lost_shard_leave_memory_for_other_connections` |

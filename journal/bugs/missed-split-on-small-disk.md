@@ -11,4 +11,4 @@ A drop at that moment never finished.
 
 **Test.** `test_node_that_missed_a_split_completes_the_majorities_on_a_small_disk` and `test_drop_finishes_with_a_node_that_missed_a_split_and_has_a_small_disk`.
 
-**What remains.** [A child that has not been rewritten](missed-splits-multiply-snapshots.md) has a snapshot of its parent's size.
+**What remains.** [A child that has not been rewritten](missed-splits-multiply-snapshots.md) has a snapshot of its parent's size, whose files the node links if it has them.

@@ -9,6 +9,13 @@
 
 One split suffices if the other node fails at once: a child without a leader keeps its first checkpoint, which has all of the parent's files. A shard of 80 MiB then left one child without a leader on a disk of 115 MiB.
 
-**Open.** Since such a snapshot [may use the reserve](missed-split-on-small-disk.md), the first case had leaders in 2 of 2 runs, but still took 94 and 102 MiB. No fix of the cause has been tried.
+Letting such a snapshot [use the reserve](missed-split-on-small-disk.md) gave the first case leaders in 2 of 2 runs, but it still took 94 and 102 MiB.
 
-**Test.** `test_node_that_missed_a_split_has_room_for_children_that_are_not_rewritten`, an expected failure. It is not strict, because the rewrites may end before the node stops.
+**Fix.** A segment's name is the hash of its content. A fetch links and verifies each segment that another local group has, such as the parent or a sibling, instead of receiving it. A snapshot that a majority needs reserves no space
+for those. Any other still needs the room for a copy, because the child has to rewrite the file later.
+
+Links alone left the first case at 63 to 88 MiB in three runs, because four siblings fetch at once. A fetch therefore waits while another receives one of its files. It then took 33 to 36 MiB in three runs, against 89 MiB in one without the fix.
+
+**Tests.** `test_node_that_missed_many_splits_stores_each_shared_segment_once`, and `test_node_that_missed_a_split_has_room_for_children_that_are_not_rewritten`, which failed in 2 of 6 runs without the fix.
+
+**Cost.** A fetch compares its file names with those of all local checkpoints, in memory. A slow transfer delays the siblings that need the same file.

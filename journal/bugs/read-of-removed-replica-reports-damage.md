@@ -6,6 +6,8 @@
 
 **Cause,** from reading. `report_corruption` ignores that the replica's handle is closed, so the missing files count as damage.
 
-**Open:** no fix has been tried yet.
+**Fix.** A closed replica logs and counts no damage and no failed read. It still marks itself as damaged, so that a verification which overlaps the removal does not pass.
 
-**Test.** `test_feed_read_reports_no_damage_of_a_removed_replica`, an expected failure.
+**Test.** `test_feed_read_reports_no_damage_of_a_removed_replica`, which was an expected failure.
+
+**Cost.** None.

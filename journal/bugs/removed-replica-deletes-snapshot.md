@@ -6,6 +6,8 @@
 
 **Cause,** from reading. The fetch does not wait for the old replica's applier. That applier takes the received files, whose names equal its own, and its directory is then deleted with them.
 
-**Open:** no fix has been tried yet.
+**Fix.** Unless the group's state machine is open, a fetch starts only after every earlier task in the group's directory has ended. The links of a split or a recovery, and the removal of an abandoned transfer, queue behind those tasks too.
 
-**Test.** `test_removed_replica_leaves_the_snapshot_of_its_successor`, an expected failure.
+**Test.** `test_removed_replica_leaves_the_snapshot_of_its_successor`, which was an expected failure.
+
+**Cost.** The new replica's transfer waits until the removed one has closed.

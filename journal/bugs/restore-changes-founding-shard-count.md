@@ -9,9 +9,10 @@
 **Fix.** A collection has an *initial shard count*, which a restore and a reindex without `shards` inherit, from version 5 on. `GET C` and a manifest show it as `initial_shards`. For a backup of 0.4.0, the restore derives it from the shards' numbers.
 Accepting every smaller count for a restored collection would have needed no field, but would hide a real mismatch.
 
-**Not done.** The three counts are still plain integers, and not different types. The budgets of a child's memtable, deletions and deleted versions still follow the founding count, which is in its descriptor and decides the results of entries. So they grow with each split.
+**Not done.** The three counts are still plain integers, and not different types. [The budgets of a child](budgets-follow-founding-shard-count.md) were fixed later.
 
 **Tests.** `test_creation_request_stays_valid_after_the_restore_of_a_split_collection`, which was an expected failure, and `test_initial_shard_count_outlasts_restores_and_reindexes`.
 
-**What its tester found,** and what is open. After the restore of a collection that had split from 2 to 3 shards, `reindex --shards=3` has nothing to copy, and leaves the initial count at 2.
-A `PUT` with 3 is then a 409 after the next split. `PUT C` also stores any `initial_shards`, even 0, and ignores it at cluster version 4.
+**What its tester found.** After the restore of a collection that had split from 2 to 3 shards, `reindex --shards=3` had nothing to copy, and left the initial count at 2.
+A `PUT` with 3 was then a 409 after the next split. Now a reindex runs whenever it names another count than the initial one, which also covers a split collection.
+`PUT C` also stored any `initial_shards`, even 0, and ignored it at cluster version 4. Both are a 400 now (`test_initial_shard_count_is_between_one_and_the_shard_count`).

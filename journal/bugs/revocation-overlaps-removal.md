@@ -24,4 +24,4 @@ every 0.2 s, and are slow for 5.5 s from then. If a member has the id of a remov
 
 **Failed attempts.** None. The first suspect was node 1's restart 1.8 s earlier. A trace of the polls cleared it: the last one had the members 2 and 3, and no departure.
 
-**Open lead,** from reading. A node that has applied its own removal but keeps running may still renew its lease, if its peers answer it.
+A node that had applied its own removal and kept running [still renewed its lease](revocation-and-lost-nodes.md).

@@ -1,4 +1,4 @@
-# A revocation waited for drained nodes (partly open)
+# A revocation waited for drained nodes
 
 **Found by** the simulator, in about 1 of 1,000 seeds.
 
@@ -15,10 +15,8 @@ majority of the other members is half of the one list that its removal adds.
 
 **Independent test.** A model that did not write the fix revoked a key during each of 10 joins and drains, with a member paused. Each
 returned and held. After a forced recovery of one node of three and three joins, a revocation ended as 504 until the lost nodes were
-drained. The manual now says so.
+drained.
 
 Another such model revoked a key with one of five real nodes down and one drained. That took 5.5 s, and the other three refused the key.
 
-**The wait for lost nodes stays open.** Leaving them out of the count was rejected. If they only are cut off, they are a majority of the list that they
-know, and renew each other's leases, so the revocation would return while they accept the key. The 504 now names the nodes and the remedy.
-`test_revocation_returns_after_a_recovery_and_joins` is an expected failure.
+The wait for lost nodes has [its own fix](revocation-and-lost-nodes.md).

@@ -41,7 +41,8 @@ explains why the cheapest requests lose most; it was not profiled.
 
 Linearizable searches, counts and facets were served at 0 to 16% in the first 3 to 4 s. The probable cause is the unlimited burst of 0.5 s, which admits 5 s of work.
 
-## Open: 429 without a majority
+## Fixed: 429 without a majority
 
 At 1,494 requests/s, about a third of the capacity, nodes that kept a majority refused nothing during or after a kill, a pause or a partition. A node without one holds each request until its
 deadline, reaches its limit of 640, and answered 254 to 341 requests with 429 in 3 s. They ended within a second of the fault.
+See the fixes for [lost shards](lost-shard-refuses-other-tenants.md) and for [the reconnection](reconnection-counts-as-overload.md).

@@ -64,4 +64,4 @@ A model that wrote none of this code checked it through HTTP. All 13 reproductio
 | Ids order equal scores past the window | [Fixed later](ties-past-the-window.md) |
 
 After the fixes, the scripts and all four checks passed, with 6,435 answers under faults and 325 random searches.
-nDCG was not measured again after the two fixes to identifiers. `#7`, `12.7` and `주문-7` are no identifiers, because the analyzer forms no span of them.
+nDCG was not measured again after the two fixes to identifiers. `#7` and `주문-7` are no identifiers, because the analyzer forms no span of them. `12.7` [became one later](decimal-is-no-identifier.md).

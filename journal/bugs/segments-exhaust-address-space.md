@@ -6,6 +6,8 @@
 
 **Cause,** from reading. `Region::new` maps each file's size plus 2 MiB, and at least 4 MiB. No budget counts that, and a failed mapping aborts the process.
 
-**Open:** no fix has been tried yet.
+**Fix.** A node refuses to start under any limit of its address space. Its mappings grow with its data on disk, which a follower cannot refuse, so no figure stays sufficient.
 
-**Test.** `test_segments_abort_no_node_under_an_address_space_limit`, an expected failure.
+**Test.** `test_node_refuses_to_start_under_an_address_space_limit`. It replaces an expected failure that accepted this refusal too, but first loaded 1,024 shards.
+
+**Cost.** A node with little data used to run under a large `ulimit -v`. Its operator now has to use `--memory-limit` or a cgroup.

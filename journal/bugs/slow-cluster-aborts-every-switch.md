@@ -16,8 +16,20 @@ faults abort attempts too, and would then lengthen the pause of a fast cluster.
 **Cost.** Where a commit of the metadata takes over 75 ms, a repeated attempt can hold writes for longer than 0.6 s. With syncs of 300 ms the reindex ended, but in one of two seeds
 a write reached its deadline during the switch, and was refused.
 
-**Still open** with syncs of 500 ms, where a longer pause would outlast the writes' deadlines, and where only the shards' disks are slow, not the metadata group's.
-`reindex_ends_under_writes_with_syncs_of_500_ms` is an expected failure.
-
 **Independent test.** A model that wrote none of the fix saw the finder's reindex end. Beside [one distant node](distant-node.md), a reindex can still abort
 every switch.
+
+## Second fix
+
+The timeout followed only the metadata's commits, and ended at 3 s. So a reindex never ended with syncs of 500 ms, with slow disks under only its shards, or beside a distant leader.
+
+After an aborted attempt, the metadata leader now commits an entry without effect in the metadata and in every old and new shard, twice. The next attempt may last 8 times the shorter of the two rounds,
+from 0.6 to 20 s. A round that fails counts as fast, so a fault does not lengthen the pause. Progress reports wait 10 s for their commit instead of 2 s.
+
+**Tests.** `reindex_ends_under_writes_if_only_its_shards_have_slow_disks`, `reindex_ends_under_writes_beside_a_distant_leader` and `reindex_ends_under_writes_although_its_switch_outlasts_their_timeout`.
+In two seeds each, the reindex ended after 49 and 57 s of simulated time with syncs of 500 ms, and after 142 and 150 s with 800 ms.
+
+**Cost.** A switch on a slow cluster holds writes for longer than before.
+
+**Still open.** With syncs of 500 ms, one write takes about 2.5 s in the simulator, and a switch needs five commits in a row. Writes with the default timeout of 5 s fail during it.
+`reindex_ends_under_writes_with_syncs_of_500_ms`, which also allows only 40 s, remains an expected failure.

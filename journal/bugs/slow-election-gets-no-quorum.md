@@ -15,4 +15,11 @@
 **What its tester found.** A model that wrote none of the fix made the writes of a majority fail with `EIO`, and every write was held until its deadline. The jobs between the retries of an append counted as progress.
 They no longer do after a failed append (`followers_whose_writes_fail_are_no_storing_majority`).
 
-**Cost.** The bit needs cluster version 5. Until then the refusal remains. With syncs above 1.5 s, writes are still refused during a failover.
+**Cost.** The bit needs cluster version 5. Until then the refusal remains.
+
+**Still open.** With syncs above 1.5 s, writes are refused during a failover. `known_issue_failover_beside_a_disk_with_earlier_syncs_of_3_s_refuses_no_write` is the expected failure.
+
+**Second failed attempt.** A disk counted as hung only once an operation had also lasted twice as long as its last sync, up to 10 s. That test then passed. But a model that tested the change noted that a disk which hangs after a slow sync
+would hold writes for up to 10 s, against the promised refusal within 2 s. That is worse than an error that clients retry, so it was undone.
+
+No other threshold helps: for its first 2 s, a sync of 3 s equals a hang.

@@ -15,14 +15,18 @@ waited for its disk again. A node with slow appends now keeps a group that has n
 A trace of the system calls then showed that four of seven syncs saved the identity files. They are saved when the log is idle, and a slow append counted as
 idleness. That check now runs behind the append, and the disk's probe record waits 100 ms for real ones. In 12 runs, the shard then served after 9 to 12 s, instead of 15 to 24.
 
-**Still open.** With 60 nodes on four cores, 4 of 20 runs took 15 to 18 s, because a save of the identity files had just begun. Moving the periodic save
+**Later attempts.** With 60 nodes on four cores, 4 of 20 runs took 15 to 18 s, because a save of the identity files had just begun. Moving the periodic save
 to other threads left 3 of 20, and was not kept. In two of those the appends still waited for a save, probably a greeting's, and the third needed a second term.
 
 A second attempt gave every save a thread of its own. With 30 nodes on four cores, all 20 runs took 9 or 12 s, both with it and without it.
 So it showed no gain, and was not kept.
 
-**Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`, and `test_election_with_a_slow_voter_ends_within_five_syncs` in `tests/known_issues/test_slow_voter.py`, which usually passes.
-It passed 21 of 21 runs with up to nine nodes on three cores, and is the usual `xpassed` of a test run. The bug remains: `flush_identity` still runs on the log's thread, so an append can wait behind a save.
+**Third attempt.** The periodic save now has a thread of its own, and raises no revision of the identity. That revision was what the first attempt had missed: each greeting of the dead node then saved the files again, on the log's thread.
+An append that runs beside the save stores the peers' watermarks too. It costs one thread.
+
+**Still open.** All 12 runs then passed, with 12 nodes on five busy cores. But nothing rules out the second term, which one earlier run needed, so the last test below remains an expected failure that usually passes.
+
+**Tests.** `an_election_waits_for_one_sync_of_a_slow_voter`; `test_slow_save_of_the_identity_files_delays_no_write`, which failed before the third attempt; and `test_election_with_a_slow_voter_ends_within_five_syncs`.
 
 **Cost.** An ignored pre-vote is repeated after 40 ms or more.
 

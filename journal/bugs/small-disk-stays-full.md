@@ -1,4 +1,4 @@
-# A small disk stays full with little live data (partly open)
+# A small disk stays full with little live data
 
 **Found by** a model that tested the fixes for full followers, and wrote none of them. Another model reproduced it without faults.
 
@@ -20,10 +20,29 @@ on 128 and 320 MiB before the fix, and in none of 20 runs on 64 to 320 MiB after
 
 **Cost.** Meanwhile such writes are limited to 16 MiB/s per node on disks from 4 GiB, and to 0.5 MiB/s on 128 MiB, also if only a follower lacks headroom. The limit ends once that is full.
 
-**Still open.** Nothing frees a disk that has reached this state in another way, as through another program. Writes below 4 KiB [got the limit later](small-overwrites-fill-small-disk.md).
+Writes below 4 KiB [got the limit later](small-overwrites-fill-small-disk.md).
 
 **Independent test.** A model that wrote none of the fix overwrote documents of 4.2 KB to 1 MB on one to three disks of 64 to 320 MiB. All 13 runs stayed writable.
 Documents of 3.9 KB still filled disks below 128 MiB.
+
+## Another program fills the disk
+
+**How it showed.** Four clients overwrote 90 documents of 250 KB on one or three disks of 128 MiB, another program filled those, and 82 of the documents were deleted.
+In 8 of 8 runs nothing was freed within 15 s, and each node kept 45 to 70 MiB.
+
+**Cause.** The state file stored the deleted rows with their content, so deletions never made the checkpoint smaller. A build would have, but it is expected to take 1.75 times its text,
+is padded to 2 MiB, and frees nothing before a further checkpoint.
+
+**Fix.** From format version 5, a state file has only the key and the version of the rows that a sealed memtable's build does not read. A short disk has its shards purged, which seals their memtables. The checkpoint
+therefore needs only the bytes of the live documents that are in no segment. The active memtable keeps all rows, because their bytes decide when it is sealed.
+
+Of the same 8 runs, 7 then freed their disks. In the other, half of the reserve was gone, and the remaining documents exceeded it. That limit is [the one of release 0.1.0's disks](disk-filled-by-first-release.md).
+
+Storing each memtable in files of its own, so that a checkpoint writes only new rows, was considered and not built. Repairs and parity would have to rewrite those files.
+
+**Tests.** `test_deletions_free_a_full_disk_whose_documents_are_in_no_segment` and `checkpoint_needs_no_space_for_purged_rows_and_leads_to_the_same_segment`.
+
+**Cost.** None was found.
 
 ## A burst of overwrites filled a disk of 6 MiB
 

@@ -44,7 +44,7 @@ Only collections with one replica pay, since a peer is the better source. A reco
 damaged blocks in one stripe are an error as before. Damaged checksums are recomputed and compared with the content hash. The scrub
 rewrites the tail of an open file from memory.
 
-Not covered: the directory in the last block of a file that is not open, and the log.
+Not covered: the log, and before version 5 [the directory in the last block](../bugs/last-block-stops-only-replica.md) of a file that is not open.
 
 ## A false alarm that the changed timing exposed
 

@@ -28,4 +28,4 @@ In the simulator, zones 30, 55 and 80 ms apart cause no hedge in 180 searches, a
 The kernel's smoothed round trip would follow a change sooner, but includes delayed acknowledgements. An idle peer would seem distant, get no calls, and stay idle.
 The cost of the minimum is that a delay added to open connections counts as a fault for up to 5 minutes.
 
-The code is in [experiments/lossy-nodes](../../experiments/lossy-nodes), not in the product.
+The code is in [experiments/lossy-nodes](../../experiments/lossy-nodes). Only its [handling of loss](../bugs/lossy-node-keeps-leaderships.md) is in the product.

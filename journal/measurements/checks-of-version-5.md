@@ -13,3 +13,29 @@ Two of those scripts show open bugs: [a numeric `if_version`](../bugs/numeric-if
 The other two stop before their verdict: one [expects version 4](../bugs/drained-node-ranks-by-previous-version.md), and one [lacks a header](../bugs/import-rejects-many-chunk-vectors.md).
 
 Three seeds of earlier commits [failed](../bugs/open-bugs.md#simulator-seeds-without-a-confirmed-cause). [Another page](cost-of-version-5.md) has the cost in speed.
+
+## Testers of the fixes of memory, placement, long operations, elections and full disks
+
+Four models that wrote none of these fixes tried them on real processes. None found a lost acknowledged write. Each find is in its bug's entry.
+
+| Fixes | Ran without a find | Regressions that they found |
+|---|---|---|
+| Deletions' scans, feed cursors, memory | 186 checks of cached verdicts, 379 of feed cursors, 264 of searches on nodes with different limits | A restart under an unchanged limit of open files, since fixed |
+| Moves, revocations, shared files, restores | About 50 runs with dead or full learners, 63 missed splits, 123 backups beside merges | None |
+| Withdrawals, elections, state files | 111 rounds, of which 38 reached a withdrawal; two histories of 28,500 requests | Backups on tight disks, and a longer limit for hung logs. Both fixes were undone |
+| Reindexes, purges, list edits, paced splits | Five histories of 103,000 requests; 14,000 list edits and 2,850 searches equal to those of 0.4.0; 172 merges | Refused `add` lines that stalled a shard, since fixed |
+
+No further tester has tried the fixes of their finds. By their reading, these tests are weaker than before:
+
+- Those of `ulimit -v`, `ulimit -d` and a start without a majority, which now accept a refused start.
+- The simulator excuses a refused bulk request by its whole size, and its check of parents skips replaced generations.
+
+Only their authors checked the last changes of `test_reindex_does_not_switch_to_a_damaged_shard`, which now truncates a file because its last block is repaired, and of the two checks of the simulator above.
+
+| Check after these fixes | Commit | Result |
+|---|---|---|
+| `.ci/run` in a fresh clone, beside other work | `0a9beb51` | Failed: a scenario's scheduled crash hit its final search |
+| `.ci/run` in a fresh clone, with the earlier releases already built | `95c1c372` | Passed in 24 minutes |
+| Simulator, `--combine`, 500 seeds from 83000000 | `95c1c372` | No failure |
+| `verify --split --reindex --chunks --rounds 1`, release build | `d67047af` | No violation |
+| The finders' 401 scripts, release build | `d67047af` | 395 pass. The numeric `if_version` fails. Five stop early: three lack a program, and two are the outdated ones above |

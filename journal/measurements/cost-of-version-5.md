@@ -53,3 +53,20 @@ Each commit has its runs in order, then their median and range. The last column 
 
 Only the medians of single writes are outside the range of `a6cce6b9`, with 1% fewer writes per second and 4% more CPU time per write; the two commits' ranges overlap in every row.
 At 8,000 searches/s, the medians of the four latencies are 6% to 15% higher but inside that range: `e3a5072d` was slower in the first two pairs of runs and faster in the third.
+
+## After the fixes of memory, placement and long operations
+
+`a6cce6b9` and `95c1c372` alternated in the same way. No run had a failed request, an election or a wrong answer.
+
+| Measure | `a6cce6b9` | `95c1c372` | Change of the median |
+|---|---|---|---|
+| Loaded documents/s | 127,609; 141,968; 126,941 | 123,048; 123,002; 124,301 | −4% |
+| 8,000 searches/s: CPU µs per search, with its writes | 421.4; 413.3; 417.7 | 432.7; 434.9; 438.2 | +4% |
+| Search p50, ms | 1.76; 1.58; 1.68 | 1.88; 2.21; 2.06 | +23% |
+| Search p99, ms | 5.89; 5.05; 5.76 | 6.43; 6.69; 6.21 | +12% |
+| Write p50, ms | 3.26; 3.07; 3.21 | 3.46; 3.84; 3.6 | +12% |
+| Write p99, ms | 8.77; 7.55; 8.32 | 8.96; 9.47; 9.21 | +11% |
+| Single writes/s | 38,068; 38,612; 38,870 | 37,325; 37,477; 36,387 | −3% |
+| CPU µs per single write | 147.6; 142.8; 140.3 | 152.6; 154.1; 160.8 | +8% |
+
+In every row, all three new runs are worse than all three old ones. The cause was not traced. In the untimed warm-up pair, the new build was the faster one.

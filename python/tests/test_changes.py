@@ -40,6 +40,16 @@ def test_feed_returns_writes_and_deletions(cluster: LocalCluster, client: Client
         collection.read_changes(first.cursor, tenant=7)
 
 
+def test_reembedding_refuses_a_source_that_is_its_target(client: Client, name: str) -> None:
+    client.create_collection(name, 1, shards=1)
+    client.set_alias(f"{name}-alias", name)
+    target = client.open_collection(name)
+    target.put(1, text="refund", vector=[1])
+    for source in (target, client.open_collection(f"{name}-alias")):
+        with pytest.raises(ValueError, match="the same collection"):
+            reembed_documents(source, target, lambda documents: [[2]] * len(documents))
+
+
 @pytest.mark.parametrize("id", ["1", "..."])
 def test_external_version_outlives_a_deletion(client: Client, name: str, id: str) -> None:
     client.create_collection(name, 1, shards=1)

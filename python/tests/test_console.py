@@ -64,7 +64,7 @@ def test_map_handles_90_nodes_and_512_shards(page: Page) -> None:
     page.route("**/shards", lambda route: route.fulfill(json={"shards": shards}))
     page.goto("/console")
     expect(page.locator("#legend span")).to_have_text(
-        ["496 healthy", "0 lagging", "0 moving", "10 degraded", "6 leaderless"]
+        ["496 healthy", "0 lagging", "0 moving", "0 splitting", "0 recovering", "10 degraded", "6 leaderless"]
     )
     page.locator("#zones button.down").click()
     expect(page.locator("#shards button:not(.dimmed)")).to_have_count(16)
@@ -260,7 +260,7 @@ def test_next_page_is_refused_after_the_alias_moves(page: Page, client: Client, 
         client.open_collection(f"{name}-{suffix}").write_bulk(lines)
     client.set_alias(name, f"{name}-old")
     # The periodic check would clear the hits before the click.
-    page.route("**/search", lambda route: route.abort() if "$id" in str(route.request.post_data) else route.continue_())
+    page.route("**/resolve_tokens", lambda route: route.abort())
     open_console(page, name, "/console#search")
     submit_search(page, text="refund")
     expect(page.locator("#rankings strong").first).to_contain_text("old")
@@ -355,7 +355,6 @@ def test_refused_bulk_lines_count_as_failed_writes(page: Page, client: Client, n
     expect(failures).not_to_contain_text("peak 0/s", timeout=15_000)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the page reads only the document's own vector")
 def test_id_of_a_document_with_only_chunk_vectors_finds_neighbors(page: Page, client: Client, name: str) -> None:
     client.create_collection(name, 2, shards=1)
     client.open_collection(name).write_bulk(
@@ -368,7 +367,6 @@ def test_id_of_a_document_with_only_chunk_vectors_finds_neighbors(page: Page, cl
     assert "b" in [text.strip() for text in page.locator("#rankings strong").all_inner_texts()]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the page checks its access with a search every 2 s")
 def test_polls_of_the_page_do_not_count_as_searches(page: Page, client: Client, name: str) -> None:
     client.create_collection(name, 2, shards=1)
     open_console(page, name, "/console#search")
@@ -386,7 +384,6 @@ def test_polls_of_the_page_do_not_count_as_searches(page: Page, client: Client, 
     assert count_searches() == initial_count
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="any input without a bracket counts as an id")
 def test_vector_without_brackets_gets_a_message_on_vectors(page: Page, client: Client, name: str) -> None:
     client.create_collection(name, 2, shards=1)
     open_console(page, name, "/console#search")
@@ -394,7 +391,6 @@ def test_vector_without_brackets_gets_a_message_on_vectors(page: Page, client: C
     assert "vector" in page.locator("#search-error:not(:empty)").inner_text().lower()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="every full page enables the button")
 def test_full_last_page_has_no_next_page(page: Page, client: Client, name: str) -> None:
     client.create_collection(name, 2, shards=1)
     client.open_collection(name).write_bulk(BulkLine(id=str(index), text="refund") for index in range(10))
@@ -404,7 +400,6 @@ def test_full_last_page_has_no_next_page(page: Page, client: Client, name: str) 
     assert page.get_by_role("button", name="Next").is_disabled()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the page does not store the selected collection")
 def test_reload_keeps_the_selected_collection(page: Page) -> None:
     page.route("**/v1/collections", lambda route: route.fulfill(json={"collections": ["articles", "tickets"]}))
     open_console(page, "tickets")
@@ -413,12 +408,10 @@ def test_reload_keeps_the_selected_collection(page: Page) -> None:
     assert page.get_by_label("Collection").input_value() == "tickets"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the path without a trailing slash has a route")
 def test_path_with_a_trailing_slash_opens_the_page(page: Page) -> None:
     assert page.request.get("/console/").status == 200
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="every recovering replica counts as a move")
 def test_recovering_replica_of_a_restarted_node_is_not_shown_as_moving(page: Page) -> None:
     states = {1: "ready", 2: "ready", 3: "recovering"}
     replicas = [{"node": node, "state": state, "applied_index": 7} for node, state in states.items()]
@@ -429,3 +422,71 @@ def test_recovering_replica_of_a_restarted_node_is_not_shown_as_moving(page: Pag
     page.goto("/console")
     page.locator("#shards button").wait_for()
     assert "1 moving" not in page.inner_text("#legend")
+    assert "1 recovering" in page.inner_text("#legend")
+
+
+def test_map_shows_a_split_without_an_alarm_and_with_a_steady_total(page: Page) -> None:
+    def create_shard(shard: int, state: str = "ready", **fields: object) -> dict[str, object]:
+        replicas = [{"node": node, "state": state, "applied_index": 7} for node in (1, 2, 3)]
+        size = {"leader": 1, "documents": 10, "bytes": 1 << 20, "load": 0} if state == "ready" else {"leader": None}
+        return {"shard": shard, "replicas": replicas, **size, **fields}
+
+    shards = [create_shard(0), create_shard(1, transition="moving")]
+    page.route("**/shards", lambda route: route.fulfill(json={"shards": shards}))
+    open_console(page, "tickets")
+    expect(page.locator("#shard-loads")).to_contain_text("In total: 2.0 MiB")
+    shards[:1] = [create_shard(shard, "recovering", transition="splitting") for shard in (2, 3)]
+    expect(page.locator("#shards button")).to_have_count(3)
+    expect(page.locator("#shards button")).to_have_class(
+        [re.compile(it) for it in ["splitting"] * 2 + ["moving"]], timeout=5000
+    )
+    expect(page.locator("#shard-loads")).to_contain_text("In total before the split: 2.0 MiB")
+    shards[:2] = [create_shard(2, "down", transition="splitting"), create_shard(3, "recovering")]
+    expect(page.locator("#shards .leaderless")).to_have_count(2)
+    expect(page.locator("#shard-loads")).to_contain_text("Without the 2 shards that report no size: 1.0 MiB")
+
+
+def test_banner_and_total_follow_the_map_after_splits(page: Page, private_cluster: LocalCluster) -> None:
+    def read_total_mib() -> float:
+        return float(page.locator("#shard-loads", has_text="In total: ").inner_text().split()[2])
+
+    client = Client(private_cluster.urls, retry_timeout=60)
+    client.create_collection("tickets", 512, shards=1)
+    client.open_collection("tickets").write_bulk(BulkLine(id=str(id), vector=[id + 1] * 512) for id in range(2000))
+    client.open_collection("tickets").purge()
+    open_console(page, "tickets", f"{private_cluster.urls[0]}/console")
+    initial_total = read_total_mib()
+    client.split_shard("tickets", client.split_shard("tickets", 0)[0])
+    expect(page.locator("#shards .healthy")).to_have_count(3)
+    assert read_total_mib() == pytest.approx(initial_total, rel=0.2)
+    os.kill(private_cluster.process_ids[2], signal.SIGKILL)
+    expect(page.locator("#shards .degraded")).to_have_count(3)
+    expect(page.locator("#health.yellow")).to_contain_text('3 shards of collection "tickets", starting with [2, 3, 4]')
+
+
+def test_charts_count_the_written_and_the_failed_lines_of_a_bulk(page: Page, client: Client, name: str) -> None:
+    client.create_collection(name, 2, shards=1)
+    open_console(page, name)
+    writes, failures = (page.locator("#charts h3").nth(index) for index in (3, 4))
+    expect(failures).to_have_text("Failed writes: 0/s peak 0/s")
+    assert page.request.post(f"/v1/collections/{name}/bulk", data='{"id": "1"}\n' * 70 + '{"id": []}\n' * 30).ok
+    for heading in (writes, failures):
+        expect(heading).not_to_contain_text("peak 0/s", timeout=15_000)
+    expect(writes).to_contain_text("Writes")
+
+
+@pytest.mark.parametrize(("document_count", "last_page_start"), [(10, 1), (20, 11), (21, 21)])
+def test_each_ranking_ends_with_its_last_hit(
+    page: Page, client: Client, name: str, document_count: int, last_page_start: int
+) -> None:
+    client.create_collection(name, 2, shards=1)
+    lines = [BulkLine(id=str(id), text="refund", vector=[9, id]) for id in range(document_count)]
+    client.open_collection(name).write_bulk([*lines, {"id": "a", "chunks": [{"id": "1", "vector": [1, 0]}]}])
+    open_console(page, name, "/console/#search")
+    submit_search(page, text="refund", vector="a")
+    expect(page.locator("#rankings section")).to_have_count(3, timeout=15_000)
+    for section in page.locator("#rankings section").all():
+        for start in range(11, last_page_start + 1, 10):
+            section.get_by_role("button", name="Next").click()
+            section.locator(f"ol[start='{start}']").wait_for()
+        assert section.get_by_role("button", name="Next").is_disabled()

@@ -40,6 +40,14 @@ def test_shell_examples_run(private_cluster: LocalCluster, tmp_path: Path, page:
     run_script(private_cluster, tmp_path, SHELL, list_blocks("docs/getting-started.md", "sh") + list_blocks(page, "sh"))
 
 
+def test_examples_of_several_pages_run_in_order(private_cluster: LocalCluster, tmp_path: Path) -> None:
+    pages = ["getting-started", "tokens", "analyzers", "vector-types", "vector-search", "hybrid-search"]
+    pages += ["splits", "reindexing", "routing"]
+    blocks = [block for page in pages for block in list_blocks(f"docs/{page}.md", "sh") if "bench" not in block]
+    fail_on_error_status = 'curl() { command curl -sS --fail-with-body "$@"; }'
+    run_script(private_cluster, tmp_path, SHELL, [fail_on_error_status, *blocks])
+
+
 def test_readme_requests_succeed(private_cluster: LocalCluster, tmp_path: Path) -> None:
     [block] = [block for block in list_blocks("README.md", "sh") if "\ncurl " in block]
     requests = block[block.index("\ncurl ") :].replace("curl ", "curl --fail-with-body ")

@@ -3,15 +3,12 @@
 import contextlib
 import random
 import shutil
-from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPConnection
 
 import pytest
 
 from support.attachments import load_attachments, put_attachment
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, write_large_documents
-from support.requests import encode_json
+from support.disks import MemoryVolume, write_large_documents
 from support.shard_operations import purge_collection
 from support.system import BINARY, get_release_binary, poll_until
 
@@ -63,21 +60,3 @@ def test_overwrites_that_fit_succeed_beside_an_unfinished_export():
         cluster.send_checked(1, "GET", f"{collection}/shards/0/export")
         for id in range(1800):
             assert poll_until(lambda id=id: put_attachment(cluster, collection, id), 10), cluster.get_health()
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a large state file races with slow builds for space")
-def test_small_overwrites_do_not_fill_a_small_disk():
-    with Cluster(1, volumes={1: MemoryVolume(64)}) as cluster, ThreadPoolExecutor(32) as executor:
-        collection = cluster.create_collection()
-        body = encode_json({"text": LARGE_TEXT[:3900]})
-
-        def overwrite_documents(seed):
-            # A new connection for each request is too slow.
-            connection = HTTPConnection("127.0.0.1", cluster.get_port(1), timeout=60)
-            with contextlib.closing(connection), contextlib.suppress(OSError):
-                for id in random.Random(seed).choices(range(4000), k=1500):
-                    connection.request("PUT", f"{collection}/documents/{id}", body)
-                    connection.getresponse().read()
-
-        list(executor.map(overwrite_documents, range(32)))
-        assert poll_until(lambda: cluster.send(1, "PUT", f"{collection}/documents/0", {}).status == 200, 10)

@@ -7,7 +7,7 @@ from support.disks import inject_fault
 from support.system import poll_until, wait_until
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an identity save or a second term adds two syncs")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a second term adds two syncs")
 def test_election_with_a_slow_voter_ends_within_five_syncs():
     with Cluster() as cluster:
         collection = cluster.create_collection()

@@ -9,6 +9,7 @@ ACTIONS = {
     "drop": "drop",
     "dial": "drop",  # Only on the connections that the source opened.
     "reject": "reject with tcp reset",
+    "loss": "numgen random mod 100 < 5 drop",
     "mtu": "meta length > 1400 drop",
     "small_mtu": "meta length > 576 drop",  # It also drops TLS handshakes.
 }

@@ -646,6 +646,9 @@ class CollectionCalls:
             b"\n".join(lines),
             {"timeout_ms": timeout_ms, "allow_dot_segments": allow_dot_segments or None, **(copy_parameters or {})},
         )
+        if (empty_at := parameters.get("empty_at")) and self._cluster.accepts_cursor_in_body:
+            # The cursor of hundreds of shards exceeds a proxy's URL limit.
+            body, parameters["empty_at"] = f"{empty_at}\n".encode() + body, "body"
         request = Request("POST", f"{self._path}/bulk", timeout_ms / 1000, body, parameters, key)
         outcomes = yield from self._cluster.send_write(request, len(lines), _parse_bulk_items)
         for outcome in outcomes:

@@ -70,7 +70,7 @@ def reembed_documents(
         The `cursor` of the next call. `target` has every write that was acknowledged before this call.
 
     Raises:
-        ValueError: If a document has chunks, and `embed_chunks` is None.
+        ValueError: If a document has chunks, and `embed_chunks` is None, or if `source` is `target`.
         CursorExpiredError: If deletions were missed, or `target` lost writes. Start again with an empty `target`.
         VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
             `source` lacks. With an API key that cannot search `target`, also if a copy was edited or deleted there.
@@ -83,6 +83,9 @@ def reembed_documents(
     else:
         state = _Cursor(start=source.read_changes("now", tenant=tenant).cursor)
         state.target_tokens = target._fetch_initial_token()
+        # The collection's own versions would count as newer than the edits that follow them.
+        if list_collections([source._fetch_initial_token()]) == list_collections([state.target_tokens]):
+            raise ValueError("`source` and `target` are the same collection; if `source` is an alias, it has moved")
         copy = target._begin_copy(tenant)
         state.generation, state.generation_token = str(copy["copy_generation"]), copy.get("copy_token") or ""
         state.target_empty_at = _find_empty_position(target, tenant)
@@ -104,7 +107,7 @@ def reembed_documents(
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
         """Return the version conflicts by line index, and raise any other error."""
         conflicts = send_copies(lines, None)
-        # A cursor of many shards exceeds a proxy's URL limit, so only the lines that need it are sent with it.
+        # Below cluster version 5 the cursor is in the URL, whose length a proxy limits, so only these lines have it.
         indexes = [index for index, error in conflicts.items() if "was already copied" in error.message]
         if indexes and state.target_empty_at:
             for index in indexes:

@@ -47,6 +47,7 @@ _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout,
 # Another attempt of a write with this rejection may fit another collection of its alias.
 _ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)"
 _FIRST_BASE64_VERSION = 4
+_FIRST_BODY_CURSOR_VERSION = 5
 _DIRECT_EXTENSION = "raftsearch_is_direct"
 _PROXY_CODES = {401: "unauthenticated", 403: "forbidden", 413: "too_large", 429: "overloaded"}
 
@@ -150,6 +151,7 @@ class Cluster:
         self._retry_timeout = retry_timeout
         # Whether the last successful response has shown that every node accepts base64 vectors.
         self.accepts_base64 = False
+        self.accepts_cursor_in_body = False
         self._counter = itertools.count()
         # The attempts that each node has not answered yet. Threads may share a set without a lock.
         self._pending_attempts: dict[str, set[int]] = {url: set() for url in self._urls}
@@ -253,6 +255,7 @@ class Cluster:
         if isinstance(response, httpx.Response) and response.is_success:
             version = response.headers.get("Raftsearch-Cluster-Version", "")
             self.accepts_base64 = version.isdecimal() and int(version) >= _FIRST_BASE64_VERSION
+            self.accepts_cursor_in_body = version.isdecimal() and int(version) >= _FIRST_BODY_CURSOR_VERSION
         self._skipped_until[url] = time.monotonic() + _NODE_COOLDOWN if isinstance(reply, UnavailableError) else 0.0
         self._has_refused[url] = isinstance(reply, ApiError) and reply.is_transient
         return (reply if request.idempotency_key is None else _convert_indirect_refusal(reply, response)), response

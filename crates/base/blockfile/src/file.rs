@@ -31,6 +31,11 @@ impl BlockFile {
         self.0.reader.has_parity()
     }
 
+    /// Returns whether the file has a copy of its directory.
+    pub fn has_directory_copy(&self) -> bool {
+        self.0.reader.list_sections().any(|(name, _)| name == crate::format::COPY_MARKER_SECTION)
+    }
+
     /// Returns the file's length in bytes.
     pub fn get_length(&self) -> u64 {
         self.0.reader.get_length()

@@ -4,6 +4,8 @@
 //! sections, each aligned to 64 bytes | one checksum per 4 KiB block of them | zeros | directory | trailer
 //! ```
 //!
+//! With [`FileLayout::has_directory_copy`], the zeros also hold a copy of the directory and the trailer, in an earlier block.
+//!
 //! A file is never mapped. Each block is copied into private memory and verified there, each time that it is read from
 //! the file. So no later change of the file or the page cache reaches a reader, and an unreadable block is an error
 //! instead of a signal. A [`BlockReader`] copies into the caller's memory, and a [`BlockFile`] into a [`BlockCache`].

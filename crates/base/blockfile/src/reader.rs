@@ -9,12 +9,14 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Corruption;
 use crate::format::{
     BLOCK_BYTES, Directory, FORMAT_VERSION, MAGIC, SectionEntry, Trailer, compute_block_checksum, compute_content_hash,
-    encode_directory,
+    encode_tail,
 };
 use crate::parity::{PARITY_SECTION, list_sibling_blocks, xor_block};
 
 /// A damaged trailer must not cause a huge allocation.
 const MAX_DIRECTORY_BYTES: u64 = 1 << 20;
+/// The copy of a directory is looked for this far before the end. The largest directories have about 1 KiB.
+const MAX_COPY_DISTANCE_BLOCKS: usize = 2;
 /// The bytes that a verification of the whole file reads at once. They fit into the L2 cache.
 const SCAN_BYTES: usize = 512 << 10;
 
@@ -35,6 +37,8 @@ struct Tail {
     checksums: Box<[u64]>,
     /// Whether `checksums` had to be computed from the blocks.
     has_damaged_checksums: bool,
+    /// Whether `directory` had to be read from its copy.
+    has_damaged_directory: bool,
 }
 
 impl BlockReader {
@@ -103,27 +107,28 @@ impl BlockReader {
         if tail.has_damaged_checksums {
             return Err(self.create_error("the block checksums are damaged"));
         }
+        if tail.has_damaged_directory {
+            return Err(self.create_error("the directory is damaged"));
+        }
         if (tail.length, tail.directory_offset, &tail.directory)
             != (self.tail.length, self.tail.directory_offset, &self.tail.directory)
         {
             return Err(self.create_error("the file was replaced after it was opened"));
         }
         let padding = self.get_data_length() + size_of_val(&*tail.checksums)..tail.directory_offset as usize;
+        let (expected_tail, tail_offset) = (self.encode_tail(), self.get_data_length());
         for start in padding.clone().step_by(SCAN_BYTES) {
             let bytes = &mut buffer[..SCAN_BYTES.min(padding.end - start)];
             read_bytes(&*self.file, bytes, start as u64).map_err(|defect| self.create_error(defect))?;
-            if bytes.iter().fold(0, |bits, byte| bits | byte) != 0 {
-                return Err(self.create_error("the padding is not zero"));
+            if *bytes != expected_tail[start - tail_offset..][..bytes.len()] {
+                return Err(self.create_error("the padding is not zero, or the copy of the directory differs"));
             }
         }
         Ok(())
     }
 
     fn encode_tail(&self) -> Vec<u8> {
-        let mut bytes = bytemuck::cast_slice(&self.tail.checksums).to_vec();
-        bytes.resize(self.tail.directory_offset as usize - self.get_data_length(), 0);
-        bytes.extend(encode_directory(&self.tail.directory));
-        bytes
+        encode_tail(&self.tail.checksums, &self.tail.directory, self.tail.directory_offset)
     }
 
     /// Stores `bytes` that were damaged. After a failure, the next read of them repeats the repair.
@@ -197,7 +202,7 @@ fn read_bytes(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<(), Str
 
 fn read_tail(file: &dyn File) -> Result<Tail, String> {
     let length = file.get_length().map_err(|error| format!("cannot read the file's length: {error}"))?;
-    decode_tail(length, |buffer, offset| read_bytes(file, buffer, offset))
+    decode_tail(length, |buffer: &mut [u8], offset| read_bytes(file, buffer, offset))
 }
 
 /// Returns the name and the byte range of each non-empty section of the file with this `content`, and of its checksums and
@@ -220,8 +225,13 @@ pub fn locate_parts(content: &[u8]) -> Vec<(String, Range<usize>)> {
     parts.filter(|(_, range)| !range.is_empty()).collect()
 }
 
-/// `read_at` fills a buffer from an offset of a file of `length` bytes.
-fn decode_tail(length: u64, read_at: impl Fn(&mut [u8], u64) -> Result<(), String>) -> Result<Tail, String> {
+/// Fills a buffer from an offset of a file.
+trait ReadAt: Fn(&mut [u8], u64) -> Result<(), String> {}
+
+impl<F: Fn(&mut [u8], u64) -> Result<(), String>> ReadAt for F {}
+
+/// Returns the directory whose trailer ends at the offset `length`, and the offset at which it begins.
+fn decode_directory(length: u64, read_at: &impl ReadAt) -> Result<(Directory, u64), String> {
     let trailer_offset =
         length.checked_sub(size_of::<Trailer>() as u64).ok_or("the file is shorter than its trailer")?;
     let mut trailer: Trailer = bytemuck::Zeroable::zeroed();
@@ -241,12 +251,29 @@ fn decode_tail(length: u64, read_at: impl Fn(&mut [u8], u64) -> Result<(), Strin
     if xxh3_64(&bytes) != trailer.directory_checksum {
         return Err("the checksum of the directory differs".into());
     }
-    let directory: Directory =
-        postcard::from_bytes(&bytes).map_err(|error| format!("the directory is malformed: {error}"))?;
+    let directory = postcard::from_bytes(&bytes).map_err(|error| format!("the directory is malformed: {error}"))?;
+    Ok((directory, directory_offset))
+}
 
+/// Returns the result of [`decode_directory`] from the copy, which ends at one of the last block boundaries.
+#[cold]
+fn decode_directory_copy(length: u64, read_at: &impl ReadAt) -> Option<(Directory, u64)> {
+    let boundaries = (1..length.div_ceil(BLOCK_BYTES as u64)).rev().map(|index| index * BLOCK_BYTES as u64);
+    boundaries.take(MAX_COPY_DISTANCE_BLOCKS).find_map(|end| {
+        let (directory, copy_offset) = decode_directory(end, read_at).ok()?;
+        let offset = length - (end - copy_offset);
+        (directory.find_copy_end(offset) == Some(end)).then_some((directory, offset))
+    })
+}
+
+fn decode_tail(length: u64, read_at: impl ReadAt) -> Result<Tail, String> {
+    let result = decode_directory(length, &read_at);
+    let has_damaged_directory = result.is_err();
+    let (directory, directory_offset) =
+        result.or_else(|defect| decode_directory_copy(length, &read_at).ok_or(defect))?;
     let Directory { data_length, ref sections, content_hash } = directory;
     let block_count = data_length.div_ceil(BLOCK_BYTES as u64);
-    if data_length.saturating_add(block_count * size_of::<u64>() as u64) > directory_offset
+    if directory.compute_min_offset() > directory_offset
         || sections.iter().any(|entry| entry.offset.saturating_add(entry.length) > data_length)
     {
         return Err("the file's length does not match its directory".into());
@@ -258,7 +285,7 @@ fn decode_tail(length: u64, read_at: impl Fn(&mut [u8], u64) -> Result<(), Strin
     };
     let result = read_at(bytemuck::cast_slice_mut(&mut checksums), data_length).and_then(|()| verify(&checksums));
     let has_damaged_checksums = result.is_err();
-    if has_damaged_checksums && sections.iter().any(|entry| entry.name == PARITY_SECTION) {
+    if has_damaged_checksums && directory.has_section(PARITY_SECTION) {
         let mut block = [0; BLOCK_BYTES];
         for (index, checksum) in checksums.iter_mut().enumerate() {
             read_at(&mut block, (index * BLOCK_BYTES) as u64)?;
@@ -268,5 +295,12 @@ fn decode_tail(length: u64, read_at: impl Fn(&mut [u8], u64) -> Result<(), Strin
     } else {
         result?;
     }
-    Ok(Tail { length, directory_offset, directory, has_damaged_checksums, checksums: checksums.into() })
+    Ok(Tail {
+        length,
+        directory_offset,
+        directory,
+        has_damaged_checksums,
+        has_damaged_directory,
+        checksums: checksums.into(),
+    })
 }

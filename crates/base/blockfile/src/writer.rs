@@ -6,8 +6,8 @@ use bytemuck::Pod;
 use raftsearch_runtime::File;
 
 use crate::format::{
-    BLOCK_BYTES, Directory, EXTENT_BYTES, SECTION_ALIGNMENT, SectionEntry, compute_block_checksum,
-    compute_content_hash, encode_directory,
+    BLOCK_BYTES, COPY_MARKER_SECTION, Directory, EXTENT_BYTES, SECTION_ALIGNMENT, SectionEntry, compute_block_checksum,
+    compute_content_hash, encode_directory, encode_tail,
 };
 use crate::parity::{PARITY_SECTION, add_to_parity};
 
@@ -24,6 +24,8 @@ const MAX_SMALL_DIRECTORY_BYTES: usize = 512;
 pub struct FileLayout {
     /// Adds 0.8% and at most two blocks, with which a reader repairs one damaged block in each 512 KiB.
     pub has_parity: bool,
+    /// Adds at most two blocks to a file with parity, which then also opens if its last block is damaged.
+    pub has_directory_copy: bool,
     /// Extends a file of at least 1 MiB to a multiple of 2 MiB, which can double its length.
     pub has_padding: bool,
 }
@@ -34,7 +36,8 @@ impl FileLayout {
         let section_bytes = section_bytes as usize;
         let data_bytes = section_bytes + if self.has_parity { section_bytes / 100 + 3 * BLOCK_BYTES } else { 0 };
         let checksum_bytes = data_bytes.div_ceil(BLOCK_BYTES) * size_of::<u64>();
-        self.add_padding(data_bytes + checksum_bytes + MAX_SMALL_DIRECTORY_BYTES) as u64
+        let copy_bytes = if self.has_parity && self.has_directory_copy { 2 * BLOCK_BYTES } else { 0 };
+        self.add_padding(data_bytes + checksum_bytes + copy_bytes + MAX_SMALL_DIRECTORY_BYTES) as u64
     }
 
     fn add_padding(self, length: usize) -> usize {
@@ -65,7 +68,7 @@ impl BlockFileWriter {
             checksums: Vec::new(),
             sections: Vec::new(),
             parity: None,
-            layout: FileLayout { has_parity: false, has_padding: true },
+            layout: FileLayout { has_parity: false, has_directory_copy: false, has_padding: true },
         }
     }
 
@@ -78,7 +81,7 @@ impl BlockFileWriter {
     /// Like [`Self::with_layout`], with the default padding.
     #[must_use]
     pub fn with_parity(self, has_parity: bool) -> Self {
-        self.with_layout(FileLayout { has_parity, has_padding: true })
+        self.with_layout(FileLayout { has_parity, has_directory_copy: false, has_padding: true })
     }
 
     /// Ends the current section and begins one called `name`.
@@ -113,6 +116,9 @@ impl BlockFileWriter {
 
     /// Completes the file without syncing its end. Returns the file and a hash of its content.
     pub fn finish(mut self) -> io::Result<(Box<dyn File>, u128)> {
+        if self.layout.has_parity && self.layout.has_directory_copy {
+            self.begin_section(COPY_MARKER_SECTION)?;
+        }
         self.end_section();
         self.write_parity_section()?;
         let data_length = self.get_length();
@@ -120,11 +126,9 @@ impl BlockFileWriter {
         let content_hash = compute_content_hash(&self.checksums, &self.sections);
 
         let directory = Directory { data_length, content_hash, sections: std::mem::take(&mut self.sections) };
-        let directory = encode_directory(&directory);
-        self.buffer.extend_from_slice(bytemuck::cast_slice(&self.checksums));
-        let length = self.get_length() as usize + directory.len();
-        self.buffer.resize(self.buffer.len() + self.layout.add_padding(length) - length, 0);
-        self.buffer.extend_from_slice(&directory);
+        let directory_bytes = encode_directory(&directory).len();
+        let length = self.layout.add_padding(directory.compute_min_offset() as usize + directory_bytes);
+        self.buffer.extend(encode_tail(&self.checksums, &directory, (length - directory_bytes) as u64));
         self.file.write_all_at(&self.buffer, self.flushed_length)?;
         Ok((self.file, content_hash))
     }

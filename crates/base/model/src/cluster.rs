@@ -57,6 +57,16 @@ pub struct ReplicaStatus {
     pub digest: Option<String>,
 }
 
+/// A planned change, during which some of a shard's replicas are not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardTransition {
+    /// A split has just created the shard, which may not have elected its first leader.
+    Splitting,
+    /// A node is receiving or giving up a replica.
+    Moving,
+}
+
 /// One shard of a collection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ShardStatus {
@@ -71,6 +81,9 @@ pub struct ShardStatus {
     pub leader: Option<NodeId>,
     /// The replicas.
     pub replicas: Vec<ReplicaStatus>,
+    /// Absent unless the shard is moving, or a split has just created it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transition: Option<ShardTransition>,
     /// The number of documents. This, `bytes` and `load` are absent if no replica is ready, below cluster version 4, and
     /// for an API key with `filter` or `hidden_fields`.
     #[serde(default, skip_serializing_if = "Option::is_none")]

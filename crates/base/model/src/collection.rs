@@ -182,6 +182,8 @@ pub struct CollectionInfo {
     pub reindex_recommendation: Option<String>,
     /// The ids of the backups that unfinished restore jobs are writing to the collection.
     pub restoring_backups: Vec<String>,
+    /// The position in the metadata's log at which the last `restore --merge` into the collection began.
+    pub last_merge_index: Option<u64>,
     /// The restore that created the collection.
     pub restore: Option<RestoreStatus>,
 }

@@ -1,11 +1,9 @@
 //! Patches that extend a document's text and lists without the client reading it.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_METADATA_BYTES, MAX_TEXT_FIELDS, check_limit};
-use crate::{Content, Error, JsonObject, JsonTree, Metadata, Result, Scalar, Text};
+use crate::{Content, Error, JsonTree, Metadata, Result, Scalar, Text};
 
 /// A patch with the parts that need format version 2. Everything applies at one version, or nothing does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,43 +87,6 @@ impl Edit {
 }
 
 /// A single value stands for a list of one, as it does in a filter.
-fn list_elements(value: &JsonTree) -> &[JsonTree] {
+pub(crate) fn list_elements(value: &JsonTree) -> &[JsonTree] {
     if let JsonTree::Array(elements) = value { elements } else { std::slice::from_ref(value) }
-}
-
-/// Returns a text that two elements share exactly if a filter finds them equal.
-fn compute_identity(element: &JsonTree) -> String {
-    match element {
-        JsonTree::Scalar(Scalar::Float(value)) if value.fract() == 0.0 && value.abs() < 2f64.powi(127) => {
-            (*value as i128).to_string()
-        }
-        element => element.to_string(),
-    }
-}
-
-/// Returns the patch that removes `removed` from the lists of `stored` and then adds `added`, or `None` if one of their
-/// keys holds an object.
-pub fn resolve_list_edits(stored: &JsonObject, added: &JsonObject, removed: &JsonObject) -> Option<JsonObject> {
-    let mut patch = JsonObject::new();
-    for key in added.keys().chain(removed.keys().filter(|key| !added.contains_key(*key))) {
-        let old_elements = match stored.get(key) {
-            Some(JsonTree::Object(_)) => return None,
-            None | Some(JsonTree::Scalar(Scalar::Null)) if !added.contains_key(key) => continue,
-            None | Some(JsonTree::Scalar(Scalar::Null)) => &[],
-            Some(value) => list_elements(value),
-        };
-        let [added, removed] = [added, removed].map(|lists| lists.get(key).map_or(&[][..], list_elements));
-        let removed: BTreeSet<_> = removed.iter().map(compute_identity).collect();
-        let (mut elements, mut present) = (Vec::new(), BTreeSet::new());
-        for element in old_elements {
-            let identity = compute_identity(element);
-            if !removed.contains(&identity) {
-                present.insert(identity);
-                elements.push(element.clone());
-            }
-        }
-        elements.extend(added.iter().filter(|element| present.insert(compute_identity(element))).cloned());
-        patch.insert(key.clone(), JsonTree::Array(elements));
-    }
-    Some(patch)
 }

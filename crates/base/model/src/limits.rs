@@ -102,6 +102,12 @@ pub const MAX_INCLUDED_FIELDS: usize = 1024;
 /// A request's `timeout_ms`.
 pub const MAX_TIMEOUT_MS: usize = 3_600_000;
 
+/// Returns about the greatest memory of a document in a collection whose vectors have `dimensions`.
+pub fn compute_max_document_bytes(dimensions: usize) -> usize {
+    let vector_bytes = size_of::<f32>() * (MAX_CHUNKS + 1) * dimensions;
+    MAX_TEXT_BYTES + MAX_METADATA_BYTES + vector_bytes
+}
+
 /// Fails with [`ErrorCode::TooLarge`] if `value` exceeds `limit`. `quantity` is the subject of the message, such as
 /// "the byte length of `id`".
 pub fn check_limit(quantity: impl Display, value: usize, limit: usize) -> Result<()> {

@@ -35,7 +35,9 @@ pub use interruption::{
     is_in_job, run_uninterrupted, set_pinned_bytes, should_stop,
 };
 pub use memory::{MemoryBudget, MemoryError, MemoryUse, Reservation};
-pub use network::{Connection, FrameReceiver, FrameSender, Listener, MAX_FRAME_BYTES, Network};
+pub use network::{
+    CROWDED_IDLE_TIMEOUT, Connection, FrameReceiver, FrameSender, LinkStatistics, Listener, MAX_FRAME_BYTES, Network,
+};
 pub use space::{BuildCost, DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};
 pub use tasks::{Pool, Tasks};
 pub use work_budget::WorkBudget;

@@ -21,7 +21,8 @@ pub enum MemoryUse {
     Requests,
     /// The working memory and the unsent responses of searches and reads.
     Searches,
-    /// Replaced memtables and patches that a search, an export, a build or a checkpoint still holds.
+    /// Replaced memtables and patches that a search, an export, a build or a checkpoint still holds, and the verdicts of
+    /// deletions' scans.
     Views,
     /// Rows and patches that no segment holds yet.
     Memtables,

@@ -23,6 +23,8 @@ pub enum Pool {
     Search,
     /// Parsing and encoding of large bodies and peer messages, which must not wait for the application of log entries.
     Encoding,
+    /// Periodic saves of the identity files, which must wait neither for checkpoints nor delay the log. One thread.
+    Identity,
 }
 
 impl Pool {

@@ -10,6 +10,8 @@ use crate::tuning::budget::*;
 pub(crate) struct Budget {
     concurrency: f64,
     min_concurrency: f64,
+    /// What `min_concurrency` approaches as the searches become rare.
+    idle_concurrency: f64,
     /// Whether no window has been late since the throttled work began.
     is_starting: bool,
     /// The seconds that searches take at [`TAIL_QUANTILE`] while nothing is throttled.
@@ -23,8 +25,9 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub fn new() -> Self {
+    pub fn new(idle_concurrency: f64) -> Self {
         Self {
+            idle_concurrency,
             concurrency: MIN_CONCURRENCY,
             min_concurrency: MIN_CONCURRENCY,
             is_starting: true,
@@ -81,7 +84,10 @@ impl Budget {
         }
         // By Little's law, this divided by the window's length is the concurrency of the searches.
         let busy_seconds: f64 = self.samples.iter().map(Duration::as_secs_f64).sum();
-        self.min_concurrency = (busy_seconds / window_length.as_secs_f64() * MIN_SHARE).max(MIN_CONCURRENCY);
+        let search_concurrency = busy_seconds / window_length.as_secs_f64();
+        // A window of a few searches is often late by chance, so their latency alone would stop work on an idle node.
+        let spare_concurrency = self.idle_concurrency / (1.0 + search_concurrency);
+        self.min_concurrency = (search_concurrency * MIN_SHARE).max(spare_concurrency).max(MIN_CONCURRENCY);
         if is_late {
             self.concurrency *= DECREASE_FACTOR;
             self.is_starting &= self.concurrency < self.min_concurrency;
@@ -102,7 +108,7 @@ mod tests {
     impl Experiment {
         /// Starts with searches that baselinely take 4 ms.
         fn new() -> Self {
-            let mut experiment = Self(Budget::new(), Instant::default());
+            let mut experiment = Self(Budget::new(0.0), Instant::default());
             experiment.run_windows(10, false, |_| 4.0);
             experiment
         }
@@ -136,6 +142,17 @@ mod tests {
     #[test]
     fn unused_budget_does_not_grow() {
         assert!(Experiment::new().run_windows(100, false, |_| 4.0) < 1.0);
+    }
+
+    #[test]
+    fn jitter_of_a_light_load_leaves_most_of_the_idle_concurrency() {
+        let (mut budget, mut now) = (Budget::new(32.0), Instant::default());
+        for index in 0..1000 {
+            now += Duration::from_millis(10);
+            budget.record_exhaustion();
+            budget.record_latency(Duration::from_millis(if index % 20 == 19 { 3 } else { 1 }), now);
+            assert!(budget.get_concurrency(now).is_none_or(|concurrency| concurrency > 24.0), "search {index}");
+        }
     }
 
     #[test]

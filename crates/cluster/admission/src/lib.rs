@@ -4,6 +4,7 @@
 //!   of writes while searches wait for the cores.
 //! - [`Throttle`] delays bulk writes and flooding tenants while they raise the latency of searches.
 //! - [`SearchExecutor`] shares the cores between tenants, and moves costly searches off the shared workers.
+//! - [`PageLimiter`] bounds the memory of the pages of documents that are being read.
 //! - [`NodeHealth`] and [`Penalty`] steer calls away from slow peers, and limit the hedges.
 //!
 //! Invariant: a decision changes only when and where a request runs, or refuses it before it has an effect.
@@ -15,6 +16,7 @@ mod controller;
 mod executor;
 mod hedging;
 mod node_health;
+mod page_limiter;
 mod penalty;
 mod reduced_limit;
 mod requests;
@@ -29,6 +31,7 @@ pub use controller::{Access, Bottleneck};
 pub use executor::{ExecutionError, SearchExecutor, StepKind, StepRunner};
 pub use hedging::{Hedge, StepProgress};
 pub use node_health::NodeHealth;
+pub use page_limiter::PageLimiter;
 pub use penalty::{Cause, Penalty};
 pub use requests::{Admission, Permit};
 pub use scheduler::SearchPermit;

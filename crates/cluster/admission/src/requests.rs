@@ -44,7 +44,7 @@ impl Admission {
     pub fn new(runtime: Runtime, get_last_backlog: impl Fn() -> Option<Instant> + Send + Sync + 'static) -> Self {
         Self {
             controller: Mutex::new(AdmissionController::new()),
-            flood_throttle: Throttle::new(runtime.clone()),
+            flood_throttle: Throttle::new(runtime.clone(), 0),
             write_limiter: WriteLimiter::new(runtime.clone(), Box::new(get_last_backlog)),
             runtime,
             bulk_permits: Semaphore::new(MAX_BULK_REQUESTS),
@@ -144,10 +144,11 @@ impl Admission {
 
 impl Permit<'_> {
     /// Records that the request has reached its deadline although no failure explains that. Returns whether an overload
-    /// does, in which case fewer requests are admitted from now on.
+    /// does, in which case fewer requests are admitted from now on. A released request has not waited for overloaded nodes.
     pub fn record_timeout(&self, bottleneck: Bottleneck) -> bool {
         let now = self.admission.runtime.now();
-        now - self.start >= MIN_OVERLOAD_TIMEOUT
+        (!self.is_released || matches!(bottleneck, Bottleneck::Network))
+            && now - self.start >= MIN_OVERLOAD_TIMEOUT
             && self.admission.controller.lock().record_timeout(self.flow, bottleneck, now)
     }
 
@@ -155,6 +156,7 @@ impl Permit<'_> {
     pub fn record_search(&mut self, error: Option<&Error>, bulk_throttle: &Throttle) {
         let now = self.admission.runtime.now();
         match error {
+            _ if self.is_released => {}
             None => {
                 bulk_throttle.record_latency(now - self.start, now);
                 self.is_fast_search = now - self.start < FAST_SEARCH_LATENCY;

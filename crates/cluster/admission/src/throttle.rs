@@ -39,8 +39,10 @@ pub struct ThrottlePermit<'a> {
 
 impl Throttle {
     /// Creates a throttle that delays nothing until searches are recorded.
-    pub fn new(runtime: Runtime) -> Self {
-        let state = State { budget: Budget::new(), running_weight: 0, credit: 0.0, updated_at: Instant::default() };
+    /// Beside a light load of searches, requests of nearly `idle_weight` in total may always be in progress.
+    pub fn new(runtime: Runtime, idle_weight: usize) -> Self {
+        let budget = Budget::new(idle_weight as f64);
+        let state = State { budget, running_weight: 0, credit: 0.0, updated_at: Instant::default() };
         Self { runtime, state: Mutex::new(state), queue: tokio::sync::Mutex::new(()), completion: Notify::new() }
     }
 
@@ -125,7 +127,7 @@ mod tests {
     fn count_permits(search_count: u64) -> usize {
         let simulation = Simulation::new(1);
         let runtime = simulation.add_host("node").start();
-        let throttle = Throttle::new(runtime.clone());
+        let throttle = Throttle::new(runtime.clone(), 0);
         let record_searches = async |count, latency| {
             for _ in 0..count {
                 runtime.sleep(Duration::from_millis(1)).await;

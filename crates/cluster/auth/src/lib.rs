@@ -5,11 +5,13 @@
 //! of the others have ended. The options are in `journal/design/access-control.md`.
 //!
 //! The two majorities must share a node that remembers the revocation. So a node votes only once it has been up to date
-//! since its start, and a revocation needs half of every list of members that may still be in use.
+//! since its start, and a revocation needs half of every list of members that may still be in use. A node that
+//! a forced recovery has named as lost has no vote until it registers again, so no revocation needs it. Removed
+//! nodes that are a majority of a list may still run behind a partition, so a revocation waits until they are heard or lost.
 
 mod markers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -19,7 +21,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use raftsearch_context::MemberContext;
 use raftsearch_metadata::{ClusterState, Command};
-use raftsearch_model::{Error, ErrorCode, LogIndex, NodeId, Result};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::REVOCATION_SERVICE;
 use raftsearch_runtime::Instant;
@@ -111,17 +113,43 @@ pub async fn clear_member_lists(lease: &KeyLease) -> Infallible {
             votes.retain(|_, vote| vote.membership_version >= base_version);
             if votes.len() == state.nodes.len() || has_every_majority(&state, &votes) {
                 let deadline = lease.member.runtime.now() + LEASE;
-                lease.member.propose_command(Command::ClearMemberLists { base_version }, deadline).await.ok();
+                let unconfirmed_nodes = list_unconfirmed_removals(&state, &votes);
+                let command = Command::ClearMemberLists { base_version, unconfirmed_nodes };
+                lease.member.propose_command(command, deadline).await.ok();
             }
         }
     }
 }
 
-/// Returns whether `votes` are from a majority of the members, and intersect every majority of their earlier lists.
+/// Returns whether `votes` and the lost nodes are a majority of the members, and intersect every majority of their earlier lists.
 fn has_every_majority(state: &ClusterState, votes: &BTreeMap<NodeId, LeaseVote>) -> bool {
-    let has_half =
-        |nodes: &Vec<NodeId>| 2 * nodes.iter().filter(|node| votes.contains_key(node)).count() >= nodes.len();
-    votes.len() > state.nodes.len() / 2 && state.earlier_member_lists.iter().all(has_half)
+    2 * count_confirmed_nodes(state, votes, state.nodes.keys()) > state.nodes.len()
+        && iter_unconfirmed_lists(state, votes).next().is_none()
+}
+
+fn count_confirmed_nodes<'a>(
+    state: &ClusterState,
+    votes: &BTreeMap<NodeId, LeaseVote>,
+    nodes: impl Iterator<Item = &'a NodeId>,
+) -> usize {
+    nodes.filter(|node| votes.contains_key(node) || state.lost_nodes.contains(node)).count()
+}
+
+/// Returns the earlier lists of members that have a majority without `votes` and the lost nodes.
+fn iter_unconfirmed_lists<'a>(
+    state: &'a ClusterState,
+    votes: &'a BTreeMap<NodeId, LeaseVote>,
+) -> impl Iterator<Item = &'a Vec<NodeId>> {
+    state
+        .earlier_member_lists
+        .iter()
+        .filter(|nodes| 2 * count_confirmed_nodes(state, votes, nodes.iter()) < nodes.len())
+}
+
+/// Returns the removed nodes of [`iter_unconfirmed_lists`]. Below version 5, the metadata cannot store them.
+fn list_unconfirmed_removals(state: &ClusterState, votes: &BTreeMap<NodeId, LeaseVote>) -> Vec<NodeId> {
+    let nodes = BTreeSet::from_iter(iter_unconfirmed_lists(state, votes).flatten().copied());
+    nodes.into_iter().filter(|node| state.version >= FormatVersion::V5 && !state.nodes.contains_key(node)).collect()
 }
 
 impl KeyLease {
@@ -134,15 +162,20 @@ impl KeyLease {
             let state = self.member.catalog.get_state();
             let votes = self.collect_votes(&state).await;
             let own_index = self.member.catalog.get_state().get_revocation_index();
-            let is_valid =
-                |vote: &&LeaseVote| vote.is_voter && vote.membership_version <= state.metadata_target.version;
+            let is_valid = |(node, vote): &(&NodeId, &LeaseVote)| {
+                vote.is_voter
+                    && vote.membership_version <= state.metadata_target.version
+                    && !state.lost_nodes.contains(node)
+            };
             votes.values().all(|vote| vote.revocation_index <= own_index)
-                && votes.values().filter(is_valid).count() > state.nodes.len() / 2
+                && votes.iter().filter(is_valid).count() > state.nodes.len() / 2
         };
-        if is_current {
+        // No revocation asks a node that has been removed, and some keep running.
+        let is_renewed = is_current && self.member.catalog.get_state().nodes.contains_key(&self.member.config.id);
+        if is_renewed {
             self.end.fetch_max((start + LEASE).as_nanos(), Ordering::Release);
         }
-        is_current
+        is_renewed
     }
 
     /// Returns once no node accepts a key whose revocation this node has applied.
@@ -154,7 +187,7 @@ impl KeyLease {
             let mut votes = self.collect_votes(&state).await;
             votes.retain(|_, vote| vote.revocation_index >= own_index);
             let now = self.member.runtime.now();
-            if has_every_majority(&state, &votes) {
+            if has_every_majority(&state, &votes) && state.unconfirmed_removals.is_empty() {
                 lease_end.get_or_insert(now + LEASE + LEASE_MARGIN);
             }
             // Departures are read after `state`, which may lack a node that was a member in the previous iteration.
@@ -164,10 +197,12 @@ impl KeyLease {
                 break;
             }
             if now >= deadline {
-                let nodes = Vec::from_iter(state.nodes.keys().filter(|node| !votes.contains_key(node)));
+                let silent_members = state.nodes.keys().filter(|node| !votes.contains_key(node));
+                let nodes = Vec::from_iter(silent_members.chain(&state.unconfirmed_removals));
                 let message = format!(
                     "the last revocation is committed, but the nodes {nodes:?} have not confirmed it, and may accept its \
-                     key until they reach the metadata group; drain those that are lost"
+                     key until they reach the metadata group; stop those that are lost, and name them in `raftsearch recover \
+                     --lost-nodes`"
                 );
                 return Err(Error::new(ErrorCode::OutcomeUnknown, message));
             }
@@ -187,7 +222,8 @@ impl KeyLease {
         // Until its list of members is cleared, a removed node can renew its lease through nodes that missed the removal.
         let may_have_renewed =
             previous.earlier_member_lists.iter().flatten().any(|node| previous.removed_nodes.contains_key(node));
-        if has_new_disk || may_have_renewed || state.removed_nodes != previous.removed_nodes {
+        let is_unconfirmed = !previous.unconfirmed_removals.is_empty() || !state.unconfirmed_removals.is_empty();
+        if has_new_disk || may_have_renewed || is_unconfirmed || state.removed_nodes != previous.removed_nodes {
             *last_departure = Some(now);
         }
         *previous = state;
@@ -201,7 +237,7 @@ impl KeyLease {
         LeaseVote {
             revocation_index: state.get_revocation_index(),
             membership_version: state.metadata_target.version,
-            is_voter,
+            is_voter: is_voter && !state.lost_nodes.contains(&self.member.config.id),
         }
     }
 

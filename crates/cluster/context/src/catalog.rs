@@ -86,7 +86,7 @@ impl LocalReplica {
         if raftsearch_runtime::has_deferred_read() {
             return;
         }
-        tracing::error!(group = %self.handle.get_group(), "cannot read the replica: {error}");
+        self.handle.log_read_error(error);
         if matches!(error, IndexError::Corruption(_)) {
             self.handle.report_corruption();
         }

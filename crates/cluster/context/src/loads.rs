@@ -31,8 +31,8 @@ fn measure_replica(replica: &LocalReplica) -> ReplicaLoad {
     ReplicaLoad {
         group: replica.handle.get_group(),
         document_count: view.get_document_count(),
-        byte_count: view.get_storage_summary().segment_bytes.saturating_sub(view.estimate_shared_garbage_bytes())
-            + view.count_memtable_bytes(),
+        byte_count: (view.get_storage_summary().segment_bytes + view.count_memtable_bytes())
+            .saturating_sub(view.estimate_shared_garbage_bytes()),
         cores,
         is_settled,
     }

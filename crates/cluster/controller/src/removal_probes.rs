@@ -34,13 +34,15 @@ impl RemovalProbes {
     }
 }
 
-/// Returns the voters of the shards that have more than their collection's `replicas`, and no move.
+/// Returns the voters of the shards that have more than their collection's `replicas`, and no move or a learner.
 fn list_surplus_voters(state: &ClusterState) -> BTreeSet<NodeId> {
     let collections = state.collections.values().filter(|collection| !collection.is_dropping);
     let placements = collections.flat_map(|collection| {
         let replica_count = collection.settings.replicas as usize;
         let placements = state.iter_placed_shards(collection).map(|(.., placement)| placement);
-        placements.filter(move |it| it.target.voters.len() > replica_count && !it.is_moving())
+        placements.filter(move |it| {
+            it.target.voters.len() > replica_count && (!it.is_moving() || !it.learner_nodes.is_empty())
+        })
     });
     placements.flat_map(|placement| &placement.target.voters).copied().collect()
 }

@@ -13,6 +13,12 @@ use tokio::sync::Notify;
 /// The time from a shard's `Begin` to its next one. An abort wastes a checkpoint on each voter.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
+/// How long a collection must have had no split before the next begins. A search that needs all shards would otherwise
+/// meet one split after another until its deadline.
+const QUIET_INTERVAL: Duration = Duration::from_millis(200);
+/// After this time, a split that does not end delays no other.
+const SPLIT_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The earlier attempts to split one shard.
 #[derive(Default)]
 struct Attempts {
@@ -29,12 +35,14 @@ pub(super) async fn split_large_shards(member: &MemberContext, signal: &Notify) 
         let splits = plan_splits(member);
         all_attempts.retain(|split, it| splits.contains(split) || member.runtime.now() < it.retry_time);
         for split @ (id, parent) in splits {
-            let (state, attempts) = (member.catalog.get_state(), all_attempts.entry(split).or_default());
-            let is_due = |it: &&Collection| {
-                member.runtime.now() >= attempts.retry_time
-                    && state.check_split(it, parent) == Ok(None)
-                    && state.iter_splits(id).all(|split| split.parent != parent)
-            };
+            let attempts = all_attempts.entry(split).or_default();
+            let has_begun = || member.catalog.get_state().iter_splits(id).any(|split| split.parent == parent);
+            if member.runtime.now() < attempts.retry_time || has_begun() {
+                continue;
+            }
+            wait_between_splits(member, id).await;
+            let state = member.catalog.get_state();
+            let is_due = |_: &&Collection| !has_begun() && plan_splits(member).contains(&split);
             let Some(collection) = state.find_live_generation(id).filter(is_due) else { continue };
             if let Err(error) = check_nodes(member, collection, parent).await {
                 if attempts.refusal_code.replace(error.code) != Some(error.code) {
@@ -46,6 +54,24 @@ pub(super) async fn split_large_shards(member: &MemberContext, signal: &Notify) 
             if member.propose_command(command, member.runtime.now() + PROPOSAL_TIMEOUT).await == Ok(Outcome::Done) {
                 *attempts = Attempts { retry_time: member.runtime.now() + RETRY_DELAY, refusal_code: None };
             }
+        }
+    }
+}
+
+/// Waits until the collection `id` has had no split for [`QUIET_INTERVAL`], or none has begun or ended for [`SPLIT_TIMEOUT`].
+async fn wait_between_splits(member: &MemberContext, id: CollectionId) {
+    let observe_splits = || {
+        let state = member.catalog.get_state();
+        (state.find_generation(id).map(|it| it.shard_map.get_id_limit()), state.iter_splits(id).count())
+    };
+    let (mut previous, mut change_time) = (observe_splits(), member.runtime.now());
+    loop {
+        member.runtime.sleep(QUIET_INTERVAL).await;
+        let (current @ (_, split_count), now) = (observe_splits(), member.runtime.now());
+        if current != previous {
+            (previous, change_time) = (current, now);
+        } else if split_count == 0 || now >= change_time + SPLIT_TIMEOUT {
+            return;
         }
     }
 }

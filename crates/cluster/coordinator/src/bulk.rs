@@ -20,7 +20,7 @@ use crate::{CollectionRoutes, Coordinator, LeaderFailure, RequestKey, is_fenced,
 /// A bulk write up to this size is an application's edit and not a load.
 const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
 /// These two decide where the parts begin. Changing them would make a retry across an upgrade apply lines twice.
-const MIN_PART_OPERATIONS: usize = 32;
+pub(crate) const MIN_PART_OPERATIONS: usize = 32;
 const MAX_PART_COUNT: usize = 32;
 /// Deletions count as no work, but each replica decodes all of an entry's operations at once.
 const MAX_ENTRY_OPERATIONS: usize = 32 << 10;

@@ -59,6 +59,7 @@ impl Coordinator {
         }
         let previous_positions = &cursor.positions.clone();
         let mut page = self.read_page(routes, request, cursor, read_indexes.clone(), deadline).await?;
+        let _memory = self.reserve_result(page.changes.iter().map(DocumentChange::estimate_byte_count).sum())?;
         let cursor = &mut page.cursor;
         if !cursor.version_3_hashes.is_empty() {
             Box::pin(self.check_hashes(routes, cursor, previous_positions, deadline)).await?;

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, ExportedVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token, VersionPage,
+    ChangesRequest, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token,
+    VersionPage,
 };
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Command, DeletedVersion, decode_output};
+use raftsearch_shard::{Command, DeletedVersion, WriteOrigin, decode_output};
 
 use crate::changes::open_cursor;
 use crate::protocol::{LeaderAction, Request, Response};
@@ -49,11 +50,12 @@ impl Coordinator {
     }
 
     /// Commits `versions` to their shards. It lowers none, so it may be repeated after an error. Returns a token for each shard
-    /// that has received some.
+    /// that has received some. `origin` is that of a restore job.
     pub async fn import_deleted_versions(
         &self,
         routes: &CollectionRoutes,
         versions: &[ExportedVersion],
+        origin: Option<&WriteOrigin>,
         deadline: Instant,
     ) -> Result<Vec<Token>> {
         let mut batches = BTreeMap::<_, Vec<_>>::new();
@@ -64,7 +66,13 @@ impl Coordinator {
                 None => routes.shard_map.iter_shards().for_each(add_version),
             }
         }
-        let imports = batches.into_iter().map(|(shard, batch)| self.raise_versions(routes, shard, batch, deadline));
+        let create_command = |batch| match origin.filter(|_| self.get_cluster_version() >= FormatVersion::V5) {
+            Some(origin) => Command::RestoreVersions(batch, origin.clone()),
+            None => Command::RaiseVersions(batch),
+        };
+        let imports = batches
+            .into_iter()
+            .map(|(shard, batch)| self.raise_versions(routes, shard, create_command(batch), deadline));
         let indexes = join_all(imports).await.into_iter().collect::<Result<_>>()?;
         self.issue_tokens(routes, indexes, deadline).await
     }
@@ -78,9 +86,9 @@ impl Coordinator {
         generation: u64,
         deadline: Instant,
     ) -> Result<Token> {
-        let record = DeletedVersion::from_copy_generation(tenant, generation);
+        let command = Command::RaiseVersions(vec![DeletedVersion::from_copy_generation(tenant, generation)]);
         let proposals =
-            routes.shard_map.iter_shards().map(|shard| self.raise_versions(routes, shard, vec![record], deadline));
+            routes.shard_map.iter_shards().map(|shard| self.raise_versions(routes, shard, command.clone(), deadline));
         join_all(proposals).await.into_iter().collect::<Result<Vec<_>>>()?;
         let shard = routes.shard_map.get_first_shard();
         let summary = self.fetch_history(routes, shard, LogIndex::MAX, deadline).await?;
@@ -91,10 +99,10 @@ impl Coordinator {
         &self,
         routes: &CollectionRoutes,
         shard: ShardId,
-        versions: Vec<DeletedVersion>,
+        command: Command,
         deadline: Instant,
     ) -> Result<(ShardId, LogIndex)> {
-        let action = LeaderAction::Propose(Command::RaiseVersions(versions).encode());
+        let action = LeaderAction::Propose(command.encode());
         let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
         let reply = reply.map_err(|failure| routes.describe_write_failure(shard, failure))?;
         decode_output(&reply.output).map(|_| (shard, reply.index))

@@ -1,11 +1,16 @@
 //! Exports a shard from one pinned view of one replica.
 
-use raftsearch_index::RowAddress;
+use std::time::Duration;
+
+use raftsearch_index::{RowAddress, View};
 use raftsearch_model::{Error, ErrorCode, ExportPage, LogIndex, NodeId, Position, Result, ShardId, SplitResult, Token};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ExportCall, ExportStart, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
+
+/// How long a page waits for the memory of others.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Coordinator {
     /// Returns the page of `shard` at `cursor`, or else the first page of a new export, which reflects every write
@@ -61,6 +66,15 @@ impl Coordinator {
         };
         let is_since_unrelated = !may_be_restored && since.is_some_and(|token| !routes.has_issued(&token));
         let request = Request::Export(ExportCall { collection: routes.first_group, shard, since: since_index, start });
+        // The last page ends the export, so a page can be refused only before its read.
+        let create_overload_error = || {
+            let message = "a node has no free memory for another page of an export; the `cursor` stays valid";
+            Error::new(ErrorCode::Overloaded, message)
+        };
+        let max_bytes = View::compute_max_page_bytes(routes.settings.dimensions);
+        let permit = self.export_limiter.acquire_permit(max_bytes, deadline.min(self.runtime.now() + MEMORY_TIMEOUT));
+        let _permit = permit.await.ok_or_else(create_overload_error)?;
+        let mut was_refused = false;
         for node in nodes.into_iter().filter(|&node| self.cluster.is_node_alive(node)) {
             match self.supervise_call(node, request.clone(), deadline, || false).await {
                 Ok(Response::Export(Some(reply))) => {
@@ -84,10 +98,12 @@ impl Coordinator {
                     });
                 }
                 Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
+                Ok(Response::Overloaded) => was_refused = true,
                 _ => {}
             }
         }
         Err(match cursor {
+            _ if was_refused => create_overload_error(),
             Some(_) => {
                 Error::new(ErrorCode::NotFound, "the export of `cursor` has expired or its node failed; start again")
             }

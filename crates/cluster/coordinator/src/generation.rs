@@ -3,15 +3,18 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{DocumentKey, ExpectedVersion, LogIndex, Operation, Result, SearchRequest, ShardId, Token};
 use raftsearch_routing::{Lineage, ShardMap, StaleRoute, TokenTranslator};
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Command, DeletedVersion, Import, VersionOrigin, decode_output};
+use raftsearch_shard::{Command, DeletedVersion, Fence, Import, VersionOrigin, decode_output};
 
-use crate::protocol::LeaderAction;
-use crate::{CollectionRoutes, Coordinator, LeaderFailure};
+use crate::protocol::{LeaderAction, LeaderReply};
+use crate::{CollectionRoutes, Coordinator, GroupRoute, LeaderFailure};
+
+const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How a collection's shards relate to those that they replace.
 #[derive(Clone, Default)]
@@ -162,11 +165,39 @@ impl Coordinator {
             }
         }
         let imports = batches.into_iter().map(|(shard, batch)| async move {
-            let action = LeaderAction::Propose(Command::Import(Import { source, is_bulk, ..batch }).encode());
-            let reply = self.offer_to_leader(target.get_group(shard), action, deadline, deadline).await;
+            let command = Command::Import(Import { source, is_bulk, ..batch });
+            let reply = self.offer_steadily(target.get_group(shard), &command, deadline).await;
             let reply = reply.map_err(|failure| target.describe_write_failure(shard, failure))?;
             decode_output(&reply.output).map(|_| (shard, reply.index))
         });
         join_all(imports).await.into_iter().collect()
+    }
+
+    /// Commits an entry without effect in each shard of a reindex. It waits wherever an entry of the switch would. Returns
+    /// whether all have committed.
+    pub async fn probe_commits(&self, source: &CollectionRoutes, target: &CollectionRoutes, deadline: Instant) -> bool {
+        let commands = [(source, Command::SetFence(Fence::default())), (target, Command::Import(Import::default()))];
+        let probes = commands.iter().flat_map(|(routes, command)| {
+            routes.shard_map.iter_shards().map(|shard| self.offer_steadily(routes.get_group(shard), command, deadline))
+        });
+        join_all(Vec::from_iter(probes)).await.iter().all(Result::is_ok)
+    }
+
+    /// Offers `command` to an overloaded leader until `deadline`. Its backoff stays short, because clients whose writes
+    /// are refused at once would otherwise take all the capacity that becomes free.
+    async fn offer_steadily(
+        &self,
+        route: &GroupRoute,
+        command: &Command,
+        deadline: Instant,
+    ) -> Result<LeaderReply, LeaderFailure> {
+        let action = LeaderAction::Propose(command.encode());
+        loop {
+            let last_offer = deadline.min(self.runtime.now() + BACKOFF_RESET_INTERVAL);
+            match self.offer_to_leader(route, action.clone(), last_offer, deadline).await {
+                Err(LeaderFailure::Overloaded) if last_offer < deadline => {}
+                result => return result,
+            }
+        }
     }
 }

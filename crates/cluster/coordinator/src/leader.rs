@@ -30,6 +30,10 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 125e3;
 /// A write waits for a silent node until its silence has lasted this long. A lost majority must refuse writes within 2 s.
 const MAX_WRITE_SILENCE: Duration = Duration::from_millis(1750);
+/// A shard's proposal with an unresolved attempt waits this long for a missing majority, which may return and resolve it.
+const MAX_UNRESOLVED_WAIT: Duration = Duration::from_secs(5);
+/// The id of the metadata group, whose unresolved proposals wait until their deadline.
+const METADATA_GROUP: u64 = 0;
 
 /// How to reach one Raft group.
 pub struct GroupRoute {
@@ -75,7 +79,7 @@ pub enum LeaderFailure {
 impl Coordinator {
     /// Performs `action` on the leader of `route`. It waits for an election until `deadline`, but fails at once if no
     /// replica has contact with a majority, or no majority stores entries. A proposal with an unresolved attempt is retried
-    /// until `deadline`.
+    /// until `deadline`, or until no replica of a shard has had contact with a majority for [`MAX_UNRESOLVED_WAIT`].
     pub async fn call_leader(
         &self,
         route: &GroupRoute,
@@ -105,6 +109,7 @@ impl Coordinator {
         let mut may_have_leader = false;
         let mut hint = None;
         let mut was_refused = false;
+        let mut majority_loss_time = None;
         let failure = loop {
             if self.runtime.now() >= deadline {
                 // A deadline that passes on the way to a leader shows no missing majority. A read names its shard instead.
@@ -113,13 +118,21 @@ impl Coordinator {
                 break if is_late { LeaderFailure::Overloaded } else { LeaderFailure::NoQuorum };
             }
             let Some(node) = self.choose_leader(route, hint.take(), &asked) else {
-                if !may_have_leader && !is_unresolved && !self.cluster.is_resuming() {
+                let now = self.runtime.now();
+                let lacks_majority = !may_have_leader && !self.cluster.is_resuming();
+                // A disk that counts as hung may only be slow, and would then store the entry.
+                let has_hung_disk = || route.get_placement().nodes.iter().any(|&node| self.cluster.has_hung_disk(node));
+                let may_abandon = route.group != METADATA_GROUP && lacks_majority && !has_hung_disk();
+                majority_loss_time = may_abandon.then(|| majority_loss_time.unwrap_or(now));
+                if (lacks_majority && !is_unresolved)
+                    || majority_loss_time.is_some_and(|time| now >= time + MAX_UNRESOLVED_WAIT)
+                {
                     break LeaderFailure::NoQuorum;
                 }
-                if is_proposal && !is_unresolved && self.runtime.now() + backoff + retry_margin >= deadline {
+                if is_proposal && !is_unresolved && now + backoff + retry_margin >= deadline {
                     break LeaderFailure::NoQuorum;
                 }
-                self.runtime.clock.sleep_until(deadline.min(self.runtime.now() + backoff)).await;
+                self.runtime.clock.sleep_until(deadline.min(now + backoff)).await;
                 backoff = self.retry_budget.compute_next_backoff(backoff, MAX_BACKOFF);
                 asked.clear();
                 may_have_leader = false;
@@ -143,6 +156,8 @@ impl Coordinator {
             was_refused = !matches!(refusal, Refusal::Unknown | Refusal::NotLeader(Some(_)));
             match refusal {
                 Refusal::NotLeader(leader) => (hint, may_have_leader) = (leader, true),
+                // This node's placement may be outdated. The hint shows no leader, so it prolongs no wait.
+                Refusal::Moved(node) => hint = Some(node),
                 Refusal::Overloaded if !is_unresolved => break LeaderFailure::Overloaded,
                 Refusal::DiskFull if !is_unresolved => break LeaderFailure::DiskFull,
                 Refusal::NoStoringMajority if !is_unresolved => break LeaderFailure::NoQuorum,
@@ -155,6 +170,10 @@ impl Coordinator {
                 }
                 Refusal::NoQuorum | Refusal::NoStoringMajority | Refusal::Overloaded | Refusal::DiskFull => {}
                 Refusal::Unknown => {
+                    // A copy of the entry for each follower could also stall the lane that carries this node's refusals.
+                    if is_proposal && self.cluster.get_known_leader(route.group) == Some(node) {
+                        asked.extend(route.get_placement().nodes.iter().copied());
+                    }
                     on_unknown_outcome();
                     is_unresolved |= is_proposal;
                     may_have_leader = true;
@@ -233,7 +252,7 @@ impl Coordinator {
             .or_else(|| route.get_placement().nodes.iter().copied().find(is_candidate))
     }
 
-    /// Calls `node`, and has it relay the call if it follows a leader that this node cannot reach.
+    /// Calls `node`, and has it relay the call if it follows a leader, or names a successor, that this node cannot reach.
     async fn attempt_call_or_relay(
         &self,
         group: u64,
@@ -242,7 +261,7 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<Response, CallError> {
         match self.attempt_call(group, node, action.clone(), deadline).await {
-            Ok(Response::Leader(Err(Refusal::NotLeader(Some(leader)))))
+            Ok(Response::Leader(Err(Refusal::NotLeader(Some(leader)) | Refusal::Moved(leader))))
                 if node != self.node_id && !self.cluster.is_node_alive(leader) =>
             {
                 let request = Request::Relay { leader, group, action: action.clone() };

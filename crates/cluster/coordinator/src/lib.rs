@@ -38,9 +38,9 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_admission::{NodeHealth, SearchExecutor, Throttle};
+use raftsearch_admission::{NodeHealth, PageLimiter, SearchExecutor, Throttle};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
-use raftsearch_runtime::{BoxFuture, Instant, Runtime, WorkBudget};
+use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Runtime, WorkBudget};
 
 pub use children::EXPECTED_DERIVATION_TIME;
 pub use deletion::{DeletionProgress, DeletionRecords};
@@ -146,6 +146,7 @@ pub struct Coordinator {
     pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
     metadata_rounds: shared_rounds::SharedRounds<LogIndex>,
+    export_limiter: PageLimiter,
     feed_permits: tokio::sync::Semaphore,
     read_permits: tokio::sync::Semaphore,
 }
@@ -155,8 +156,9 @@ impl Coordinator {
     pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId, slot_mode: SlotMode) -> Self {
         Self {
             session: runtime.random.generate_u64(),
-            bulk_throttle: Throttle::new(runtime.clone()),
+            bulk_throttle: Throttle::new(runtime.clone(), bulk::MIN_PART_OPERATIONS),
             retry_budget: WorkBudget::with_refill(MAX_RETRY_BURST, RETRIES_PER_SECOND, &runtime.clock),
+            export_limiter: PageLimiter::new(runtime.clone(), MemoryUse::Requests),
             runtime,
             cluster,
             node_id,

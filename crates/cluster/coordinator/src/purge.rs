@@ -1,6 +1,7 @@
 //! Removes deleted documents from every node's disk.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -10,6 +11,10 @@ use raftsearch_shard::{Command, decode_output};
 
 use crate::protocol::{LeaderAction, Request, Response};
 use crate::{CollectionRoutes, Coordinator, LeaderFailure, is_fenced};
+
+/// How long a purge waits for a node that does not answer. A restart takes a few seconds.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_BACKOFF: Duration = Duration::from_millis(100);
 
 /// What the attempts of one purge have done in one generation. An attempt ends as fenced when it meets a split, and the next
 /// one continues with the children.
@@ -79,19 +84,39 @@ impl Coordinator {
         let shards = 0..routes.shard_map.get_id_limit() as ShardId;
         let indexes = shards.map(|shard| round.find_index(routes, shard).unwrap_or(0)).collect();
         let request = Request::Purge { collection: routes.first_group, indexes, is_final };
-        let calls = nodes.iter().map(|&node| self.supervise_call(node, request.clone(), deadline, || false));
+        let calls = nodes.iter().map(|&node| self.call_until_answered(node, &request, deadline));
         for (node, response) in nodes.iter().zip(join_all(calls).await) {
             let cause = match response {
-                Ok(Response::Purge(Ok(()))) => continue,
-                Ok(Response::Purge(Err(cause))) => cause,
-                Ok(Response::Dropped) => return Err(routes.create_dropped_error()),
-                _ => "it did not answer by the deadline".to_owned(),
+                Some(Response::Purge(Ok(()))) => continue,
+                Some(Response::Purge(Err(cause))) => cause,
+                Some(Response::Dropped) => return Err(routes.create_dropped_error()),
+                _ => "it is down or has not answered, and a purge needs every node".to_owned(),
             };
             let message = format!("node {node} may still hold deleted documents, so repeat the purge: {cause}");
             return Err(Error::new(ErrorCode::OutcomeUnknown, message));
         }
         *round.is_finished.lock() = true;
         Ok(())
+    }
+
+    /// Sends `request` to `node` again while that does not answer, as during its restart. Returns `None` at `deadline`, or
+    /// once the node has been unreachable for [`RESTART_TIMEOUT`].
+    async fn call_until_answered(&self, node: NodeId, request: &Request, deadline: Instant) -> Option<Response> {
+        let mut failure_start = None;
+        loop {
+            let start = self.runtime.now();
+            if let Ok(response @ (Response::Purge(_) | Response::Dropped)) =
+                self.supervise_call(node, request.clone(), deadline, || false).await
+            {
+                return Some(response);
+            }
+            let now = self.runtime.now();
+            failure_start = failure_start.filter(|_| now - start < RESTART_TIMEOUT);
+            if now + RETRY_BACKOFF >= deadline.min(*failure_start.get_or_insert(now) + RESTART_TIMEOUT) {
+                return None;
+            }
+            self.runtime.sleep(RETRY_BACKOFF).await;
+        }
     }
 
     /// Commits an entry in each shard that has none in `round`, and records its index there.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_model::limits::{MAX_RESPONSE_BYTES, create_response_size_error};
 use raftsearch_model::{Document, DocumentKey, Error, ErrorCode, LogIndex, Result, ShardId, Token};
-use raftsearch_runtime::{Instant, MemoryUse};
+use raftsearch_runtime::{Instant, MemoryError, MemoryUse, Reservation};
 use tokio::sync::SemaphorePermit;
 
 use crate::protocol::LeaderAction;
@@ -18,6 +18,12 @@ const MAX_CONCURRENT_READS: usize = 64;
 pub(crate) const MAX_CONCURRENT_NODE_READS: usize = 64 * MAX_CONCURRENT_READS;
 /// A batch of reads that takes this long waits for a faulty shard, so it no longer counts toward the node's limit.
 const STALLED_BATCH_DURATION: Duration = Duration::from_secs(1);
+/// A smaller result counts toward the memory of its connection.
+const UNRESERVED_BYTES: u64 = 64 << 10;
+
+fn create_memory_error(error: MemoryError) -> Error {
+    Error::new(ErrorCode::Overloaded, error.to_string())
+}
 
 pub(crate) fn create_absence_error(key: &DocumentKey) -> Error {
     Error::new(ErrorCode::NotFound, format!("document `id` \"{}\" does not exist", key.id))
@@ -42,8 +48,15 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<(Document, Token)> {
         let (document, read_index) = self.read_document(routes, key, deadline).await?;
+        let _memory = self.reserve_result(document.estimate_byte_count())?;
         let index = (routes.shard_map.find_shard(key), read_index.max(document.version));
         Ok((document, self.issue_tokens(routes, vec![index], deadline).await?[0]))
+    }
+
+    /// Reserves the memory of a result that is held during a further call, for which any number of requests may wait.
+    pub(crate) fn reserve_result(&self, byte_count: usize) -> Result<Option<Reservation>> {
+        let reserve = || self.runtime.memory.try_reserve(MemoryUse::Searches, byte_count as u64);
+        (byte_count as u64 > UNRESERVED_BYTES).then(reserve).transpose().map_err(create_memory_error)
     }
 
     /// Returns the document and the read index.
@@ -93,7 +106,6 @@ impl Coordinator {
         restrict_document: impl Fn(&mut Document) -> bool,
         deadline: Instant,
     ) -> Result<Vec<Option<Document>>> {
-        const UNRESERVED_BYTES: u64 = 64 << 10;
         let (mut documents, mut byte_count, mut shards) = (vec![None; keys.len()], 0, BTreeSet::new());
         let mut memory = self.runtime.memory.charge(MemoryUse::Searches, 0);
         // The first reads cover each shard once, so that an error lists all unreachable ones.
@@ -140,9 +152,7 @@ impl Coordinator {
                     return Err(create_response_size_error());
                 }
                 if memory_bytes > UNRESERVED_BYTES {
-                    memory
-                        .resize_or_release(memory_bytes)
-                        .map_err(|error| Error::new(ErrorCode::Overloaded, error.to_string()))?;
+                    memory.resize_or_release(memory_bytes).map_err(create_memory_error)?;
                 }
             }
             if !unreachable_shards.is_empty() {

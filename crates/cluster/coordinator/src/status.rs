@@ -44,6 +44,7 @@ impl Coordinator {
                 range: Some(routes.shard_map.get_range(shard)),
                 leader,
                 replicas: replicas.collect(),
+                transition: None,
                 documents: None,
                 bytes: None,
                 load: None,

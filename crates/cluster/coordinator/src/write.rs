@@ -190,8 +190,8 @@ impl LeaderFailure {
             Self::Dropped => (ErrorCode::CollectionNotFound, "was dropped; the write was not applied"),
             Self::Unknown => (
                 ErrorCode::OutcomeUnknown,
-                "did not confirm the write by the deadline, but may still commit it; a retry is safe with the same \
-                 `Idempotency-Key`",
+                "did not confirm the write by the deadline or has lost its majority, but may still commit it; a retry is \
+                 safe with the same `Idempotency-Key`",
             ),
         };
         Error::new(code, format!("{group_name} {cause}"))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_metadata::Command;
-use raftsearch_model::{Error, ErrorCode, GroupRecovery, RecoveryReport, RecoveryRequest, Result};
+use raftsearch_model::{Error, ErrorCode, FormatVersion, GroupRecovery, RecoveryReport, RecoveryRequest, Result};
 use raftsearch_multiraft::ForcedRecoveryError;
 use raftsearch_protocol::recovery::{Call, Reply};
 use raftsearch_runtime::Instant;
@@ -81,6 +81,11 @@ async fn execute_plan(
             }
         }
         propose_with_retries(service, Command::FinishRecovery, deadline).await?;
+    }
+    // Revocations of API keys stop waiting for these nodes, even if no group has needed a recovery.
+    let (state, lost_nodes) = (service.member.catalog.get_state(), survey.list_silent_lost_nodes());
+    if state.version >= FormatVersion::V5 && !lost_nodes.is_empty() {
+        propose_with_retries(service, Command::MarkLostNodes(lost_nodes), deadline).await?;
     }
     if let Some(stored_plan) = &mut plan.stored_plan {
         stored_plan.is_finished = true;

@@ -82,6 +82,12 @@ impl<'a> Survey<'a> {
         Self { service, request, deadline, previous_round: Round::default() }
     }
 
+    /// Returns those of the request's `lost_nodes` that do not run, as far as this node knows.
+    pub fn list_silent_lost_nodes(&self) -> Vec<NodeId> {
+        let is_silent = |node: &NodeId| !self.service.member.multiraft.is_node_alive(*node);
+        self.request.lost_nodes.iter().copied().filter(is_silent).collect()
+    }
+
     /// Returns the plan of the first round whose unconfirmed groups have all been healthy in an earlier round of this call.
     pub async fn create_plan(&mut self) -> Result<Plan> {
         let mut healthy_groups = BTreeSet::new();

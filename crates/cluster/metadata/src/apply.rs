@@ -96,10 +96,18 @@ impl ClusterState {
                 self.convert_request_records(index);
                 return Ok(outcome);
             }
-            Command::ClearMemberLists { base_version } => {
+            Command::ClearMemberLists { base_version, unconfirmed_nodes } => {
                 if base_version == self.metadata_target.version {
                     self.earlier_member_lists.clear();
+                    let is_unconfirmed =
+                        |node: &_| self.version >= FormatVersion::V5 && !self.lost_nodes.contains(node);
+                    self.unconfirmed_removals.extend(unconfirmed_nodes.into_iter().filter(is_unconfirmed));
+                    self.lost_nodes.retain(|node| self.nodes.contains_key(node));
                 }
+            }
+            Command::MarkLostNodes(nodes) => {
+                self.unconfirmed_removals.retain(|node| !nodes.contains(node));
+                self.lost_nodes.extend(nodes);
             }
             Command::FinishRecovery => self.finish_recovery(index),
             Command::SetMetadataVoters { base_version, voters } => {
@@ -120,9 +128,17 @@ impl ClusterState {
     }
 
     fn register_node(&mut self, node: NodeId, address: String, zone: Option<String>, disk: DiskId) -> Outcome {
-        if self.removed_nodes.get(&node) == Some(&disk) || self.earlier_removed_nodes.contains(&(node, disk)) {
+        let removed_disk = self.removed_nodes.get(&node).copied();
+        if removed_disk.is_none_or(|removed_disk| removed_disk == disk) {
+            self.unconfirmed_removals.remove(&node);
+        }
+        if removed_disk == Some(disk) || self.earlier_removed_nodes.contains(&(node, disk)) {
             return Outcome::NodeRemoved;
         }
+        if removed_disk.is_some() && self.is_id_reserved(node) {
+            return Outcome::IdReserved;
+        }
+        self.lost_nodes.remove(&node);
         if !self.nodes.contains_key(&node) {
             self.record_member_list();
             self.add_node(node, address.clone(), disk);
@@ -132,6 +148,14 @@ impl ClusterState {
             (record.address, record.zone, record.disk, record.is_registered) = (address, zone, disk, true);
         });
         Outcome::Done
+    }
+
+    /// Returns whether revocations may wait for the removed `node`. They would take a new node with its id for that one.
+    fn is_id_reserved(&self, node: NodeId) -> bool {
+        let is_listed = self.earlier_member_lists.iter().any(|nodes| nodes.contains(&node));
+        self.version >= FormatVersion::V5
+            && !self.nodes.contains_key(&node)
+            && (self.unconfirmed_removals.contains(&node) || (is_listed && !self.lost_nodes.contains(&node)))
     }
 
     fn readmit_node(&mut self, node: NodeId, address: String, zone: Option<String>, disk: DiskId) {
@@ -259,6 +283,8 @@ impl ClusterState {
                 || (is_correctable && report.index == placement.configuration_index))
         {
             (placement.configuration_index, placement.current_nodes) = (report.index, report.nodes);
+            // A forced recovery can return the state to a version before that of the proposer's catalog.
+            placement.learner_nodes = if is_correctable { report.learner_nodes } else { Vec::new() };
         }
     }
 

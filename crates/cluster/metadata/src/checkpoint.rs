@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use bytes::Bytes;
-use raftsearch_blockfile::{BlockFileWriter, BlockReader};
+use raftsearch_blockfile::{BlockFileWriter, BlockReader, FileLayout};
 use raftsearch_model::FormatVersion;
 use raftsearch_multiraft::Checkpoint;
 use raftsearch_runtime::Runtime;
@@ -36,8 +36,12 @@ impl CheckpointStore {
         let temporary_path =
             self.directory.join(format!("temporary-{:016x}{FILE_SUFFIX}", self.runtime.random.generate_u64()));
         let write_file = || {
-            let mut writer = BlockFileWriter::new(disk.create_file(&temporary_path)?)
-                .with_parity(state.version >= FormatVersion::V3);
+            let [has_parity, has_directory_copy] = [FormatVersion::V3, FormatVersion::V5].map(|it| state.version >= it);
+            let mut writer = BlockFileWriter::new(disk.create_file(&temporary_path)?).with_layout(FileLayout {
+                has_parity,
+                has_directory_copy,
+                has_padding: true,
+            });
             writer.write_section(SECTION_NAME, &bytes)?;
             let (file, content_hash) = writer.finish()?;
             file.sync()?;

@@ -34,6 +34,16 @@ pub struct ConfigurationReport {
     pub index: LogIndex,
     /// The nodes of its voters and learners.
     pub nodes: Vec<NodeId>,
+    /// Those of `nodes` that have no voter. It is empty below version 5.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
+    pub learner_nodes: Vec<NodeId>,
+}
+
+impl ConfigurationReport {
+    /// Returns the report of a configuration in which all `nodes` vote.
+    pub fn from_voters(group: GroupId, index: LogIndex, nodes: Vec<NodeId>) -> Self {
+        Self { group, index, nodes, learner_nodes: Vec::new() }
+    }
 }
 
 /// A change to the [`crate::ClusterState`].
@@ -133,6 +143,9 @@ pub enum Command {
     ClearMemberLists {
         /// The version of the metadata group's target that enough nodes know. Every join and removal raises it.
         base_version: u64,
+        /// What is added to [`crate::ClusterState::unconfirmed_removals`].
+        #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
+        unconfirmed_nodes: Vec<NodeId>,
     },
     /// Adds a generation to [`crate::ClusterState::read_feeds`]. It needs version 3.
     RecordFeedReader(CollectionId),
@@ -181,6 +194,8 @@ pub enum Command {
         /// be replaced.
         original_addresses: Vec<String>,
     },
+    /// Adds these nodes to [`crate::ClusterState::lost_nodes`]. It needs version 5.
+    MarkLostNodes(Vec<NodeId>),
 }
 
 /// The output of a command that was not an error.
@@ -192,6 +207,8 @@ pub enum Outcome {
     Outdated,
     /// The node that tried to register has left the cluster.
     NodeRemoved,
+    /// The node that tried to register has the id of a removed one that may still run. It needs version 5.
+    IdReserved,
 }
 
 impl Command {
@@ -235,7 +252,7 @@ impl Command {
                 FormatVersion::V5
             }
             Self::Restore(_) | Self::Split(_) => FormatVersion::V4,
-            Self::RegisterUnadoptedNode { .. } => FormatVersion::V5,
+            Self::RegisterUnadoptedNode { .. } | Self::MarkLostNodes(_) => FormatVersion::V5,
             Self::ConfirmKey(_) | Self::ReadmitNode { .. } => FormatVersion::V4,
             _ => FormatVersion::V1,
         }

@@ -13,15 +13,15 @@ use crate::{ClusterState, Collection};
 const DEFAULT_SHARDS_PER_NODE: usize = 4;
 const DEFAULT_REPLICA_COUNT: usize = 3;
 
-/// Resolves the defaults of `request` and places its shards. A node that is not `is_alive` receives a replica only if
-/// no other node of its failure domain can.
-pub fn plan_collection(
+/// Resolves the defaults of `request` and places its shards. A node receives a replica only if no node with a higher
+/// `get_condition` can take it.
+pub fn plan_collection<Condition: Ord>(
     state: &ClusterState,
     id: CollectionId,
     name: &str,
     request: CollectionRequest,
     analyzer_version: u32,
-    is_alive: impl Fn(NodeId) -> bool,
+    get_condition: impl Fn(NodeId) -> Condition,
 ) -> Result<Collection> {
     let shards = request.get_shard_count();
     let CollectionRequest {
@@ -49,6 +49,12 @@ pub fn plan_collection(
     let shards = shards.unwrap_or(MAX_SHARDS.min(DEFAULT_SHARDS_PER_NODE * node_count) as u32);
     let replicas = replicas.unwrap_or(DEFAULT_REPLICA_COUNT.min(node_count) as u32);
     state.check_replica_count(replicas)?;
+    if let Some(count) = initial_shards {
+        state.version.check_feature(FormatVersion::V5, "`initial_shards`")?;
+        if !(1..=shards).contains(&count) {
+            return Err(Error::invalid_request(format!("`initial_shards` is {count}, but must be 1 to {shards}")));
+        }
+    }
     let shard_map = match routing {
         Routing::Hash => ShardMap::create_hashed(shards),
         Routing::Tenant if boundaries.is_empty() => TenantSizes::from_iter(tenant_sizes).create_shard_map(shards),
@@ -70,7 +76,7 @@ pub fn plan_collection(
     };
     settings.check_vector_type(state.version)?;
     settings.check_max_shard_documents(state.version)?;
-    let mut shards = place_shards(state, &settings, is_alive);
+    let mut shards = place_shards(state, &settings, get_condition);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     let mut collection = Collection {
         id,
@@ -82,6 +88,7 @@ pub fn plan_collection(
         shards,
         shard_map: shard_map.into(),
         initial_shard_count: None,
+        last_merge_index: None,
     };
     collection.set_initial_shard_count(state, initial_shards);
     Ok(collection)

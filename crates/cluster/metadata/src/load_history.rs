@@ -2,11 +2,12 @@
 //!
 //! Four rules keep noise from moving replicas. See `journal/design/placement-by-load.md`.
 //! - A shard's CPU use is the median of its last surveys, so a burst does not count. An average would prolong it.
+//!   That median is too noisy for the tolerances, so it is replaced by the mean of the recent surveys that are close to it.
 //! - Balancing starts only when one node has been beyond a wide tolerance in several consecutive surveys.
 //! - It then continues until all nodes are within a narrow tolerance, or no move helps.
 //! - A replica that has moved for load stays for [`COOLDOWN_SURVEY_COUNT`] surveys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use raftsearch_model::{NodeId, Routing};
 use raftsearch_multiraft::GroupId;
@@ -20,6 +21,9 @@ const COOLDOWN_SURVEY_COUNT: u64 = 30;
 /// The surveys of which a shard's CPU use is the median, and the fewest on which balancing starts.
 const SAMPLE_COUNT: usize = 5;
 const MIN_SURVEY_COUNT: u64 = 3;
+/// The surveys that refine the median, and the factor within which they must agree with it.
+const AVERAGED_SAMPLE_COUNT: usize = 20;
+const MAX_SAMPLE_RATIO: f64 = 1.5;
 
 /// Returns whether the shards of `collection` are placed by their loads. Hashed shards are alike, so equal counts balance
 /// them exactly, and a measurement would add only noise.
@@ -39,19 +43,22 @@ pub struct ShardLoad {
 /// The last surveys of one shard.
 #[derive(Clone, Debug, Default)]
 struct Samples {
-    /// A ring buffer.
-    cores: [f64; SAMPLE_COUNT],
-    total_count: usize,
+    /// The newest first.
+    cores: VecDeque<f64>,
     estimate: ShardLoad,
 }
 
 impl Samples {
     fn add_sample(&mut self, load: ShardLoad) {
-        self.cores[self.total_count % SAMPLE_COUNT] = load.cores;
-        self.total_count += 1;
-        let (mut cores, count) = (self.cores, self.total_count.min(SAMPLE_COUNT));
-        let median = *cores[..count].select_nth_unstable_by((count - 1) / 2, f64::total_cmp).1;
-        self.estimate = ShardLoad { cores: median, ..load };
+        self.cores.truncate(AVERAGED_SAMPLE_COUNT - 1);
+        self.cores.push_front(load.cores);
+        let mut newest = Vec::from_iter(self.cores.iter().copied().take(SAMPLE_COUNT));
+        let median_index = (newest.len() - 1) / 2;
+        let median = *newest.select_nth_unstable_by(median_index, f64::total_cmp).1;
+        let range = median / MAX_SAMPLE_RATIO..=median * MAX_SAMPLE_RATIO;
+        let close_samples = self.cores.iter().filter(|cores| range.contains(cores));
+        let cores = close_samples.clone().sum::<f64>() / close_samples.count().max(1) as f64;
+        self.estimate = ShardLoad { cores, ..load };
     }
 }
 

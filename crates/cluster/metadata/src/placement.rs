@@ -1,6 +1,6 @@
 //! The initial placement of a collection, and the load figures that rebalancing shares with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raftsearch_model::{CollectionSettings, NodeId};
@@ -76,38 +76,42 @@ pub(crate) fn get_leaders(target: &Target) -> &[NodeId] {
     target.preferred_leader.as_slice()
 }
 
-/// Places every shard of a new collection. The cluster must have at least `settings.replicas` active nodes.
-pub(crate) fn place_shards(
+/// Places every shard of a new collection. The cluster must have at least `settings.replicas` active nodes. A replica goes
+/// to one of the nodes with the highest `get_condition` that may hold it.
+pub(crate) fn place_shards<Condition: Ord>(
     state: &ClusterState,
     settings: &CollectionSettings,
-    is_alive: impl Fn(NodeId) -> bool,
+    get_condition: impl Fn(NodeId) -> Condition,
 ) -> Vec<ShardPlacement> {
     let replica_count = settings.replicas as usize;
     let topology = Topology::new(state, |_| false);
     let domain_limit = topology.compute_domain_limit(replica_count);
     let mut replica_loads = Loads::count_totals(state.collections.values(), get_voters);
     let mut leader_loads = Loads::count_totals(state.collections.values(), get_leaders);
-    let is_up = |node: &NodeId| is_alive(*node);
+    let mut nodes_by_condition = BTreeMap::<Condition, BTreeSet<NodeId>>::new();
+    topology.iter_nodes().for_each(|node| _ = nodes_by_condition.entry(get_condition(node)).or_default().insert(node));
+    let find_node = |loads: &Loads, is_candidate: &dyn Fn(&NodeId) -> bool| {
+        let mut node_sets = nodes_by_condition.values().rev();
+        node_sets.find_map(|nodes| loads.find_least_loaded(&topology, nodes.iter().copied().filter(is_candidate)))
+    };
     let place_shard = |_| {
         let mut voters = Vec::with_capacity(replica_count);
         while voters.len() < replica_count {
-            let allowed = || topology.iter_nodes().filter(|&node| topology.is_allowed(node, &voters, domain_limit));
-            let node = replica_loads
-                .find_least_loaded(&topology, allowed().filter(is_up))
-                .or_else(|| replica_loads.find_least_loaded(&topology, allowed()))
+            let node = find_node(&replica_loads, &|&node| topology.is_allowed(node, &voters, domain_limit))
                 .expect("the domain limit admits `replicas` nodes");
             replica_loads.add(node, 1);
             voters.push(node);
         }
-        // The nodes that are up come first, and there is always a first voter.
-        let leader =
-            leader_loads.find_least_loaded(&topology, voters.iter().copied().filter(is_up)).unwrap_or(voters[0]);
+        // The healthiest nodes come first, and there is always a first voter.
+        let healthy_voters = voters.iter().copied().filter(|&node| get_condition(node) >= get_condition(voters[0]));
+        let leader = leader_loads.find_least_loaded(&topology, healthy_voters).unwrap_or(voters[0]);
         leader_loads.add(leader, 1);
         voters.sort_unstable();
         ShardPlacement {
             initial_members: voters.iter().map(|node| (*node, state.nodes[node].disk)).collect(),
             current_nodes: voters.clone(),
             configuration_index: 0,
+            learner_nodes: Vec::new(),
             target: Target { voters, preferred_leader: Some(leader), ..Target::default() },
         }
     };

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_model::{NodeId, Routing};
+use raftsearch_model::{FormatVersion, NodeId, Routing};
 use raftsearch_multiraft::GroupId;
 
 use crate::load_table::{END_TOLERANCE, LoadTable, START_TOLERANCE, Transfer};
@@ -21,7 +21,7 @@ pub struct Liveness {
     pub dead_nodes: BTreeSet<NodeId>,
     /// The nodes that respond, but are stopping or have a slow or full disk.
     pub degraded_nodes: BTreeSet<NodeId>,
-    /// The shards, each with a node that has lately had no disk space for its snapshot.
+    /// The shards, each with a node that has lately had no disk space for its snapshot, or a learner on a full or hung disk.
     pub blocked_replicas: BTreeSet<(GroupId, NodeId)>,
     /// The down nodes that have no vote in the metadata group's configuration.
     pub down_learners: BTreeSet<NodeId>,
@@ -34,7 +34,8 @@ impl Liveness {
 
     /// Returns whether the shard surely has a running majority.
     fn has_majority(&self, placement: &ShardPlacement) -> bool {
-        self.count_down_nodes(&placement.current_nodes) * 2 < placement.count_voters()
+        let voters = placement.list_voter_nodes();
+        self.count_down_nodes(&voters) * 2 < voters.len().min(placement.count_voters())
     }
 
     /// Returns whether the running `node` may get a replica that another node could take or keep.
@@ -108,8 +109,9 @@ pub fn plan_moves(
     let collections = || state.collections.values().filter(|collection| !collection.is_dropping);
     let shards = collections().flat_map(|collection| state.iter_placed_shards(collection));
     for (.., placement) in shards.filter(|(.., placement)| placement.is_moving()) {
-        // A learner cannot be told from the replica that it replaces, so every node of the target counts.
-        let is_new = |node: &&NodeId| !placement.current_nodes.contains(node);
+        // Below version 5, a learner cannot be told from the replica that it replaces, so every node of the target counts.
+        let voters = placement.list_voter_nodes();
+        let is_new = |node: &&NodeId| !voters.contains(node);
         let has_learner = !placement.target.voters.iter().any(|node| is_new(&node));
         // A move that may be waiting for a down node must not block the moves of other shards.
         if !liveness.has_majority(placement) || (has_learner && liveness.count_down_nodes(&placement.target.voters) > 0)
@@ -173,6 +175,20 @@ impl Planner<'_> {
         }
     }
 
+    /// A shard without a majority keeps its target, unless it is moving. Below version 5, a learner counts as a voter, so
+    /// the drain of a down node does not depend on that count.
+    fn may_change_target(&self, placement: &ShardPlacement) -> bool {
+        let (voters, liveness) = (&placement.target.voters, self.liveness);
+        let may_be_drained_learner = |node| {
+            liveness.down_nodes.contains(node) && self.state.nodes.get(node).is_some_and(|record| record.is_draining)
+        };
+        placement.is_moving()
+            || liveness.has_majority(placement)
+            || (self.state.version < FormatVersion::V5
+                && liveness.count_down_nodes(voters) < voters.len()
+                && voters.iter().any(may_be_drained_learner))
+    }
+
     /// `choose` returns a shard's leaving and arriving node.
     fn plan_collection(&mut self, collection: &Collection, choose: impl Fn(&Self, Shard) -> Option<(NodeId, NodeId)>) {
         let targets = || collection.iter_live_groups().map(|(_, placement)| &placement.target);
@@ -190,7 +206,7 @@ impl Planner<'_> {
             let shard = Shard { group, placement, domain_limit, is_placed_by_load, is_live };
             let mut voters = placement.target.voters.clone();
             if self.remaining_count > 0
-                && (placement.is_moving() || self.liveness.has_majority(placement))
+                && self.may_change_target(placement)
                 && let Some((source, destination)) = self
                     .choose_resize(shard, replica_count)
                     .or_else(|| choose(self, shard).map(|(source, destination)| (Some(source), Some(destination))))
@@ -221,12 +237,14 @@ impl Planner<'_> {
     }
 
     /// Adds or removes one replica of a shard that does not have `replica_count`. A removal takes a down node's first
-    /// and then a degraded node's, so that the remaining ones keep a majority.
+    /// and then a degraded node's, so that the remaining ones keep a majority. It does not wait for a learner.
     fn choose_resize(&self, shard: Shard, replica_count: usize) -> Option<(Option<NodeId>, Option<NodeId>)> {
-        let Shard { placement, domain_limit, .. } = shard;
+        let Shard { group, placement, domain_limit, .. } = shard;
         let voters = &placement.target.voters;
-        let removes_down_node = voters.len() > replica_count && self.liveness.count_down_nodes(voters) > 0;
-        if (placement.is_moving() && !removes_down_node) || voters.len() == replica_count {
+        let is_learner = |node: &NodeId| placement.learner_nodes.contains(node);
+        let may_interrupt_move = voters.len() > replica_count
+            && (self.liveness.count_down_nodes(voters) > 0 || voters.iter().any(is_learner));
+        if (placement.is_moving() && !may_interrupt_move) || voters.len() == replica_count {
             return None;
         }
         if voters.len() < replica_count {
@@ -234,10 +252,12 @@ impl Planner<'_> {
         }
         let source = voters.iter().copied().max_by_key(|&node| {
             let is_misplaced = !self.topology.is_allowed(node, &list_others(voters, node), domain_limit);
-            let is_degraded = self.liveness.degraded_nodes.contains(&node);
+            let is_degraded = !self.liveness.can_receive_shard(group, node);
             let shares_domain = !self.topology.is_within_limit(node, &list_others(voters, node), 1);
             let is_down = self.liveness.down_nodes.contains(&node);
-            (is_down, is_degraded, is_misplaced, shares_domain, self.get_load(shard, node))
+            let is_stuck_learner = is_degraded && is_learner(&node);
+            let load = self.get_load(shard, node);
+            (is_down, is_stuck_learner, is_degraded, is_misplaced, shares_domain, is_learner(&node), load)
         });
         Some((source, None))
     }
@@ -257,14 +277,14 @@ impl Planner<'_> {
         Some((source, self.choose_successor(shard, source)?))
     }
 
-    /// Gives another destination to a move whose snapshot does not fit, if one may have the space.
+    /// Gives another destination to a move whose learner cannot be stored, if one may store it.
     fn choose_redirection(&self, shard: Shard) -> Option<(NodeId, NodeId)> {
         let Shard { group, placement, .. } = shard;
         let mut nodes = placement.target.voters.iter().copied().filter(|node| placement.current_nodes.contains(node));
         let source =
             nodes.find(|&node| placement.is_moving() && self.liveness.blocked_replicas.contains(&(group, node)))?;
         let destination = self.choose_successor(shard, source)?;
-        let has_replica = placement.current_nodes.contains(&destination);
+        let has_replica = placement.list_voter_nodes().contains(&destination);
         let is_blocked = self.liveness.blocked_replicas.contains(&(group, destination));
         (!is_blocked && (has_replica || self.liveness.can_receive(destination))).then_some((source, destination))
     }
@@ -274,7 +294,7 @@ impl Planner<'_> {
         let Shard { group, placement, domain_limit, .. } = shard;
         let voters = &placement.target.voters;
         // The node that the move was to replace needs no transfer, so it waits for no other move.
-        let previous_node = placement.current_nodes.iter().copied().find(|node| {
+        let previous_node = placement.list_voter_nodes().into_iter().find(|node| {
             !voters.contains(node)
                 && !self.liveness.down_nodes.contains(node)
                 && !self.liveness.blocked_replicas.contains(&(group, *node))

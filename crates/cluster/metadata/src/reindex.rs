@@ -185,13 +185,13 @@ pub fn resolve_reindex_settings(
 
 /// Places the generation `id` that replaces `source`. It begins in a later recovery epoch, so its versions exceed all
 /// that the copied documents keep.
-pub fn plan_reindex(
+pub fn plan_reindex<Condition: Ord>(
     state: &ClusterState,
     source: &Collection,
     id: CollectionId,
     settings: CollectionSettings,
     shard_map: Arc<ShardMap>,
-    is_alive: impl Fn(NodeId) -> bool,
+    get_condition: impl Fn(NodeId) -> Condition,
 ) -> Result<Collection> {
     let first_epoch = source.shards.iter().map(ShardPlacement::get_epoch).max().unwrap_or(0) + 1;
     if first_epoch > MAX_FIRST_EPOCH {
@@ -201,7 +201,7 @@ pub fn plan_reindex(
         )));
     }
     state.check_replica_count(settings.replicas)?;
-    let mut shards = place_shards(state, &settings, is_alive);
+    let mut shards = place_shards(state, &settings, get_condition);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     let name = source.name.clone();
     let mut target = Collection {
@@ -214,6 +214,7 @@ pub fn plan_reindex(
         shards,
         shard_map,
         initial_shard_count: None,
+        last_merge_index: None,
     };
     target.assign_groups(0);
     Ok(target)

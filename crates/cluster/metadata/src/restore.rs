@@ -12,8 +12,9 @@ use std::sync::Arc;
 use raftsearch_model::RestoreTargetState::{Hidden, Merging, Published};
 use raftsearch_model::{
     CollectionId, CollectionRequest, Error, ErrorCode, FormatVersion, LogIndex, RestoreJobStatus, RestoreRequest,
-    RestoreSelection, RestoreStatus, RestoreTargetState, Result, get_epoch, parse_write_name,
+    RestoreSelection, RestoreStatus, RestoreTargetState, Result, ShardId, get_epoch, parse_write_name,
 };
+use raftsearch_routing::ShardMap;
 use serde::{Deserialize, Serialize};
 
 use crate::job::Job;
@@ -39,8 +40,22 @@ impl Job for RestoreTarget {
         Vec::from_iter((self.state == Hidden).then_some(self.generation))
     }
 
-    fn list_expected_epochs(&self, _: &ClusterState) -> Vec<(CollectionId, Vec<u64>)> {
-        vec![(self.generation, self.epochs.clone())]
+    fn list_expected_epochs(&self, state: &ClusterState) -> Vec<(CollectionId, Vec<u64>)> {
+        let collection = state.find_generation(self.generation);
+        Vec::from_iter(collection.map(|it| (self.generation, self.list_shard_epochs(&it.shard_map, state.version))))
+    }
+}
+
+impl RestoreTarget {
+    /// Returns the expected epoch of each shard of the generation's `shard_map`. A job can begin during a split, whose
+    /// children then inherit the epoch of their parent.
+    pub fn list_shard_epochs(&self, shard_map: &ShardMap, version: FormatVersion) -> Vec<u64> {
+        let mut epochs = self.epochs.clone();
+        for child in (epochs.len()..shard_map.get_id_limit()).filter(|_| version >= FormatVersion::V5) {
+            let parent = shard_map.get_parent(child as ShardId);
+            epochs.extend(parent.and_then(|parent| epochs.get(parent as usize).copied()));
+        }
+        epochs
     }
 }
 
@@ -294,6 +309,7 @@ impl ClusterState {
                     self.cancel_restore_targets(|id, target| id == replaced_id && !is_kept(target.generation));
                     self.restore_jobs.remove(replaced_id);
                 }
+                self.record_merges(&job, index);
                 self.restore_jobs.insert(id, job.into());
             }
             RestoreCommand::Publish { id, names, is_forced, import_indexes } => {
@@ -361,6 +377,15 @@ impl ClusterState {
         }
     }
 
+    /// Lets a backup see that `job` has begun at `index`, even after its end.
+    fn record_merges(&mut self, job: &RestoreJob, index: LogIndex) {
+        for collection in self.collections.values_mut().filter(|_| self.version >= FormatVersion::V5) {
+            if job.targets.values().any(|target| target.state == Merging && target.generation == collection.id) {
+                Arc::make_mut(collection).last_merge_index = Some(index);
+            }
+        }
+    }
+
     /// Keeps each shard of the live generation `id` from answering searches below its element of `indexes`.
     fn raise_restore_indexes(&mut self, id: CollectionId, mut indexes: Vec<LogIndex>) {
         let Some(collection) = self.find_successor(id).filter(|found| found.id == id) else { return };
@@ -388,7 +413,7 @@ impl ClusterState {
         let targets = self.restore_jobs.values_mut().flat_map(|job| Arc::make_mut(job).targets.values_mut());
         for target in targets.filter(|target| target.generation == source.id) {
             // An invalidated target keeps its epochs, which are below all of the successor's.
-            if target.epochs == source.list_epochs() {
+            if target.list_shard_epochs(&source.shard_map, self.version) == source.list_epochs() {
                 target.epochs = vec![successor.first_epoch; successor.shards.len()];
             }
             target.generation = successor.id;

@@ -45,6 +45,9 @@ pub struct ShardPlacement {
     pub current_nodes: Vec<NodeId>,
     /// The log index of that configuration in the shard's log.
     pub configuration_index: LogIndex,
+    /// Those of `current_nodes` that have no voter. It is empty below version 5.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
+    pub learner_nodes: Vec<NodeId>,
 }
 
 impl ShardPlacement {
@@ -56,8 +59,14 @@ impl ShardPlacement {
 
     /// Returns whether the group has not yet reported that it reached its target.
     pub fn is_moving(&self) -> bool {
-        self.current_nodes.len() != self.target.voters.len()
+        !self.learner_nodes.is_empty()
+            || self.current_nodes.len() != self.target.voters.len()
             || self.target.voters.iter().any(|node| !self.current_nodes.contains(node))
+    }
+
+    /// Returns the current nodes that are not known to be learners.
+    pub(crate) fn list_voter_nodes(&self) -> Vec<NodeId> {
+        self.current_nodes.iter().copied().filter(|node| !self.learner_nodes.contains(node)).collect()
     }
 
     /// Returns the number of voters. Of the current nodes, any surplus over the target may be learners.
@@ -95,6 +104,9 @@ pub struct Collection {
     /// See [`Self::get_initial_shard_count`]. It is present if the generation has begun with another count, from version 5 on.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
     pub initial_shard_count: Option<u32>,
+    /// The log index at which a restore job last began to merge into the generation, from version 5 on.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Option::is_none")]
+    pub last_merge_index: Option<LogIndex>,
 }
 
 impl Serialize for Collection {
@@ -220,6 +232,13 @@ pub struct ClusterState {
     pub earlier_member_lists: Vec<Vec<NodeId>>,
     /// The entries of [`ClusterState::removed_nodes`] that a later removal of the same node has replaced.
     pub earlier_removed_nodes: BTreeSet<(NodeId, DiskId)>,
+    /// The removed nodes that may still renew each other's key leases, because they are a majority of a cleared list of members,
+    /// and have not been heard since. It is empty below version 5.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unconfirmed_removals: BTreeSet<NodeId>,
+    /// The nodes that a forced recovery has named as lost, and that have not registered since. It is empty below version 5.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_nodes: BTreeSet<NodeId>,
     /// Why the cluster has cancelled the last reindex, by the collection's name.
     pub reindex_errors: BTreeMap<String, String>,
     /// The splits whose parents have not been released, by the parent's group.

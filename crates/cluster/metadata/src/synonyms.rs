@@ -60,7 +60,10 @@ impl ClusterState {
         let collection = self.find_undropped_generation(id).cloned();
         let store = &mut self.synonyms;
         let last_index = self.synonym_indexes.get_index(&tenant, store.last_index);
-        let Some(collection) = collection.filter(|_| base_index >= last_index) else {
+        // The change may be that of a restore job that has ended, or whose alias has moved.
+        let job_index =
+            if self.version >= FormatVersion::V5 { self.last_settings_index.max(self.last_alias_index) } else { 0 };
+        let Some(collection) = collection.filter(|_| base_index >= last_index.max(job_index)) else {
             return Ok(Outcome::Outdated);
         };
         let old_bytes = store.find_set(&collection.name, &tenant).map_or(0, |old| count_bytes(&tenant, old));
@@ -81,10 +84,35 @@ impl ClusterState {
 
 #[cfg(test)]
 mod tests {
-    use raftsearch_model::CollectionRequest;
+    use raftsearch_model::{CollectionRequest, RestoreRequest, RestoreTargetRequest};
 
     use super::*;
-    use crate::{Command, plan_collection};
+    use crate::{Command, RestoreCommand, plan_collection, plan_restore};
+
+    #[test]
+    fn change_is_outdated_by_the_end_of_a_restore_job() {
+        let mut state =
+            ClusterState { version: FormatVersion::V5, ..ClusterState::create_initial([(1, String::new(), 1)]) };
+        let collection = plan_collection(&state, 1, "tickets", CollectionRequest::new(1), 1, |_| true).unwrap();
+        state.apply_command(1, Command::CreateCollection { collection, base_index: 0 }).unwrap();
+        state.index = 1;
+        let target = RestoreTargetRequest {
+            settings: CollectionRequest::new(1),
+            source: 0,
+            content_hash: String::new(),
+            aliases: Vec::new(),
+            is_empty: false,
+        };
+        let request =
+            RestoreRequest { collections: [("tickets".into(), target)].into(), may_merge: true, ..Default::default() };
+        let begin = plan_restore(&state, "job", &request, |_, _, _| unreachable!()).unwrap();
+        assert_eq!(state.apply_command(2, Command::Restore(begin)), Ok(Outcome::Done));
+        assert_eq!(state.apply_command(3, Command::Restore(RestoreCommand::Cancel("job".into()))), Ok(Outcome::Done));
+        for (base_index, expected) in [(2, Outcome::Outdated), (3, Outcome::Done)] {
+            let change = SynonymChange { collection: 1, tenant: String::new(), set: Arc::default(), base_index };
+            assert_eq!(state.set_synonyms(change, 4), Ok(expected));
+        }
+    }
 
     #[test]
     fn change_is_outdated_only_by_its_own_tenant() {

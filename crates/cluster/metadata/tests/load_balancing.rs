@@ -98,11 +98,7 @@ impl Cluster {
             assert_eq!(BTreeSet::from_iter(&change.voters).len(), old_voters.len());
             assert!(count_domains(&change.voters) >= count_domains(old_voters));
             moved_count += arrivals.len();
-            reports.push(ConfigurationReport {
-                group: change.group,
-                index: self.state.index,
-                nodes: change.voters.clone(),
-            });
+            reports.push(ConfigurationReport::from_voters(change.group, self.state.index, change.voters.clone()));
         }
         assert!(moved_count <= 7);
         moves.first()?;
@@ -152,18 +148,27 @@ fn create_even_cluster(routing: Routing) -> Cluster {
     cluster
 }
 
+fn assert_noisy_loads_converge(seed: u64, zone_count: u64, noise: f64) {
+    let mut cluster = Cluster { seed, noise, ..Cluster::new(30, zone_count) };
+    cluster.create_collection("tickets", Routing::Tenant, 170, 3);
+    assert!(cluster.run_surveys(10) <= 510 / 4);
+    cluster.assert_balanced();
+    let moved_count = cluster.run_surveys(100);
+    assert!(moved_count <= 510 / 20, "{moved_count} replicas moved");
+    cluster.assert_balanced();
+}
+
+#[test]
+fn noise_of_a_fifth_does_not_keep_balancing_running() {
+    assert_noisy_loads_converge(5960709300423574119, 5, 0.19679794399840553);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
     fn noisy_loads_converge_and_then_move_almost_nothing(seed: u64, zone_count in prop::sample::select(&[0, 1, 3, 5][..]), noise in 0.0..0.2) {
-        let mut cluster = Cluster { seed, noise, ..Cluster::new(30, zone_count) };
-        cluster.create_collection("tickets", Routing::Tenant, 170, 3);
-        prop_assert!(cluster.run_surveys(10) <= 510 / 4);
-        cluster.assert_balanced();
-        let moved_count = cluster.run_surveys(100);
-        prop_assert!(moved_count <= 510 / 20, "{moved_count} replicas moved");
-        cluster.assert_balanced();
+        assert_noisy_loads_converge(seed, zone_count, noise);
     }
 
     #[test]
@@ -192,6 +197,14 @@ fn only_a_lasting_imbalance_moves_replicas() {
     }
     assert!(cluster.run_surveys(10) > 0);
     cluster.assert_balanced();
+}
+
+#[test]
+fn small_lasting_imbalance_moves_replicas() {
+    let mut cluster = create_even_cluster(Routing::Tenant);
+    cluster.run_surveys(30);
+    cluster.scale_loads(&cluster.list_groups(1), 1.4);
+    assert!(cluster.run_surveys(20) > 0);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use raftsearch_metadata::*;
-use raftsearch_model::{CollectionRequest, ErrorCode, NodeId, Result};
+use raftsearch_model::{CollectionRequest, ErrorCode, FormatVersion, NodeId, Result};
 
 const MAX_INCOMING_COUNT: usize = 8;
 
@@ -57,7 +57,7 @@ fn settle(state: &mut ClusterState, liveness: &Liveness) -> usize {
             assert_eq!(BTreeSet::from_iter(&change.voters).len(), old_voters.len());
             assert!(change.voters.contains(&change.preferred_leader));
             arrivals.iter().for_each(|&&node| *incoming_counts.entry(node).or_default() += 1);
-            reports.push(ConfigurationReport { group: change.group, index: state.index, nodes: change.voters.clone() });
+            reports.push(ConfigurationReport::from_voters(change.group, state.index, change.voters.clone()));
         }
         assert!(incoming_counts.values().all(|&count| count <= MAX_INCOMING_COUNT));
         assert!(incoming_counts.values().sum::<usize>() <= max_count);
@@ -174,7 +174,7 @@ fn drain_is_refused_without_a_node_for_the_replicas() {
 #[test]
 fn every_removed_disk_of_a_reused_id_is_refused() {
     let mut state = create_cluster(3, 0);
-    state.version = raftsearch_model::FormatVersion::V3;
+    state.version = FormatVersion::V3;
     let create_registration = |disk| Command::RegisterNode { node: 4, address: String::new(), zone: None, disk };
     for disk in [10, 11] {
         for command in [create_registration(disk), Command::DrainNode(4), Command::RemoveNode(4)] {
@@ -293,7 +293,7 @@ fn drain_redirects_the_unfinished_moves_to_its_node() {
             apply(state, Command::ApplyMoves(moves)).unwrap();
             let reports = Vec::from_iter(state.collections["tickets"].iter_groups().map(|(group, shard)| {
                 let nodes = Vec::from_iter(BTreeSet::from_iter(shard.iter_nodes()));
-                ConfigurationReport { group, index: state.index, nodes }
+                ConfigurationReport::from_voters(group, state.index, nodes)
             }));
             apply(state, Command::ReportConfigurations(reports)).unwrap();
             get_shards(state).iter().any(|shard| shard.target.voters.iter().any(|&node| node > 3))
@@ -312,8 +312,7 @@ fn drains_in_two_zones_keep_the_zones_apart_after_every_move() {
     for _ in 0..100 {
         let moves =
             plan_moves(&state, &Liveness::default(), &mut LoadHistory::default(), MAX_INCOMING_COUNT, usize::MAX);
-        let create_report =
-            |it: &Move| ConfigurationReport { group: it.group, index: state.index, nodes: it.voters.clone() };
+        let create_report = |it: &Move| ConfigurationReport::from_voters(it.group, state.index, it.voters.clone());
         let reports = moves.iter().map(create_report).collect();
         apply(&mut state, Command::ApplyMoves(moves)).unwrap();
         apply(&mut state, Command::ReportConfigurations(reports)).unwrap();
@@ -332,5 +331,71 @@ fn no_zone_of_three_has_the_metadata_majority() {
         let voters = plan_metadata_voters(&state, &Liveness::default());
         assert_eq!(voters.len(), expected_count);
         assert!(voters.iter().filter(|&node| node % 3 == 0).count() * 2 < voters.len());
+    }
+}
+
+fn set_replica_count(state: &mut ClusterState, replica_count: u32) {
+    Arc::make_mut(state.collections.get_mut("tickets").unwrap()).settings.replicas = replica_count;
+}
+
+/// Applies one plan, and returns the voters of the first shard's target.
+fn apply_plan(state: &mut ClusterState, liveness: &Liveness) -> Vec<NodeId> {
+    let moves = plan_moves(state, liveness, &mut LoadHistory::default(), MAX_INCOMING_COUNT, usize::MAX);
+    apply(state, Command::ApplyMoves(moves)).unwrap();
+    get_shards(state)[0].target.voters.clone()
+}
+
+/// Returns four nodes with a shard that has its voter on node 1, and receives its second replica on node 2.
+fn create_cluster_with_learner(version: FormatVersion) -> ClusterState {
+    let mut state = ClusterState { version, ..create_cluster(4, 0) };
+    create_collection(&mut state, Some(1), Some(1)).unwrap();
+    set_replica_count(&mut state, 2);
+    assert_eq!(apply_plan(&mut state, &Liveness::default()), [1, 2]);
+    let group = state.collections["tickets"].iter_groups().next().unwrap().0;
+    let report = ConfigurationReport { group, index: 5, nodes: vec![1, 2], learner_nodes: vec![2] };
+    apply(&mut state, Command::ReportConfigurations(vec![report])).unwrap();
+    state
+}
+
+#[test]
+fn dead_learner_is_replaced_and_below_version_5_drained() {
+    let liveness = Liveness { down_nodes: [2].into(), dead_nodes: [2].into(), ..Liveness::default() };
+    assert_eq!(apply_plan(&mut create_cluster_with_learner(FormatVersion::V5), &liveness), [1, 3]);
+
+    let mut state = create_cluster_with_learner(FormatVersion::V4);
+    assert_eq!(get_shards(&state)[0].learner_nodes, [0; 0]);
+    apply(&mut state, Command::DrainNode(2)).unwrap();
+    assert_eq!(apply_plan(&mut state, &liveness), [1, 3]);
+}
+
+#[test]
+fn added_replica_that_cannot_be_stored_is_redirected_or_cancelled() {
+    let mut state = create_cluster_with_learner(FormatVersion::V5);
+    let group = state.collections["tickets"].iter_groups().next().unwrap().0;
+    let liveness =
+        Liveness { blocked_replicas: [(group, 2)].into(), degraded_nodes: [3].into(), ..Liveness::default() };
+    assert_eq!(apply_plan(&mut state.clone(), &liveness), [1, 4]);
+
+    let liveness = Liveness { degraded_nodes: [1, 3, 4].into(), ..liveness };
+    assert_eq!(apply_plan(&mut state, &liveness), [1, 2]);
+    set_replica_count(&mut state, 1);
+    assert_eq!(apply_plan(&mut state, &liveness), [1]);
+}
+
+#[test]
+fn id_of_a_removed_node_is_reserved_while_revocations_wait_for_it() {
+    let create_registration = |disk| Command::RegisterNode { node: 4, address: String::new(), zone: None, disk };
+    for release in [create_registration(10), Command::MarkLostNodes(vec![4])] {
+        let mut state = ClusterState { version: FormatVersion::V5, ..create_cluster(3, 0) };
+        for command in [create_registration(10), Command::DrainNode(4), Command::RemoveNode(4)] {
+            apply(&mut state, command).unwrap();
+        }
+        assert_eq!(apply(&mut state, create_registration(11)), Ok(Outcome::IdReserved));
+        let base_version = state.metadata_target.version;
+        apply(&mut state, Command::ClearMemberLists { base_version, unconfirmed_nodes: vec![4] }).unwrap();
+        assert_eq!(apply(&mut state, create_registration(11)), Ok(Outcome::IdReserved));
+        assert_eq!(state.unconfirmed_removals, [4].into());
+        apply(&mut state, release).unwrap();
+        assert_eq!(apply(&mut state, create_registration(11)), Ok(Outcome::Done));
     }
 }

@@ -115,7 +115,7 @@ fn a_forced_recovery_of_either_generation_restarts_the_reindex_in_a_later_epoch(
         let (mut state, _) = begin_reindex();
         let attempt = freeze(&mut state);
         let (group, _) = state.find_generation(id).unwrap().iter_groups().next().unwrap();
-        let recovery = ConfigurationReport { group, index: 2 << EPOCH_SHIFT, nodes: vec![1] };
+        let recovery = ConfigurationReport::from_voters(group, 2 << EPOCH_SHIFT, vec![1]);
         apply(&mut state, Command::ReportConfigurations(vec![recovery]));
         report(&mut state, &[0, 1], 5, attempt);
         let restart = plan_begin(&state, 3);

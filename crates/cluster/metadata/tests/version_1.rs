@@ -41,9 +41,11 @@ fn create_collection() -> Collection {
         target: Target { version: 5, voters: vec![1, 2, 3], learners: vec![6], preferred_leader: Some(2) },
         current_nodes: vec![3, 2, 1],
         configuration_index: 8,
+        learner_nodes: Vec::new(),
     }];
     Collection {
         initial_shard_count: None,
+        last_merge_index: None,
         id: 900,
         name: "tickets".into(),
         settings,
@@ -90,7 +92,7 @@ fn create_log() -> Log {
     let group = GroupId(1 << EPOCH_SHIFT);
     let registration = Command::RegisterNode { node: 4, address: "d:7000".into(), zone: Some("z".into()), disk: 40 };
     let creation = Command::CreateCollection { collection: create_collection(), base_index: 300 };
-    let report = ConfigurationReport { group, index: 400, nodes: vec![1, 2] };
+    let report = ConfigurationReport::from_voters(group, 400, vec![1, 2]);
     let change = Move { group, base_version: 5, voters: vec![2, 3, 1], preferred_leader: 3 };
     let set_alias = |collection| Command::SetAlias { alias: "current".into(), collection, base_index: 1 << 50 };
     vec![

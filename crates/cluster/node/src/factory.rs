@@ -49,6 +49,10 @@ impl StateMachineFactory for Factory {
         name.ends_with(raftsearch_index::STATE_SUFFIX)
     }
 
+    fn is_shareable_file(&self, name: &str) -> bool {
+        name.ends_with(raftsearch_index::SEGMENT_SUFFIX)
+    }
+
     fn get_expansion_factor(&self, group: GroupId, descriptor: &Bytes) -> Option<u64> {
         let splits_compounds = |ShardDescriptor { settings, .. }| {
             Analyzer::new(&settings.analyzer, settings.analyzer_version).is_ok_and(Analyzer::splits_compounds)

@@ -79,7 +79,7 @@ async fn create_probed_report(member: &Member) -> NodeReport {
     report
 }
 
-fn create_report(multiraft: &MultiRaft) -> NodeReport {
+pub(crate) fn create_report(multiraft: &MultiRaft) -> NodeReport {
     let handles = multiraft.list_groups().into_iter().filter_map(|group| multiraft.get_replica(group));
     let stalled_groups = multiraft.get_problems().stalled_groups;
     let replicas = handles.map(|handle| {
@@ -174,6 +174,7 @@ impl HealthSnapshot {
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicaDamaged, |problems| &problems.damaged_groups));
         reasons.extend(self.list_problem_reasons(HealthCode::ReplicasDiffer, |problems| &problems.disputed_groups));
         reasons.extend(self.list_problem_reasons(HealthCode::DiskFull, |problems| &problems.blocked_snapshot_groups));
+        reasons.extend(self.list_waiting_move_reasons());
         let mut add_nodes = |code, description: &str, is_affected: &dyn Fn(NodeId) -> bool| {
             let nodes: Vec<_> = self.state.nodes.keys().filter(|&&node| is_affected(node)).collect();
             if !nodes.is_empty() {
@@ -182,6 +183,9 @@ impl HealthSnapshot {
         };
         add_nodes(HealthCode::NodeDown, "do not answer", &|node| !self.reports.contains_key(&node));
         add_nodes(HealthCode::DiskFull, "have full disks", &|node| self.is_disk_full(node));
+        add_nodes(HealthCode::ReducedRedundancy, "lose packets on most of their links", &|node| {
+            self.problems.get(&node).is_some_and(|problems| problems.has_packet_loss)
+        });
         add_nodes(HealthCode::WalGrowing, "cannot truncate their write-ahead logs", &|node| {
             self.problems.get(&node).is_some_and(|problems| problems.is_wal_growing)
         });
@@ -332,6 +336,30 @@ impl HealthSnapshot {
         reasons.collect()
     }
 
+    /// Returns one reason for each collection and each node that is to receive one of its replicas, but cannot store it.
+    fn list_waiting_move_reasons(&self) -> Vec<HealthReason> {
+        let mut reasons = Vec::new();
+        for &node in self.state.nodes.keys() {
+            let (code, cause) = match self.reports.get(&node) {
+                None => (HealthCode::NodeDown, "which does not answer"),
+                Some(report) if report.is_disk_full => (HealthCode::DiskFull, "whose disk is full"),
+                Some(report) if report.is_disk_stalled => (HealthCode::ReducedRedundancy, "whose disk is too slow"),
+                Some(_) => continue,
+            };
+            let lacks_voter = |configuration: &Configuration| configuration.iter_voters().all(|it| it.node != node);
+            let is_waiting = |group: &ExpectedGroup| {
+                group.shard.is_some()
+                    && group.voters.contains(&node)
+                    && self.find_configuration(group.id).is_some_and(lacks_voter)
+            };
+            for (code, subject) in self.list_group_findings(|group| is_waiting(group).then_some(code)) {
+                let message = format!("{subject}: the move of a replica waits for node {node}, {cause}");
+                reasons.push(HealthReason { code, message });
+            }
+        }
+        reasons
+    }
+
     /// Returns one reason with `code` for each node and collection that has one of the groups of `get_groups`.
     fn list_problem_reasons(&self, code: HealthCode, get_groups: fn(&NodeProblems) -> &[GroupId]) -> Vec<HealthReason> {
         let groups_by_node = self.problems.iter().map(|(node, problems)| (node, get_groups(problems)));
@@ -346,6 +374,26 @@ impl HealthSnapshot {
 
     /// Returns one reason for each code and collection that `assess` finds.
     fn list_group_reasons(&self, assess: impl Fn(&ExpectedGroup) -> Option<HealthCode>) -> Vec<HealthReason> {
+        let describe = |(code, subject)| {
+            let problem = match code {
+                HealthCode::Halted => "replicas have diverged, so a forced recovery is needed",
+                HealthCode::NoLeader => "no leader with a majority",
+                HealthCode::NoWritableMajority => "too many disks are full to accept writes",
+                HealthCode::NeededForMajority => "the other ready replicas are no majority",
+                HealthCode::ApplyStalled => "the log is no longer applied",
+                HealthCode::DiskFull => "the snapshot does not fit on the disk",
+                HealthCode::CheckpointFailing => "checkpoints fail",
+                HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
+                HealthCode::ReplicasDiffer => "no majority confirms the replica, which differs from another,",
+                _ => "a replica is missing, down or recovering",
+            };
+            HealthReason { code, message: format!("{subject}: {problem}") }
+        };
+        self.list_group_findings(assess).into_iter().map(describe).collect()
+    }
+
+    /// Returns each code that `assess` finds, once for each collection, with a description of its shards.
+    fn list_group_findings(&self, assess: impl Fn(&ExpectedGroup) -> Option<HealthCode>) -> Vec<(HealthCode, String)> {
         let collections = self.state.collections.iter().filter(|(_, collection)| !collection.is_dropping);
         let shard_groups = collections.flat_map(|(name, collection)| {
             self.state.iter_placed_shards(collection).map(move |(shard, id, placement)| ExpectedGroup {
@@ -369,19 +417,7 @@ impl HealthSnapshot {
             let subject = collection.map_or("the metadata group".to_owned(), |name| {
                 format!("{} shards of collection \"{name}\", starting with {listed:?}", shards.len())
             });
-            let problem = match code {
-                HealthCode::Halted => "replicas have diverged, so a forced recovery is needed",
-                HealthCode::NoLeader => "no leader with a majority",
-                HealthCode::NoWritableMajority => "too many disks are full to accept writes",
-                HealthCode::NeededForMajority => "the other ready replicas are no majority",
-                HealthCode::ApplyStalled => "the log is no longer applied",
-                HealthCode::DiskFull => "the snapshot does not fit on the disk",
-                HealthCode::CheckpointFailing => "checkpoints fail",
-                HealthCode::ReplicaDamaged => "the replica is damaged or has diverged",
-                HealthCode::ReplicasDiffer => "no majority confirms the replica, which differs from another,",
-                _ => "a replica is missing, down or recovering",
-            };
-            HealthReason { code, message: format!("{subject}: {problem}") }
+            (code, subject)
         };
         findings.into_iter().map(describe).collect()
     }

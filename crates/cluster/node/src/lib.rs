@@ -10,6 +10,7 @@ mod api;
 mod background;
 mod factory;
 mod health;
+mod health_metrics;
 mod member;
 mod peers;
 mod removal_marker;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use raftsearch_admission::Access;
+pub use raftsearch_analyzer::use_small_caches;
 pub use raftsearch_coordinator::SlotMode;
 pub use raftsearch_metadata::RequestId;
 use raftsearch_multiraft::{IdentityConfig, MultiRaft, MultiRaftConfig, Startup};
@@ -30,8 +32,8 @@ pub use crate::api::{RequestProgress, RequestScope};
 use crate::factory::Factory;
 use crate::member::Member;
 pub use raftsearch_context::{NodeConfig, Tuning};
-pub use raftsearch_index::BlockCache;
-pub use raftsearch_multiraft::adopt_directory;
+pub use raftsearch_index::{BlockCache, SEGMENT_SUFFIX};
+pub use raftsearch_multiraft::{DATA_NAME, GROUPS_DIRECTORY, adopt_directory};
 
 /// Why a node cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +68,7 @@ impl Node {
     pub async fn start(runtime: Runtime, mut config: NodeConfig) -> anyhow::Result<Self> {
         let disk_budget = raftsearch_runtime::DiskBudget::default();
         config.tuning.index.disk_budget = disk_budget.clone();
+        config.tuning.index.open_files = Default::default();
         config.tuning.index.routing_key_cache = Default::default();
         let identity = IdentityConfig {
             disk_budget,

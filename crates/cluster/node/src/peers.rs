@@ -44,6 +44,12 @@ impl Cluster for Peers {
         }
         let lane = select_lane(&request);
         let (transport, payload) = (service.multiraft.get_transport(), encode_message(&request));
+        // The connection is about to close, which would leave the outcome of a proposal unknown.
+        if matches!(request, Request::Leader { action: LeaderAction::Propose(_), .. })
+            && transport.is_lane_stalled(node, lane)
+        {
+            return Box::pin(std::future::ready(Err(CallError::NotSent)));
+        }
         let earlier_pin = match request {
             Request::Search(SearchCall { pin, .. }) => pin,
             Request::ForwardAtVersion(..) => None,

@@ -12,6 +12,15 @@ use crate::{decode_control, encode_control};
 /// The only request, before [`encode_control`]. Release 0.3.0 answers any other with a shorter reply.
 pub const REQUEST: u8 = 2;
 
+/// Tells a peer that the link to it loses packets. It is the message of [`crate::services::LOSS_SERVICE`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossNotice {
+    /// Whether the sender's own packets are lost. Otherwise it only answers the recipient's notice.
+    pub is_measured: bool,
+    /// Whether the sender has at least as many intact links as lossy ones, so that the fault is the recipient's.
+    pub blames_recipient: bool,
+}
+
 /// The health of one replica.
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaHealth {

@@ -480,6 +480,8 @@ pub enum Refusal {
     Unknown,
     /// The replica leads, but no majority stores entries, so no other leader could commit either. It needs version 5.
     NoStoringMajority,
+    /// Like `NoQuorum`, from a node that the group is leaving or has left. The group's target has this node. It needs version 5.
+    Moved(NodeId),
 }
 
 /// The state of one replica.

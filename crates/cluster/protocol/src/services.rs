@@ -18,6 +18,8 @@ pub const TEXT_SETTINGS_SERVICE: ServiceId = 27;
 pub const LOAD_SERVICE: ServiceId = 28;
 /// Reports whether a node has the disk space and the memory for a split. Release 0.4.0 lacks it.
 pub const SPLIT_ADMISSION_SERVICE: ServiceId = 29;
+/// Receives a [`crate::health::LossNotice`]. It needs version 5.
+pub const LOSS_SERVICE: ServiceId = 30;
 /// Reports a node's versions and prepares its disk for a higher one.
 pub const UPGRADE_SERVICE: ServiceId = 19;
 /// Receives the hashes by which replicas detect divergence.

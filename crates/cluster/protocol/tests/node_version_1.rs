@@ -51,9 +51,11 @@ fn create_collection(name: &str, metric: Metric) -> (String, Arc<Collection>) {
         target: create_target(),
         current_nodes: vec![11, 14],
         configuration_index: 404,
+        learner_nodes: Vec::new(),
     }];
     let collection = Collection {
         initial_shard_count: None,
+        last_merge_index: None,
         id: 405,
         name: name.into(),
         settings,

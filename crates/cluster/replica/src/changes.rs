@@ -1,5 +1,6 @@
 //! Serves the pages of the change feed and of deleted documents' versions. They hold no state on the node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_coordinator::protocol::{ChangesCall, Response};
@@ -65,7 +66,8 @@ impl Service {
         deadline: Instant,
         read: impl FnOnce(&ShardReader) -> raftsearch_index::Result<Option<T>> + Send + 'static,
     ) -> Result<Option<T>, DroppedError> {
-        self.read_replica_in_pool(Pool::Compute, collection, shard, minimum_index, deadline, read).await
+        self.read_replica_in_pool(Pool::Compute, collection, shard, minimum_index, deadline, |reader| read(reader))
+            .await
     }
 
     /// Like [`Self::read_replica`], on a thread of `pool`.
@@ -76,7 +78,7 @@ impl Service {
         shard: ShardId,
         minimum_index: LogIndex,
         deadline: Instant,
-        read: impl FnOnce(&ShardReader) -> raftsearch_index::Result<Option<T>> + Send + 'static,
+        read: impl FnOnce(&Arc<ShardReader>) -> raftsearch_index::Result<Option<T>> + Send + 'static,
     ) -> Result<Option<T>, DroppedError> {
         let replicas = self.get_replicas(collection)?;
         let Some(replica) = crate::find_requested_replica(&replicas, shard)?.filter(|replica| replica.is_ready())

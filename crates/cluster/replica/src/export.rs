@@ -8,10 +8,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use raftsearch_coordinator::protocol::{ExportCall, ExportReply, ExportStart, Response};
 use raftsearch_index::{RowAddress, View};
+use raftsearch_model::limits::MAX_DIMENSIONS;
 use raftsearch_model::{ShardId, get_epoch};
 use raftsearch_runtime::{Instant, Pool};
 
-use super::{DroppedError, Service};
+use super::{DroppedError, Origin, Service};
 
 /// An export whose next page is not requested within this time ends.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -51,24 +52,47 @@ impl ExportTable {
 }
 
 impl Service {
-    pub(super) async fn export_page(&self, call: ExportCall) -> Result<Response, DroppedError> {
+    pub(super) async fn export_page(
+        &self,
+        call: ExportCall,
+        origin: Origin,
+        deadline: Instant,
+    ) -> Result<Response, DroppedError> {
         let replicas = self.get_replicas(call.collection)?;
         let (replica, owner) = (replicas.find_replica(call.shard), (call.collection, call.shard));
+        let mut current_replica = None;
+        if let ExportStart::New { minimum_index } = call.start {
+            let Some(replica) =
+                crate::find_requested_replica(&replicas, call.shard)?.filter(|replica| replica.is_ready())
+            else {
+                return Ok(Response::Export(None));
+            };
+            let deadline = self.runtime.now() + CATCH_UP_TIMEOUT;
+            let result = self.runtime.timeout_at(deadline, replica.handle.wait_until_applied(minimum_index)).await;
+            if replica.reader.is_dropped() {
+                return Err(DroppedError);
+            }
+            current_replica = matches!(result, Ok(Ok(()))).then_some(replica);
+        }
+        // This node's coordinator has admitted its own pages. The wait precedes the choice of the view, which a purge may evict.
+        let mut _permit = None;
+        if origin == Origin::Remote {
+            let dimensions = replica.map_or(MAX_DIMENSIONS as u32, |it| it.reader.get_descriptor().settings.dimensions);
+            let (max_bytes, now) = (View::compute_max_page_bytes(dimensions), self.runtime.now());
+            let Some(permit) = self.export_limiter.acquire_permit(max_bytes, now + (deadline - now) / 4).await else {
+                return Ok(Response::Overloaded);
+            };
+            _permit = Some(permit);
+        }
         let source = match call.start {
             ExportStart::New { .. } if self.exports.0.lock().len() >= MAX_EXPORTS => return Ok(Response::Overloaded),
-            ExportStart::New { minimum_index } => {
-                let Some(replica) =
-                    crate::find_requested_replica(&replicas, call.shard)?.filter(|replica| replica.is_ready())
-                else {
-                    return Ok(Response::Export(None));
-                };
-                let deadline = self.runtime.now() + CATCH_UP_TIMEOUT;
-                let result = self.runtime.timeout_at(deadline, replica.handle.wait_until_applied(minimum_index)).await;
+            ExportStart::New { .. } => {
+                let Some(replica) = current_replica else { return Ok(Response::Export(None)) };
                 let view = replica.reader.get_view();
                 if replica.reader.is_dropped() {
                     return Err(DroppedError);
                 }
-                matches!(result, Ok(Ok(()))).then(|| (self.runtime.random.generate_u64(), view, RowAddress::default()))
+                Some((self.runtime.random.generate_u64(), view, RowAddress::default()))
             }
             ExportStart::Continue { export: id, row } => {
                 let exports = self.exports.0.lock();

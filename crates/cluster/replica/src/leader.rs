@@ -11,7 +11,9 @@ use raftsearch_coordinator::protocol::{LeaderAction, LeaderReply, Refusal, Respo
 use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{EntryClass, GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::{Instant, Pool};
-use raftsearch_shard::{RetiredAnswer, ShardReader, classify_entry, decode_output, is_lookup_entry, writes_documents};
+use raftsearch_shard::{
+    RetiredAnswer, ShardReader, classify_entry, decode_output, is_following_import, is_lookup_entry, writes_documents,
+};
 
 use super::{DroppedError, Service};
 
@@ -43,7 +45,7 @@ impl Service {
             } else if self.is_being_derived(group) {
                 Ok(Response::Leader(Err(Refusal::NotLeader(None))))
             } else {
-                Ok(Response::Leader(Err(Refusal::NoQuorum)))
+                Ok(Response::Leader(Err(self.refuse_without_quorum(group))))
             };
         };
         let lookup_handle = is_lookup.then(|| handle.clone());
@@ -86,8 +88,18 @@ impl Service {
             Ok(Ok(reply)) if lookup_handle.is_some_and(has_children) && is_fenced(&decode_output(&reply.output)) => {
                 Err(DroppedError)
             }
+            Ok(Err(Refusal::NoQuorum)) => Ok(Response::Leader(Err(self.refuse_without_quorum(group)))),
             _ => result.map(Response::Leader),
         }
+    }
+
+    /// Names a live node of the target of `group` if that lacks this node, because the caller may not know of the move.
+    fn refuse_without_quorum(&self, group: GroupId) -> Refusal {
+        let (state, own_node) = (self.catalog.get_state(), self.multiraft.get_node_id());
+        let target = state.find_placement(group).map(|placement| &placement.target);
+        let target = target.filter(|it| state.version >= FormatVersion::V5 && !it.voters.contains(&own_node));
+        let mut nodes = target.into_iter().flat_map(|it| it.preferred_leader.iter().chain(&it.voters)).copied();
+        nodes.find(|&node| self.multiraft.is_node_alive(node)).map_or(Refusal::NoQuorum, Refusal::Moved)
     }
 
     /// Returns whether `group` is a child whose parent has a local replica and a majority, and so will derive it.
@@ -117,10 +129,11 @@ impl Service {
         Response::ReadIndexes(join_all(groups.into_iter().map(get_index)).await)
     }
 
-    /// A write that backpressure has refused is proposed again if it is within the quota of its tenant.
+    /// A write that backpressure has refused is proposed again if it is within the quota of its tenant. So is an import
+    /// that follows its source: backpressure has admitted those writes already, and a reindex cannot switch without them.
     pub async fn propose_entry(&self, handle: &ReplicaHandle, entry: Bytes) -> Result<LeaderReply, Refusal> {
         match self.try_propose(handle, entry.clone(), false).await {
-            Err(Refusal::Overloaded) if self.try_charge_quota(handle, &entry) => {
+            Err(Refusal::Overloaded) if is_following_import(&entry) || self.try_charge_quota(handle, &entry) => {
                 Box::pin(self.try_propose(handle, entry, true)).await
             }
             result => result,
@@ -155,7 +168,9 @@ impl Service {
                 Refusal::Overloaded
             });
         }
-        if !is_exempt && self.would_prolong_split(handle, &entry) && !handle.lacks_majority() {
+        let must_wait = (!is_exempt && self.would_prolong_split(handle, &entry))
+            || !self.copy_pacing.try_admit_entry(handle.get_group(), &entry, is_exempt, self.runtime.now());
+        if must_wait && !handle.lacks_majority() {
             return Err(Refusal::Overloaded);
         }
         let entry = match handle.get_group() {
@@ -241,7 +256,7 @@ fn find_output(handle: &ReplicaHandle, entry: &[u8]) -> Option<RetiredAnswer> {
 }
 
 fn report_damage(handle: &ReplicaHandle, error: &anyhow::Error) {
-    tracing::error!(group = %handle.get_group(), "cannot read the replica: {error:#}");
+    handle.log_read_error(error);
     handle.report_corruption();
 }
 

@@ -3,6 +3,7 @@
 mod background;
 mod changes;
 mod confirm;
+mod copy_pacing;
 mod deleted_parents;
 mod describe;
 mod export;
@@ -15,6 +16,7 @@ mod replies;
 mod retention;
 mod search;
 mod text_scan;
+mod verdict_caches;
 mod views;
 
 use std::sync::atomic::AtomicU64;
@@ -23,21 +25,23 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
-use raftsearch_admission::{ExecutionError, SearchExecutor, WriteQuotas};
+use raftsearch_admission::{ExecutionError, PageLimiter, SearchExecutor, WriteQuotas};
 use raftsearch_context::{Catalog, LocalReplica, LocalReplicas, MemberContext};
 use raftsearch_coordinator::protocol::{Request, Response};
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
-use raftsearch_runtime::{HashMap, Instant, Runtime};
+use raftsearch_runtime::{HashMap, Instant, MemoryUse, Runtime};
 use raftsearch_shard::Stamper;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
+pub use self::copy_pacing::CopyPacing;
 use self::deleted_parents::DeletedParents;
 use self::export::ExportTable;
 use self::pins::PinTable;
 pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
 use crate::replies::ReplyLocks;
+use crate::verdict_caches::VerdictCaches;
 
 /// Where a request comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,6 +60,9 @@ pub struct Service {
     pub multiraft: MultiRaft,
     pins: Arc<PinTable>,
     exports: ExportTable,
+    verdict_caches: Arc<VerdictCaches>,
+    /// Limits the pages of exports that are read for peers.
+    export_limiter: PageLimiter,
     deleted_parents: DeletedParents,
     reply_locks: ReplyLocks,
     stamper: Stamper,
@@ -66,6 +73,8 @@ pub struct Service {
     /// How many search calls have arrived.
     pub search_call_count: AtomicU64,
     write_quotas: WriteQuotas,
+    /// The limits that reindexes put on bulk writes.
+    pub copy_pacing: CopyPacing,
     start_time: Instant,
     /// The owner of this service, through which a purge reaches the metadata leader.
     pub member: OnceLock<Weak<MemberContext>>,
@@ -101,11 +110,14 @@ impl Service {
         Self {
             pins: PinTable::new(&runtime),
             exports: ExportTable::default(),
+            verdict_caches: Arc::new(VerdictCaches::new(&runtime)),
+            export_limiter: PageLimiter::new(runtime.clone(), MemoryUse::Searches),
             deleted_parents: DeletedParents::default(),
             reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),
             executor,
             write_quotas: WriteQuotas::default(),
+            copy_pacing: CopyPacing::default(),
             start_time: runtime.now(),
             search_call_count: AtomicU64::new(0),
             member: OnceLock::new(),
@@ -129,9 +141,11 @@ impl Service {
                 Box::pin(self.handle_leader_request(GroupId(group), action, deadline)).await
             }
             Request::Purge { collection, indexes, is_final } => {
-                Ok(Box::pin(self.purge_replicas(collection, &indexes, is_final, deadline)).await)
+                let response = Box::pin(self.purge_replicas(collection, &indexes, is_final, deadline)).await;
+                // A shutdown fails the steps of a purge, so the coordinator has to ask again after the restart.
+                Ok(if self.multiraft.is_stopping() { Response::Overloaded } else { response })
             }
-            Request::Export(call) => Box::pin(self.export_page(call)).await,
+            Request::Export(call) => Box::pin(self.export_page(call, origin, deadline)).await,
             Request::Changes(call) => Box::pin(self.read_changes(call, deadline)).await,
             Request::ChangesWithHistory(call, index) => {
                 Box::pin(self.read_changes_with_history(call, index, deadline)).await

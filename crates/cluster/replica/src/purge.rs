@@ -18,6 +18,9 @@ use super::Service;
 use crate::background::remove_dropped_groups;
 
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// For this long after its start, a node waits for the metadata and for its replicas instead of failing a purge.
+const START_TIMEOUT: Duration = Duration::from_secs(10);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A round that takes this long checks whether its replicas lack space.
 const SPACE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica that is being emptied refuses entries and files for at most this long, and then accepts them for as long.
@@ -226,10 +229,23 @@ impl Service {
     ) -> anyhow::Result<Option<Arc<CollectionEntry>>> {
         let find_entry = || self.catalog.snapshot.load().entries.get(&first_group).cloned();
         if find_entry().is_none_or(|entry| entry.routes.shard_map.get_id_limit() < id_limit) {
-            let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
-            ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
+            self.wait_for_current_metadata(deadline).await?;
         }
         Ok(find_entry())
+    }
+
+    /// A node that has just started may answer its peers before it has reached the metadata leader.
+    async fn wait_for_current_metadata(&self, deadline: Instant) -> anyhow::Result<Arc<MemberContext>> {
+        let last_attempt_time = deadline.min(self.start_time + START_TIMEOUT);
+        loop {
+            let is_starting = self.runtime.now() < last_attempt_time;
+            match self.member.get().and_then(Weak::upgrade) {
+                Some(member) if member.sync_catalog(deadline).await => return Ok(member),
+                Some(_) => ensure!(is_starting, "it cannot get the current metadata"),
+                None => ensure!(is_starting, "the node is stopping"),
+            }
+            self.runtime.sleep(START_POLL_INTERVAL).await;
+        }
     }
 
     /// Adds to `entries` the next log index of each damaged replica of another collection whose snapshot does not fit. No
@@ -299,8 +315,7 @@ impl Service {
     /// Removes all files of the groups that the current metadata has dropped, such as those of a cancelled reindex, and
     /// with `name` all documents of dropped collections. Of the unfinished drops, it awaits only those of that name.
     async fn purge_dropped_collections(&self, name: Option<&str>, deadline: Instant) -> anyhow::Result<()> {
-        let member = self.member.get().and_then(Weak::upgrade).context("the node is stopping")?;
-        ensure!(member.sync_catalog(deadline).await, "it cannot get the current metadata");
+        let member = self.wait_for_current_metadata(deadline).await?;
         remove_dropped_groups(&member).await?;
         let Some(name) = name else { return Ok(()) };
         let snapshot = self.catalog.snapshot.load_full();
@@ -378,6 +393,9 @@ impl Service {
         for retired in routes.iter().flat_map(|routes| &routes.generation.retired_routes) {
             let retired_groups = retired.iter_placed_shards().map(|shard| retired.shard_map.get_group(shard));
             for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
+                while !handle.is_ready() && self.runtime.now() < self.start_time + START_TIMEOUT {
+                    self.runtime.sleep(START_POLL_INTERVAL).await;
+                }
                 ensure!(handle.is_ready(), "the replica of group {} is not ready", handle.get_group());
                 handles.push(handle);
             }

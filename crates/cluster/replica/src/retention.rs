@@ -15,6 +15,7 @@ impl Service {
         let now = self.runtime.now();
         self.pins.remove_expired(now);
         self.exports.remove_expired(now);
+        self.verdict_caches.remove_expired(now);
         self.evict_exports_of_deleted_data();
 
         let list_current_sources = || {

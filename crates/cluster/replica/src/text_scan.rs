@@ -1,4 +1,6 @@
-//! Scans a page of one replica's stored texts for a deletion. It holds no state on the node.
+//! Scans a page of one replica's stored texts for a deletion. Any replica can continue a scan.
+
+use std::sync::Arc;
 
 use raftsearch_protocol::{Response, TextScanCall};
 use raftsearch_runtime::{Instant, Interruption, JobLimits, Pool, WorkingMemory};
@@ -14,10 +16,14 @@ impl Service {
         if let Err(interruption) = query_memory.try_resize(&runtime.memory, query.estimate_byte_count()) {
             return Ok(describe_execution_error(interruption.into()));
         }
-        let scan = move |reader: &ShardReader| {
+        let caches = self.verdict_caches.clone();
+        let scan = move |reader: &Arc<ShardReader>| {
             let _query_memory = query_memory;
             let limits = JobLimits { deadline: Some(deadline), input_bytes: Some(0), ..JobLimits::default() };
-            Ok(match runtime.run_interruptible(limits, || reader.get_view().scan_text(&query, &after, limit)) {
+            let result = caches.use_cache(reader, &query, |cache| {
+                runtime.run_interruptible(limits, || reader.get_view().scan_text(&query, &after, limit, cache))
+            });
+            Ok(match result {
                 Ok(page) => Some(Response::TextScan(Some(page?))),
                 Err(Interruption::MemoryLimit) => Some(Response::TooLarge),
                 Err(Interruption::MemoryExhausted) => Some(Response::Overloaded),

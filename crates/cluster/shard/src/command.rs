@@ -126,6 +126,8 @@ pub enum Command {
     Import(Import),
     /// Keeps the external versions of another collection's deletions. Unlike an import, it is fenced as a write is.
     RaiseVersions(Vec<DeletedVersion>),
+    /// A [`Command::RaiseVersions`] of a restore job, which the end of that job fences. It needs version 5.
+    RestoreVersions(Vec<DeletedVersion>, WriteOrigin),
     /// Stops or resumes the writes, or retires the shard.
     SetFence(Fence),
     /// Removes the older half of the change feed's deletions, and the external versions that are over an hour old. Only the
@@ -159,6 +161,15 @@ impl Command {
             Self::Import(import) => encode_import(IMPORT_KIND, import),
             Self::RaiseVersions(versions) => {
                 encode_import(RAISE_VERSIONS_KIND, &Import { deleted_versions: versions.clone(), ..Import::default() })
+            }
+            Self::RestoreVersions(versions, origin) => {
+                let import = Import { deleted_versions: versions.clone(), ..Import::default() };
+                encode_entry(
+                    FormatVersion::V5,
+                    RAISE_VERSIONS_KIND,
+                    Vec::new(),
+                    &(&import, list_origins(&import), origin),
+                )
             }
             Self::SetFence(fence) => encode_entry(FormatVersion::V2, SET_FENCE_KIND, Vec::new(), fence),
             Self::Split(plan) => encode_entry(FormatVersion::V4, SPLIT_KIND, Vec::new(), plan),
@@ -216,10 +227,14 @@ pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
     Some(encode_keyed_write(FormatVersion::V3, write.attempt, Some((&idempotency, &write.origin)), &[] as &[Operation]))
 }
 
+fn list_origins(import: &Import) -> Vec<Option<VersionOrigin>> {
+    import.deleted_versions.iter().map(|version| version.origin).collect()
+}
+
 /// Only a shard of version 3 records origins, so an import that has any may be of that version.
 fn encode_import(kind: u8, import: &Import) -> Bytes {
     let key_hashes = import.changes.iter().map(|change| change.get_key().compute_hash()).collect();
-    let origins = Vec::from_iter(import.deleted_versions.iter().map(|version| version.origin));
+    let origins = list_origins(import);
     match kind == IMPORT_KIND && origins.iter().all(Option::is_none) {
         true => encode_entry(FormatVersion::V2, kind, key_hashes, import),
         false => encode_entry(FormatVersion::V3, kind, key_hashes, &(import, origins)),
@@ -421,12 +436,19 @@ impl EncodedWrite<'_> {
     }
 
     pub(crate) fn decode_import(&self) -> postcard::Result<Import> {
-        let (mut import, remainder) = postcard::take_from_bytes::<Import>(self.body)?;
+        Ok(self.decode_import_with_origin()?.0)
+    }
+
+    /// Only a [`Command::RestoreVersions`] has another origin than the default.
+    pub(crate) fn decode_import_with_origin(&self) -> postcard::Result<(Import, WriteOrigin)> {
+        let (mut import, mut remainder) = postcard::take_from_bytes::<Import>(self.body)?;
         if self.version >= FormatVersion::V3 {
-            let origins: Vec<Option<VersionOrigin>> = postcard::from_bytes(remainder)?;
+            let origins: Vec<Option<VersionOrigin>>;
+            (origins, remainder) = postcard::take_from_bytes(remainder)?;
             import.deleted_versions.iter_mut().zip(origins).for_each(|(version, origin)| version.origin = origin);
         }
-        Ok(import)
+        let origin = (self.version >= FormatVersion::V5).then(|| postcard::from_bytes(remainder)).transpose()?;
+        Ok((import, origin.unwrap_or_default()))
     }
 
     pub(crate) fn decode(&self) -> postcard::Result<DecodedWrite> {

@@ -13,6 +13,7 @@ use raftsearch_runtime::Runtime;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
+use crate::deletion_overflow::DeletionOverflow;
 
 pub(crate) const FILE_PREFIX: &str = "deletions-";
 /// How long a deletion is retained while the log is within its capacity.
@@ -20,6 +21,9 @@ const RETENTION_MS: u64 = 24 * 60 * 60 * 1000;
 /// The capacity of all shards of a collection together, and the least of each.
 const COLLECTION_BYTES: usize = 64 << 20;
 const MIN_SHARD_BYTES: usize = 256 << 10;
+/// The capacity of the overflow is that of the log divided by this, up to [`MAX_OVERFLOW_BYTES`].
+const OVERFLOW_DIVISOR: usize = 4;
+const MAX_OVERFLOW_BYTES: usize = 512 << 10;
 /// The size at which a chunk is full.
 const CHUNK_BYTES: usize = 32 << 10;
 
@@ -34,6 +38,15 @@ pub(crate) enum DeletedKey<'a> {
     Erased {
         tenant_hash: u64,
     },
+}
+
+impl DeletedKey<'_> {
+    pub(crate) fn compute_tenant_hash(self) -> u64 {
+        match self {
+            Self::Known { tenant, .. } => DocumentKey::hash_tenant(tenant),
+            Self::Erased { tenant_hash } => tenant_hash,
+        }
+    }
 }
 
 /// Describes the last record of a chunk.
@@ -59,6 +72,8 @@ pub(crate) struct DeletionLog {
     capacity_bytes: usize,
     /// The log has every deletion after this version.
     floor: LogIndex,
+    /// What is left of the deletions through `floor`.
+    overflow: Arc<DeletionOverflow>,
     /// The keys of all deletions through this version are erased.
     erased_through: LogIndex,
     full_chunks: VecDeque<(ChunkEnd, Arc<Chunk>)>,
@@ -70,12 +85,13 @@ pub(crate) struct DeletionLog {
 }
 
 impl DeletionLog {
-    /// Restores the log of one of `shard_count` shards from `manifest` and the files in `directory`.
+    /// Restores the log of one of `shard_count` shards from `manifest`, `overflow` and the files in `directory`.
     pub(crate) fn load(
         runtime: &Runtime,
         directory: &Path,
         shard_count: u32,
         manifest: DeletionManifest,
+        overflow: Option<DeletionOverflow>,
     ) -> anyhow::Result<Self> {
         let DeletionManifest { floor, erased_through, chunk_files, open_end, open_chunk } = manifest;
         let capacity_bytes = (COLLECTION_BYTES / shard_count.max(1) as usize).max(MIN_SHARD_BYTES);
@@ -84,6 +100,7 @@ impl DeletionLog {
             directory: directory.into(),
             capacity_bytes,
             floor,
+            overflow: Arc::new(overflow.unwrap_or_else(|| DeletionOverflow::new(floor))),
             erased_through,
             full_chunks: VecDeque::new(),
             full_bytes: 0,
@@ -108,13 +125,18 @@ impl DeletionLog {
         }
     }
 
+    /// Returns the overflow, unless it is of no use to any reader.
+    pub(crate) fn copy_overflow(&self) -> Option<DeletionOverflow> {
+        (self.overflow.get_min_floor() < self.floor).then(|| DeletionOverflow::clone(&self.overflow))
+    }
+
     pub(crate) fn iterate_chunks(&self) -> impl Iterator<Item = &Arc<Chunk>> {
         self.full_chunks.iter().map(|(_, chunk)| chunk)
     }
 
     /// Returns the size of the records in memory.
     pub(crate) fn get_byte_count(&self) -> usize {
-        self.resident_bytes + self.open_chunk.len()
+        self.resident_bytes + self.open_chunk.len() + self.overflow.records.len()
     }
 
     /// Frees the records that a checkpoint has made durable.
@@ -131,13 +153,14 @@ impl DeletionLog {
         self.resident_bytes > 0
     }
 
-    pub(crate) fn get_floor(&self) -> LogIndex {
-        self.floor
+    /// Returns the version after which the log has every deletion of the tenant, or else of all tenants.
+    pub(crate) fn get_floor(&self, tenant_hash: Option<u64>) -> LogIndex {
+        tenant_hash.map_or(self.floor, |hash| self.overflow.get_floor(hash))
     }
 
     /// Declares that deletions through `version` were not recorded.
     pub(crate) fn set_floor(&mut self, version: LogIndex) {
-        self.floor = version;
+        (self.floor, self.overflow) = (version, Arc::new(DeletionOverflow::new(version)));
     }
 
     pub(crate) fn record_deletion(&mut self, key: &DocumentKey, version: LogIndex, time_ms: u64) {
@@ -149,7 +172,7 @@ impl DeletionLog {
         }
     }
 
-    /// Removes the chunks that exceed the capacity, or the retention at `time_ms`.
+    /// Removes the chunks that exceed the capacity, or the retention at `time_ms`. It may block.
     pub(crate) fn remove_expired_chunks(&mut self, time_ms: u64) {
         self.remove_chunks(time_ms, self.capacity_bytes);
     }
@@ -166,10 +189,19 @@ impl DeletionLog {
         {
             self.full_bytes -= chunk.get_byte_count();
             self.resident_bytes -= chunk.get_records().len();
-            self.floor = end.version;
+            // Without its records, all tenants lose the chunk.
+            match (!has_expired(&end)).then(|| self.read_chunk(&chunk)) {
+                Some(Ok(records)) => {
+                    let overflow_bytes = (self.capacity_bytes / OVERFLOW_DIVISOR).min(MAX_OVERFLOW_BYTES);
+                    Arc::make_mut(&mut self.overflow).append_records(&records, overflow_bytes);
+                    self.floor = end.version;
+                }
+                None | Some(Err(_)) => self.set_floor(end.version),
+            }
         }
         if !self.open_chunk.is_empty() && has_expired(&self.open_end) {
-            (self.floor, self.open_chunk) = (self.open_end.version, Vec::new());
+            self.set_floor(self.open_end.version);
+            self.open_chunk = Vec::new();
         }
     }
 
@@ -203,6 +235,7 @@ impl DeletionLog {
         self.full_chunks.clear();
         chunks.into_iter().for_each(|(end, chunk)| self.push_chunk(end, chunk));
         self.open_chunk = erase_records(&self.open_chunk);
+        Arc::make_mut(&mut self.overflow).records = erase_records(&self.overflow.records);
         self.erased_through = self.erased_through.max(last_version);
         Ok(())
     }
@@ -213,6 +246,10 @@ impl DeletionLog {
         Self {
             runtime: self.runtime.clone(),
             directory: self.directory.clone(),
+            overflow: match first_version > self.floor {
+                true => Arc::new(DeletionOverflow::new(self.floor)),
+                false => self.overflow.clone(),
+            },
             full_chunks: self.full_chunks.range(first_chunk..).cloned().collect(),
             open_chunk: if self.open_end.version < first_version { Vec::new() } else { self.open_chunk.clone() },
             ..*self
@@ -221,7 +258,8 @@ impl DeletionLog {
 
     /// Returns the records of each chunk, by ascending version. It blocks, and fails if a file is damaged or gone.
     pub(crate) fn read_chunks(&self) -> impl Iterator<Item = anyhow::Result<Cow<'_, [u8]>>> {
-        self.iterate_chunks().map(|chunk| self.read_chunk(chunk)).chain([Ok(self.open_chunk[..].into())])
+        let full_chunks = self.iterate_chunks().map(|chunk| self.read_chunk(chunk));
+        [Ok(self.overflow.records[..].into())].into_iter().chain(full_chunks).chain([Ok(self.open_chunk[..].into())])
     }
 
     /// Returns whether this log still has every chunk of `copy`, so that none of their files may have been removed.
@@ -248,7 +286,7 @@ impl DeletionLog {
     }
 }
 
-fn append_record(records: &mut Vec<u8>, version: LogIndex, key: DeletedKey<'_>) {
+pub(crate) fn append_record(records: &mut Vec<u8>, version: LogIndex, key: DeletedKey<'_>) {
     postcard::to_io(&(version, key), records).expect("writing to a Vec succeeds");
 }
 

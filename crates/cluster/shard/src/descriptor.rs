@@ -40,6 +40,15 @@ pub struct DescriptorExtension {
 }
 
 impl DescriptorExtension {
+    /// Returns how many shards the splits up to that of `descriptor` have added to its collection, each with two shard
+    /// numbers. It is 0 for a split below version 5, whose replicas may run a release that knows no such count.
+    pub(crate) fn count_added_shards(&self, descriptor: &ShardDescriptor) -> u32 {
+        match self.get_split_id().is_absent() {
+            true => 0,
+            false => descriptor.shard.saturating_sub(descriptor.settings.shards) / 2 + 1,
+        }
+    }
+
     /// Returns the split that has created the shard.
     pub fn get_split_id(&self) -> SplitId {
         self.ancestry.first().map(|(_, entry)| entry.split_id).unwrap_or_default()

@@ -6,8 +6,8 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_index::{Index, Result};
 use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
-    Chunk, ChunkedSize, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, FormatVersion, JsonTree, LogIndex, Metadata,
-    MetadataEditor, Scalar, Text, Vector, WriteEffect, merge_chunks, resolve_list_edits,
+    Chunk, ChunkedSize, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, EditRefusal, FormatVersion, LogIndex,
+    Metadata, MetadataEditor, Scalar, Text, Vector, WriteEffect, merge_chunks,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -153,17 +153,27 @@ impl Draft {
                 return Ok(Outcome::ChunksTooLarge(size));
             }
         }
-        let mut metadata_patch = parse_metadata(&patch.metadata)?;
-        if added_values != Metadata::default() || removed_values != Metadata::default() {
+        let metadata_patch = parse_metadata(&patch.metadata)?;
+        let result = if added_values != Metadata::default() || removed_values != Metadata::default() {
             let (added, removed) = (parse_metadata(&added_values)?, parse_metadata(&removed_values)?);
-            self.loaded_bytes += self.metadata.get_byte_count();
-            let lists = resolve_list_edits(self.metadata.get_values(), added.get_values(), removed.get_values());
-            let Some(mut values) = lists else { return Ok(Outcome::ListEditOfObject) };
-            values.extend(metadata_patch.get_values().clone());
-            metadata_patch = MetadataEditor::from_values(values);
-        }
-        if let Err(bytes) = self.metadata.merge_patch(metadata_patch, MAX_METADATA_BYTES) {
-            return Ok(Outcome::MetadataTooLarge { bytes, limit: MAX_METADATA_BYTES });
+            // A single value is copied into a new list for each edit, until one of them succeeds.
+            let is_incremental = |key| self.metadata.is_indexed(key) && self.metadata.find_scalar(key).is_none();
+            // Earlier releases rebuilt the lists for each edit, and the work decides where their entries end.
+            if shard_version < FormatVersion::V5
+                || !added.iterate_keys().chain(removed.iterate_keys()).all(is_incremental)
+            {
+                self.loaded_bytes += self.metadata.get_byte_count();
+            }
+            self.metadata.apply_edit(metadata_patch, &added, &removed, MAX_METADATA_BYTES)
+        } else {
+            self.metadata.merge_patch(metadata_patch, MAX_METADATA_BYTES).map_err(EditRefusal::TooLarge)
+        };
+        match result {
+            Ok(()) => {}
+            Err(EditRefusal::ListEditOfObject) => return Ok(Outcome::ListEditOfObject),
+            Err(EditRefusal::TooLarge(bytes)) => {
+                return Ok(Outcome::MetadataTooLarge { bytes, limit: MAX_METADATA_BYTES });
+            }
         }
         self.is_changed = true;
         if let Some(appended_text) = appended_text {
@@ -315,8 +325,8 @@ pub(crate) fn parse_metadata(metadata: &Metadata) -> Result<MetadataEditor, Corr
 }
 
 fn get_external_version(metadata: &MetadataEditor) -> Option<u64> {
-    match metadata.get_values().get(EXTERNAL_VERSION_KEY)? {
-        JsonTree::Scalar(Scalar::Integer(version)) => u64::try_from(*version).ok(),
+    match metadata.find_scalar(EXTERNAL_VERSION_KEY)? {
+        Scalar::Integer(version) => u64::try_from(*version).ok(),
         _ => None,
     }
 }

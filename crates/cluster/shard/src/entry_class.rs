@@ -1,6 +1,6 @@
 //! Tells the entries that add data from those that a full disk accepts.
 
-use raftsearch_model::{Change, Operation};
+use raftsearch_model::{Change, Operation, ShardId};
 use raftsearch_multiraft::EntryClass;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +28,12 @@ pub fn hash_tenant(descriptor: &[u8], entry: &[u8]) -> Option<u64> {
 /// Returns whether `entry` drops its shard.
 pub fn is_drop_entry(entry: &[u8]) -> bool {
     matches!(Entry::parse(entry), Some((_, Entry::Drop)))
+}
+
+/// Returns whether `entry` is an [`crate::Import`] of a copier that has caught up with its source.
+pub fn is_following_import(entry: &[u8]) -> bool {
+    let Some((_, Entry::Import(import))) = Entry::parse(entry) else { return false };
+    postcard::take_from_bytes::<(ShardId, bool)>(import.body).is_ok_and(|((_, is_bulk), _)| !is_bulk)
 }
 
 /// Returns whether `entry` may change documents.

@@ -106,10 +106,10 @@ fn collect_deletions(
     if query.after == FeedPosition::default() {
         return Ok(Ok(()));
     }
-    if (deletions.get_floor(), u64::MAX) > start {
+    let tenant_hash = query.tenant.as_deref().map(DocumentKey::hash_tenant);
+    if (deletions.get_floor(tenant_hash), u64::MAX) > start {
         return Ok(Err(FeedExpiry::Retention));
     }
-    let tenant_hash = query.tenant.as_deref().map(DocumentKey::hash_tenant);
     let mut version_keys = std::collections::BTreeSet::new();
     let mut last_version = 0;
     for records in deletions.read_chunks() {

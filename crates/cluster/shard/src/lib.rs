@@ -15,6 +15,7 @@ mod attempts;
 mod chunk;
 mod command;
 mod deduplication;
+mod deletion_overflow;
 mod deletions;
 mod descriptor;
 mod draft;
@@ -41,7 +42,9 @@ pub use command::{
 };
 pub use deduplication::{FinalAttempts, RetiredAnswer};
 pub use descriptor::{DescriptorExtension, ShardDescriptor};
-pub use entry_class::{classify_entry, hash_tenant, is_drop_entry, is_lookup_entry, writes_documents};
+pub use entry_class::{
+    classify_entry, hash_tenant, is_drop_entry, is_following_import, is_lookup_entry, writes_documents,
+};
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};
 pub use output::{create_placeholder, decode_output};

@@ -19,13 +19,14 @@ use raftsearch_model::{
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
 use raftsearch_routing::KeyLayout;
 use raftsearch_runtime::{BoxFuture, CpuMeter, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::conversions::{inherit_checkpoint, is_split_checkpoint, reactivate_checkpoint, retire_checkpoint};
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id, get_stamp_bytes};
 use crate::deduplication::DeduplicationTables;
+use crate::deletion_overflow::DeletionOverflow;
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
@@ -280,15 +281,31 @@ struct ManifestExtension {
 }
 
 /// What version 3 adds after the [`ManifestExtension`].
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct StoredHistories {
     version_3: Version3History,
     /// It is present from version 4 on.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    #[serde(deserialize_with = "deserialize_last_field")]
     current: Option<History>,
     /// It is present in a shard that has been split, which has `current` too.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
+    #[serde(deserialize_with = "deserialize_last_field")]
     split: Option<SplitRecord>,
+    /// It may be present from version 5 on.
+    #[serde(deserialize_with = "deserialize_last_field")]
+    deletion_overflow: Option<DeletionOverflow>,
+}
+
+impl Serialize for StoredHistories {
+    /// Omits the absent fields at the end, which earlier versions lack.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { version_3, current, split, deletion_overflow } = self;
+        match (current, split, deletion_overflow) {
+            (None, None, None) => version_3.serialize(serializer),
+            (_, None, None) => (version_3, current).serialize(serializer),
+            (_, _, None) => (version_3, current, split).serialize(serializer),
+            _ => (version_3, current, split, deletion_overflow).serialize(serializer),
+        }
+    }
 }
 
 pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
@@ -347,7 +364,13 @@ impl ShardStateMachine {
         let mut split = histories.split;
         let parent_split = split.take_if(|split| split.parent != descriptor.shard);
         let cpu_meter = Arc::<CpuMeter>::default();
-        let options = IndexOptions { initial_version: format_version, cpu_meter: cpu_meter.clone(), ..options };
+        let added_shard_count = descriptor_extension.count_added_shards(&descriptor);
+        let options = IndexOptions {
+            initial_version: format_version,
+            added_shard_count,
+            cpu_meter: cpu_meter.clone(),
+            ..options
+        };
         let mut index =
             Index::open(runtime.clone(), directory, &descriptor.settings, options, manifest.index.as_deref())?;
         if let Some(parent_split) = parent_split {
@@ -360,7 +383,8 @@ impl ShardStateMachine {
         let replica_memory = runtime
             .memory
             .charge(MemoryUse::Replicas, estimate_replica_bytes(&descriptor.settings, manifest.is_dropped));
-        let deletions = DeletionLog::load(runtime, directory, descriptor.settings.shards, deletions)?;
+        let deletions =
+            DeletionLog::load(runtime, directory, descriptor.settings.shards, deletions, histories.deletion_overflow)?;
         let retention = compute_retention(format_version, descriptor.settings.shards);
         let deleted_versions =
             DeletedVersions::load(runtime, directory, retention, deleted_versions, front_offset.unwrap_or(0))?;
@@ -520,7 +544,10 @@ impl ShardStateMachine {
         if self.is_dropped || !matches!(self.reindex.fence, Fence::Lifted(_)) {
             return Ok(Output::Dropped);
         }
-        let Ok(import) = entry.decode_import() else { return Ok(Output::Malformed) };
+        let Ok((import, origin)) = entry.decode_import_with_origin() else { return Ok(Output::Malformed) };
+        if origin.is_fenced(&self.reader.tables.lock().idempotency)? {
+            return Ok(Output::Dropped);
+        }
         let mut versions = self.reader.deleted_versions.lock();
         versions.0.advance_time(entry.stamp);
         for version in import.deleted_versions {
@@ -565,7 +592,7 @@ impl ShardStateMachine {
         self.reader.is_dropped.store(true, Ordering::Release);
         self.index.clear();
         let Self { runtime, directory, reader, .. } = self;
-        *reader.deletions.lock() = DeletionLog::load(runtime, directory, 1, DeletionManifest::default())?;
+        *reader.deletions.lock() = DeletionLog::load(runtime, directory, 1, DeletionManifest::default(), None)?;
         reader.deleted_versions.lock().0 =
             KeyTable::load(runtime, directory, Retention::default(), TableManifest::default())?;
         Ok(())
@@ -817,6 +844,12 @@ impl StateMachine for ShardStateMachine {
             version_3: self.reader.version_3_history.lock().clone(),
             current: (format_version >= FormatVersion::V4).then(|| self.reader.copy_history(0)),
             split: self.reader.split.lock().as_deref().cloned(),
+            deletion_overflow: self
+                .reader
+                .deletions
+                .lock()
+                .copy_overflow()
+                .filter(|_| format_version >= FormatVersion::V5),
         };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,

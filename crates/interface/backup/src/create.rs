@@ -278,12 +278,12 @@ async fn back_up_collection(
         anyhow::Ok(info)
     };
     let mut info = fetch_info().await?;
-    // After the switch of a reindex, a drop or the move of an alias, the parts that were read no longer fit together.
+    // After the switch of a reindex, a drop, the move of an alias or a merge, the parts that were read no longer fit together.
     for _ in 0..MAX_EXPORT_ATTEMPTS {
         if info.restore.as_ref().is_some_and(|restore| !restore.is_finished) {
             return Ok(None);
         }
-        let mut backups = BTreeMap::new();
+        let (mut backups, last_merge_index) = (BTreeMap::new(), info.last_merge_index);
         let (result, has_changed) = loop {
             let result = back_up_shards(writer, name, info.settings.shards, base, concurrency, &mut backups).await;
             let expected = std::mem::replace(&mut info, fetch_info().await?);
@@ -315,17 +315,21 @@ async fn back_up_collection(
             result => result?,
         };
         let current = export_first_page(client, name, shards[0].position.shard, shards[0].position).await?.position;
-        if shards[0].position.issuer == current.issuer {
+        let (initial_shards, restored_from) = (info.initial_shards, info.restore.map(|restore| restore.source));
+        info = fetch_info().await?;
+        // A merge that is still running is reported instead.
+        let has_missed_merge = info.last_merge_index != last_merge_index && info.restoring_backups.is_empty();
+        if shards[0].position.issuer == current.issuer && !has_missed_merge {
             return Ok(Some(CollectionBackup {
                 settings,
-                initial_shards: info.initial_shards,
+                initial_shards,
                 aliases: Vec::new(),
                 synonyms,
                 deleted_versions,
                 shards,
                 first_backup: None,
                 is_half_merged: false,
-                restored_from: info.restore.map(|restore| restore.source),
+                restored_from,
             }));
         }
     }

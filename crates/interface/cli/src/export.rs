@@ -238,7 +238,7 @@ impl Export {
         let (mut lines, document_count) = (Vec::new(), page.documents.len());
         for document in page.documents {
             let operation = Operation { key: document.key, change: Change::Put(document.content), if_version: None };
-            json::encode_bulk_line_as(&operation, self.vector_encoding, &mut lines);
+            json::encode_file_line(&operation, self.vector_encoding, &mut lines);
         }
         Ok(Page { lines, document_count, cursor: page.cursor, duration: start.elapsed() })
     }

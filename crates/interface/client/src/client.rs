@@ -117,6 +117,7 @@ impl Client {
             reindex_recommendation,
             restore,
             restoring_backups,
+            last_merge_index,
             ..
         } = self.get(format_collection_path(name)).await?;
         Ok(CollectionInfo {
@@ -127,6 +128,7 @@ impl Client {
             reindex_error,
             reindex_recommendation,
             restoring_backups,
+            last_merge_index,
             restore,
         })
     }

@@ -1,13 +1,14 @@
 //! Groups rows into the bodies of bulk requests.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use anyhow::Result;
 use tokio::sync::mpsc;
 
 use super::checkpoint::Checkpoint;
-use super::mapping::Mapping;
+use super::mapping::{LineSummary, Mapping};
 use super::source::{Row, Source};
 
 /// A batch ends with the row that takes its text past this size.
@@ -15,6 +16,9 @@ const TARGET_BATCH_BYTES: usize = 4 << 20;
 
 const EXPIRED_APPEND: &str = "the interrupted import may have applied this `append`, and its idempotency key has \
                               expired; check the document";
+
+const EXPIRED_PREDECESSOR: &str = "the interrupted import may have applied this row, and its idempotency key has \
+                                   expired; repeating it could undo a later row with a version; check the document";
 
 /// Consecutive rows of the file. A resumed import forms the same batches.
 #[derive(Default)]
@@ -43,15 +47,19 @@ impl Batch {
         let start = self.body.len();
         let line = mapping.append_line(&row, row_index, &mut self.body);
         self.byte_count += row.json.len().max(self.body.len() - start);
+        let is_expired = omissions.expired_batches.contains(&self.first_row_index);
+        let precedes_condition = |key_hash| omissions.last_conditions.get(&key_hash).is_some_and(|&it| it > row_index);
         match line {
             Ok(line) if omissions.last_row_indexes.get(&line.key_hash).is_some_and(|&index| index > row_index) => {
                 self.body.truncate(start);
                 self.superseded_count += 1;
                 return;
             }
-            Ok(line) if line.has_append && omissions.expired_batches.contains(&self.first_row_index) => {
+            Ok(line)
+                if is_expired && (line.has_append || !line.is_conditional && precedes_condition(line.key_hash)) =>
+            {
                 self.body.truncate(start);
-                row.defect = Some(EXPIRED_APPEND.to_owned());
+                row.defect = Some(if line.has_append { EXPIRED_APPEND } else { EXPIRED_PREDECESSOR }.to_owned());
             }
             Ok(line) => {
                 self.key_hashes.insert(line.key_hash);
@@ -69,16 +77,39 @@ struct Omissions {
     /// With `--no-overwrite`, the last row of each key that has several. An earlier one would block it.
     last_row_indexes: HashMap<u128, u64>,
     expired_batches: Vec<u64>,
+    /// If there are expired batches, the last conditional row of each of their keys.
+    last_conditions: HashMap<u128, u64>,
+}
+
+/// Calls `visit` with each valid row's line and index.
+fn visit_lines(source: &mut Source, mapping: &Mapping, mut visit: impl FnMut(LineSummary, u64)) -> Result<()> {
+    let mut row_index = 0;
+    source.run_pass(false, &mut |row| {
+        if let Ok(line) = mapping.append_line(&row, row_index, &mut Vec::new()) {
+            visit(line, row_index);
+        }
+        row_index += 1;
+        ControlFlow::Continue(())
+    })
+}
+
+/// Returns the last conditional row of each key that has an unconditional one in `rows`.
+fn find_last_conditions(source: &mut Source, mapping: &Mapping, rows: Range<u64>) -> Result<HashMap<u128, u64>> {
+    let mut last_rows = HashMap::new();
+    if !rows.is_empty() {
+        visit_lines(source, mapping, |line, row_index| match last_rows.entry(line.key_hash) {
+            Entry::Occupied(mut entry) if line.is_conditional => *entry.get_mut() = row_index,
+            Entry::Vacant(entry) if !line.is_conditional && rows.contains(&row_index) => _ = entry.insert(0),
+            _ => {}
+        })?;
+    }
+    Ok(last_rows)
 }
 
 fn find_last_duplicates(source: &mut Source, mapping: &Mapping) -> Result<HashMap<u128, u64>> {
-    let (mut keys, mut row_index) = (Vec::new(), 0);
+    let mut keys = Vec::new();
     if mapping.no_overwrite && mapping.get_id_column().is_some() {
-        source.run_pass(false, &mut |row| {
-            keys.extend(mapping.append_line(&row, row_index, &mut Vec::new()).map(|line| (line.key_hash, row_index)));
-            row_index += 1;
-            ControlFlow::Continue(())
-        })?;
+        visit_lines(source, mapping, |line, row_index| keys.push((line.key_hash, row_index)))?;
     }
     keys.sort_unstable();
     Ok(keys.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1]).collect())
@@ -94,7 +125,10 @@ pub fn read_batches(
     let (sender, receiver) = mpsc::channel(2);
     let skipped_count = checkpoint.get_row_count();
     let last_row_indexes = find_last_duplicates(&mut source, &mapping)?;
-    let omissions = Omissions { last_row_indexes, expired_batches: checkpoint.list_expired_batches() };
+    let expired_batches = checkpoint.list_expired_batches();
+    let expired_end = expired_batches.iter().max().map_or(0, |index| index.saturating_add(max_rows as u64));
+    let last_conditions = find_last_conditions(&mut source, &mapping, skipped_count..expired_end)?;
+    let omissions = Omissions { last_row_indexes, expired_batches, last_conditions };
     std::thread::spawn(move || {
         let (mut batch, mut row_count) = (Batch::default(), 0);
         let result = source.read_rows(&mut |row| {

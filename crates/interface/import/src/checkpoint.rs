@@ -1,6 +1,6 @@
 //! The file from which an import resumes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
@@ -44,6 +44,9 @@ pub struct Checkpoint {
     /// The same for the other unfinished batches. The time is a part of their keys, and is replaced once those have expired.
     #[serde(default)]
     pub send_times: BTreeMap<u64, SystemTime>,
+    /// The unfinished batches whose time in `send_times` has been replaced.
+    #[serde(default)]
+    pub resent_batches: BTreeSet<u64>,
     /// The requests of the batches with appends, and the split ones of all unfinished batches, by idempotency key.
     #[serde(default)]
     pub append_parts: BTreeMap<u64, BTreeMap<String, PartState>>,
@@ -155,8 +158,9 @@ impl Checkpoint {
         self.counts.imported + self.counts.skipped + self.counts.rejected
     }
 
-    /// Returns the index of the first row of each batch whose appends would apply twice if it were sent again.
+    /// Returns the index of the first row of each batch whose rows may apply twice if it is sent again.
     pub fn list_expired_batches(&self) -> Vec<u64> {
-        self.append_times.iter().filter(|(_, time)| has_key_expired(**time)).map(|(&index, _)| index).collect()
+        let expired = self.append_times.iter().chain(&self.send_times).filter(|(_, time)| has_key_expired(**time));
+        expired.map(|(index, _)| index).chain(&self.resent_batches).copied().collect()
     }
 }

@@ -109,6 +109,8 @@ pub struct LineSummary {
     pub key_hash: u128,
     pub has_append: bool,
     pub is_put: bool,
+    /// Whether the line has a version that keeps its repetition from applying. An `if_version` of 0 applies again after a deletion.
+    pub is_conditional: bool,
 }
 
 impl Mapping {
@@ -265,6 +267,8 @@ impl Mapping {
         }
         let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;
         let has_append = other_fields.find_key("append").is_some();
+        let is_conditional =
+            if_version.is_some_and(|version| version > 0) || other_fields.find_key("external_version").is_some();
         let start = body.len();
         serde_json::to_writer(
             &mut *body,
@@ -276,7 +280,7 @@ impl Mapping {
         }
         body.push(b'\n');
         let key_hash = xxh3_128_with_seed(id.as_bytes(), xxh3_64(tenant.unwrap_or_default().as_bytes()));
-        Ok(LineSummary { key_hash, has_append, is_put })
+        Ok(LineSummary { key_hash, has_append, is_put, is_conditional })
     }
 
     /// Parses a row, and applies `--ignore-column` and `--type`.

@@ -9,10 +9,10 @@ use memchr::{memchr, memchr_iter, memchr2, memmem};
 
 use super::dialect::Dialect;
 use super::input::TextReader;
-use super::source::MAX_ROW_BYTES;
+use raftsearch_model::limits::MAX_BODY_BYTES;
 
 /// A longer record ends the import. Up to this size, one that is too long for a row fails alone.
-const MAX_RECORD_BYTES: usize = 4 * MAX_ROW_BYTES;
+const MAX_RECORD_BYTES: usize = 4 * MAX_BODY_BYTES;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// Keeps the bytes that it has read from `offset` on.

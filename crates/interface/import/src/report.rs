@@ -84,8 +84,11 @@ impl Report {
     /// Records that `batch` is about to be sent. A node may commit a request in several entries, whose keys expire one by
     /// one, so a batch without appends gets new keys after their retention.
     pub fn begin_batch(&mut self, batch: &Batch) -> Result<BatchOrigin> {
-        let Checkpoint { append_times, send_times, .. } = &mut self.checkpoint;
-        send_times.retain(|&index, time| index != batch.first_row_index || !has_key_expired(*time));
+        let Checkpoint { append_times, send_times, resent_batches, .. } = &mut self.checkpoint;
+        if send_times.get(&batch.first_row_index).is_some_and(|&time| has_key_expired(time)) {
+            send_times.remove(&batch.first_row_index);
+            resent_batches.insert(batch.first_row_index);
+        }
         let times = if batch.has_append { append_times } else { send_times };
         let origin = BatchOrigin {
             first_row_index: batch.first_row_index,
@@ -165,6 +168,7 @@ impl Report {
         let row_count = self.checkpoint.get_row_count();
         self.checkpoint.append_times.retain(|&index, _| index >= row_count);
         self.checkpoint.send_times.retain(|&index, _| index >= row_count);
+        self.checkpoint.resent_batches.retain(|&index| index >= row_count);
         self.checkpoint.append_parts.retain(|&index, _| index >= row_count);
         self.progress_bar.set_message(format!("{row_count} rows"));
         if let Some(path) = &self.arguments.checkpoint {

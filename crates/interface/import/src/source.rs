@@ -16,8 +16,8 @@ use super::object::Object;
 use super::parquet_file::ParquetFile;
 use super::table::Table;
 
-/// The size of a row. Every exported document fits, even if each byte of its text needs an escape.
-pub const MAX_ROW_BYTES: usize = MAX_BODY_BYTES;
+/// The size of a row. Every exported document fits: a vector component takes up to 17 bytes in an array, and 6 in a request.
+pub const MAX_ROW_BYTES: usize = 3 * MAX_BODY_BYTES;
 /// How many column names an error message lists.
 const MAX_LISTED_NAMES: usize = 100;
 

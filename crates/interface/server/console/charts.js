@@ -6,15 +6,15 @@ import { Poller } from "./poller.js";
 const WINDOW_MS = 120_000;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 const BUCKET_LINE = /^raftsearch_http_request_duration_seconds_bucket\{operation="(\w+)",le="([^"]+)"\} (\d+)$/gm;
-const COUNTER_LINE = /^raftsearch_http_(?:requests|line_errors)_total\{operation="(\w+)",status="(\d+)"\} (\d+)$/gm;
+const COUNTER_LINE = /^raftsearch_http_(?:requests|committed_lines|line_errors)_total\{operation="(\w+)",status="(\d+)"\} (\d+)$/gm;
 
 const CHARTS = [
   { title: "Searches", unit: "/s", compute: (interval) => computeRate(interval, ["search"], true) },
   { title: "Failed searches", unit: "/s", compute: (interval) => computeRate(interval, ["search"], false) },
   { title: "Search p99", unit: " ms", compute: (interval) => computeP99(interval, "search") },
-  { title: "Single writes", unit: "/s", compute: (interval) => computeRate(interval, ["write"], true) },
+  { title: "Writes", unit: "/s", compute: (interval) => computeRate(interval, ["write", "bulk_line"], true) },
   { title: "Failed writes", unit: "/s", compute: (interval) => computeRate(interval, ["write", "bulk", "bulk_line"], false) },
-  { title: "Write p99", unit: " ms", compute: (interval) => computeP99(interval, "write") },
+  { title: "Single write p99", unit: " ms", compute: (interval) => computeP99(interval, "write") },
 ].map((chart) => ({ ...chart, points: [] }));
 
 const metrics = new Poller((signal) => fetchText("/metrics", { signal }), renderCharts);

@@ -7,13 +7,15 @@ import { Poller } from "./poller.js";
 const LAG_THRESHOLD = 100;
 /** A load bar is relative to the busiest shard, but to at least this, so that idle shards have none. */
 const MIN_FULL_BAR_CORES = 0.01;
-const SHARD_STATES = ["healthy", "lagging", "moving", "degraded", "leaderless"];
+const SHARD_STATES = ["healthy", "lagging", "moving", "splitting", "recovering", "degraded", "leaderless"];
 
 const cluster = new Poller((signal) => fetchJson("/v1/cluster", { signal }), renderMap);
 const collection = new Poller(fetchShards, renderMap);
 let selectedNode = null;
 /** The number of the shard that last had the pointer or the focus. */
 let hoveredShard = null;
+/** The total of the last response, if that had the size of every shard or preceded the current split. */
+let lastTotal = "";
 
 async function fetchShards(signal) {
   return getCollectionName() ? fetchJson(`${formatCollectionPath(getCollectionName())}/shards`, { signal }) : null;
@@ -33,9 +35,11 @@ const computeLag = (shard, replica) =>
 
 function classifyShard(shard) {
   const hasState = (state) => shard.replicas.some((replica) => replica.state === state);
-  if (shard.leader === null) return "leaderless";
+  const isStarting = shard.transition === "splitting" && !hasState("down");
+  if (shard.leader === null && !isStarting) return "leaderless";
   if (hasState("down")) return "degraded";
-  if (hasState("recovering")) return "moving";
+  if (shard.transition) return shard.transition;
+  if (hasState("recovering")) return "recovering";
   return shard.replicas.some((replica) => computeLag(shard, replica) >= LAG_THRESHOLD) ? "lagging" : "healthy";
 }
 
@@ -48,6 +52,17 @@ function describeLoad(shards, getShare = () => 1) {
   const cores = shards.reduce((sum, shard) => sum + shard.load * getShare(shard), 0);
   const size = bytes < 2 ** 30 ? `${(bytes / 2 ** 20).toFixed(1)} MiB` : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
   return `${size}, ${cores.toFixed(3)} cores`;
+}
+
+/** Describes the total of all shards. The children of a split report no size until they have started. */
+function describeTotal() {
+  const unmeasuredShards = listShards().filter((shard) => !hasLoad(shard));
+  const isSplitting = unmeasuredShards.length > 0 && unmeasuredShards.every((shard) => shard.transition === "splitting");
+  if (isSplitting && lastTotal) return `In total before the split: ${lastTotal}`;
+  const total = unmeasuredShards.length < listShards().length ? describeLoad(listShards().filter(hasLoad)) : "";
+  lastTotal = unmeasuredShards.length === 0 ? total : "";
+  const scope = lastTotal ? "In total" : `Without the ${unmeasuredShards.length} shards that report no size`;
+  return total && `${scope}: ${total}`;
 }
 
 function describeShard(shard) {
@@ -130,7 +145,8 @@ function renderShards() {
   setText("shards-error", collection.error);
   setText("shard-summary", collection.value ? `${states.length} in ${getCollectionName()}; each cell shows its leader` : "");
   const bars = "A cell's upper bar shows its size, and the lower one its load.";
-  setText("shard-loads", measuredShards.length > 0 ? `In total: ${describeLoad(measuredShards)}. ${bars}` : "");
+  const total = describeTotal();
+  setText("shard-loads", total && `${total}. ${bars}`);
   getElement("shard-map").hidden = !collection.value;
   getElement("shard-panel").hidden = !getCollectionName();
   getElement("legend").replaceChildren(...SHARD_STATES.map(createLegendEntry));

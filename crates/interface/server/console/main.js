@@ -48,8 +48,20 @@ function showPage() {
   }
 }
 
-addEventListener("hashchange", showPage);
+/** Keeps the collection in the page's address, so that a reload or a link selects it again. */
+function storeCollectionName() {
+  const url = new URL(location);
+  url.search = new URLSearchParams(getCollectionName() ? { collection: getCollectionName() } : {});
+  history.replaceState(null, "", url);
+}
+
+getElement("collection").value = new URLSearchParams(location.search).get("collection") ?? "";
+getElement("collection").addEventListener("input", storeCollectionName);
+addEventListener("hashchange", () => {
+  storeCollectionName();
+  showPage();
+});
 showPage();
-getElement("https-link").href = `https://${location.host}${location.pathname}`;
+getElement("https-link").href = `https://${location.host}${location.pathname}${location.search}`;
 for (const element of document.querySelectorAll(".origin")) element.textContent = location.origin;
 for (const element of document.querySelectorAll(".credentials")) element.hidden = location.protocol !== "https:";

@@ -16,7 +16,7 @@ const access = new Poller(checkAccess, () => {});
 /** Replaces the hits with the cause once their collection is dropped or replaced, or the API key is revoked. */
 async function checkAccess(signal) {
   try {
-    await checkScope?.();
+    await checkScope?.(signal);
   } catch (error) {
     if (signal.aborted || !(error.code === "invalid_token" || [401, 403, 404].includes(error.status))) return;
     clearResults();
@@ -47,24 +47,23 @@ async function runSearch(event) {
     if (filter.trim()) parseField(filter, 'Filter must be a JSON object with double quotes, such as {"status": "open"}.');
     const tokens = await pinCollection(collection, signal);
     const explainError = (error) => {
-      if (error.code === "invalid_token") error.message = `"${collection}" was moved, replaced or recovered. Search again.`;
-      throw error;
+      throw error.code === "invalid_token" ? createReplacementError(collection) : error;
     };
     // The filter is inserted as it was typed, because JavaScript would round its large integers.
     const search = (fields) => sendRequest("search", { ...fields, tokens }, `"filter":${filter.trim() || null},`).catch(explainError);
-    const query = { text: text || null, syntax, vector: await resolveVector(vector.trim(), sendRequest) };
+    const vectorQuery = await createVectorQuery(vector.trim(), sendRequest);
     const rankings = [
-      query.text && ["Keyword", { text: query.text, syntax, track_total_hits: true }],
-      query.vector && ["Vector", { vector: query.vector }],
+      text && ["Keyword", { text, syntax, track_total_hits: true }],
+      vectorQuery && ["Vector", vectorQuery],
       // The pages of a hybrid search continue past its total.
-      query.text && query.vector && ["Fused", query],
-      !query.text && !query.vector && ["By id", { sort: [], track_total_hits: true }],
+      text && vectorQuery && ["Fused", { text, syntax, ...vectorQuery }],
+      !text && !vectorQuery && ["By id", { sort: [], track_total_hits: true }],
     ].filter(Boolean);
     const sections = await Promise.all(rankings.map(([title, fields]) => createRanking(title, fields, [null], search)));
     signal.throwIfAborted();
     setText("search-scope", `Collection ${collection}${tenant && `, tenant ${tenant}`}, at ${new Date().toLocaleTimeString()}`);
     getElement("rankings").replaceChildren(...sections);
-    checkScope = () => sendRequest("search", { tokens, sort: [], filter: { $id: "" }, limit: 1 }).catch(explainError);
+    checkScope = (pollSignal) => checkTokens(collection, tokens, pollSignal).catch(explainError);
   } catch (error) {
     if (!signal.aborted) setText("search-error", error.message);
   }
@@ -77,6 +76,16 @@ async function pinCollection(name, signal) {
   return fetchJson(path, options).then(({ tokens }) => tokens, () => []);
 }
 
+/** Fails unless `name` still is the collection of `tokens`. A search would count in the node's metrics. */
+async function checkTokens(name, tokens, signal) {
+  const resolved = await fetchJson(`${formatCollectionPath(name)}/resolve_tokens`, { body: JSON.stringify({ tokens }), signal });
+  // An alias leaves out the tokens of its earlier collection.
+  if (tokens.length > 0 && resolved.tokens.length === 0) throw createReplacementError(name);
+}
+
+const createReplacementError = (name) =>
+  Object.assign(new Error(`"${name}" was moved, replaced or recovered. Search again.`), { code: "invalid_token" });
+
 function parseField(text, errorMessage) {
   try {
     return JSON.parse(text);
@@ -85,18 +94,26 @@ function parseField(text, errorMessage) {
   }
 }
 
-/** Returns the JSON array in `input`, or else the vector of the document whose id is `input`. */
-async function resolveVector(input, sendRequest) {
+/** Returns the fields of a search for the JSON array in `input`, or else for the neighbors of the document with that id. */
+async function createVectorQuery(input, sendRequest) {
+  const hint = "A vector must be a JSON array of numbers, such as [0.1, 0.2].";
   if (input === "") return null;
-  if (input.startsWith("[")) return parseField(input, "Vector must be a JSON array of numbers, such as [0.1, 0.2].");
+  if (input.startsWith("[")) return { vector: parseField(input, hint) };
   const [source] = (await sendRequest("mget", { ids: [input] })).documents;
-  if (!source?.vector) throw new Error(`The document "${input}" ${source ? "has no vector" : "does not exist"}.`);
-  return source.vector;
+  if (!source) throw new Error(`No document has the id "${input}". ${hint}`);
+  // An API key with a filter may not use `similar_to`, so only the mean of the chunks' vectors is left to the node.
+  if (source.vector) return { vector: source.vector };
+  if (source.chunks?.some((chunk) => chunk.vector)) return { similar_to: input };
+  throw new Error(`The document "${input}" has no vector.`);
 }
 
 /** Returns a section with one page of a ranking. `cursors` has the start of each page up to that one. */
 async function createRanking(title, fields, cursors, search) {
   const { hits, total_hits, took_ms, cursor } = await search({ ...fields, search_after: cursors.at(-1), limit: PAGE_SIZE });
+  const nextCursor = cursor ?? hits.at(-1)?.cursor;
+  // The total cannot show whether a hit follows, because earlier pages may have lost documents.
+  const findNextHit = () => search({ ...fields, track_total_hits: null, search_after: nextCursor, limit: 1 });
+  const hasNextPage = hits.length === PAGE_SIZE && (await findNextHit().then((page) => page.hits.length > 0, () => true));
   const offset = (cursors.length - 1) * PAGE_SIZE;
   const end = offset + hits.length;
   const total = total_hits ? ` of ${total_hits.toLocaleString("en")}` : "";
@@ -117,7 +134,7 @@ async function createRanking(title, fields, cursors, search) {
     createElement("h2", {}, `${title} `, createElement("small", {}, summary)),
     createElement("ol", { start: offset + 1 }, ...hits.map(createHit)),
     createPageButton("Previous", cursors.slice(0, -1), offset === 0),
-    createPageButton("Next", [...cursors, cursor ?? hits.at(-1)?.cursor], hits.length < PAGE_SIZE),
+    createPageButton("Next", [...cursors, nextCursor], !hasNextPage),
   );
   return section;
 }

@@ -178,6 +178,11 @@ impl RequestBody {
         .await
     }
 
+    /// Removes the first line. Its line feed stays, so that the other lines keep their numbers.
+    pub fn take_first_line(&mut self) -> Bytes {
+        self.bytes.split_to(memchr::memchr(b'\n', &self.bytes).unwrap_or(self.bytes.len()))
+    }
+
     /// Parses the body of a bulk request, and frees its bytes.
     pub async fn parse_lines(&mut self, pool: &BodyPool, needs_guard: bool) -> Result<Vec<Result<Operation>>> {
         let bytes = std::mem::take(&mut self.bytes);

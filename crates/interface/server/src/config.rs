@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::AdminKeys;
+use crate::connection::MIN_CONNECTION_COUNT;
 
 /// How the server protects and reports its requests.
 pub struct ServerConfig {
@@ -38,12 +39,14 @@ pub enum Security {
 }
 
 impl ServerConfig {
-    /// Lowers the limits of connections, so that clients leave nearly half of `file_limit` descriptors to files and peers.
-    pub fn fit_file_limit(&mut self, file_limit: usize) {
-        if self.max_connections > file_limit / 2 {
-            self.max_connections = file_limit / 2;
+    /// Lowers the limits of connections, so that clients leave nearly half of `file_limit` descriptors to files and peers,
+    /// and take no more than the `spare_count` that the node's segments leave.
+    pub fn fit_file_limit(&mut self, file_limit: usize, spare_count: usize) {
+        let max_count = (file_limit / 2).min(spare_count).max(MIN_CONNECTION_COUNT);
+        if self.max_connections > max_count {
+            self.max_connections = max_count;
             tracing::warn!("the limit of {file_limit} open files lowers --max-connections to {}", self.max_connections);
         }
-        self.max_excess_connections = self.max_excess_connections.min(file_limit / 16);
+        self.max_excess_connections = self.max_excess_connections.min(file_limit / 16).min(max_count);
     }
 }

@@ -28,6 +28,7 @@ use hyper_util::rt::TokioIo;
 use raftsearch_model::limits::check_limit;
 use raftsearch_model::{Error, ErrorCode};
 use raftsearch_node::{Node, RequestProgress};
+use raftsearch_runtime::system::is_reserved_descriptor;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
@@ -57,6 +58,8 @@ const EXCESS_BUFFER_BYTES: usize = 8 << 10;
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// The pause after a failed `accept`, which usually means that the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// This many connections may use the descriptors that are reserved for files, so that clients can still delete data.
+pub(crate) const MIN_CONNECTION_COUNT: usize = 8;
 /// How long requests in progress may take once the server stops.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long unread request bytes are discarded before a connection is closed.
@@ -78,7 +81,8 @@ pub async fn serve<T>(
     stop: impl Future<Output = T>,
 ) -> T {
     // A connection holds its descriptor before its task has run.
-    let descriptors = Arc::new(Semaphore::new(config.max_connections + config.max_excess_connections));
+    let max_open_count = config.max_connections + config.max_excess_connections;
+    let descriptors = Arc::new(Semaphore::new(max_open_count));
     let bodies = BodyPool::new(node.get_runtime().clone());
     let suspension = SuspensionDetector::new(node.clone(), config.client_timeout);
     let refusals = RefusalPacer::new(node.get_runtime().clone());
@@ -104,6 +108,10 @@ pub async fn serve<T>(
         match accepted.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
                 let Ok(permit) = descriptors.clone().try_acquire_owned() else { continue };
+                let open_count = max_open_count - descriptors.available_permits();
+                if open_count > MIN_CONNECTION_COUNT && is_reserved_descriptor(&stream) {
+                    continue;
+                }
                 server
                     .state
                     .node

@@ -102,6 +102,12 @@ pub(crate) fn record_line_error(status: u16) {
         .increment(1);
 }
 
+/// Counts the lines of a bulk request that were committed.
+pub(crate) fn record_committed_lines(line_count: usize) {
+    counter!("raftsearch_http_committed_lines_total", "operation" => "bulk_line", "status" => "200")
+        .increment(line_count as u64);
+}
+
 fn create_response_counter(operation: &'static str, status: StatusCode) -> Counter {
     counter!("raftsearch_http_requests_total", "operation" => operation, "status" => status.as_str().to_owned())
 }

@@ -41,6 +41,7 @@ pub(crate) struct Boot {
     /// See [`crate::Log::count_other_operations`].
     pub log_operation_count: AtomicU64,
     pub has_last_append_failed: AtomicBool,
+    pub is_appending: AtomicBool,
 }
 
 impl Boot {
@@ -73,6 +74,7 @@ impl Boot {
             saved_revision: AtomicU64::new(0),
             log_operation_count: AtomicU64::new(0),
             has_last_append_failed: AtomicBool::new(false),
+            is_appending: AtomicBool::new(false),
         };
         Arc::new(boot)
     }
@@ -145,22 +147,46 @@ impl Boot {
         is_saved
     }
 
+    /// Saves the peers' watermarks and the end of the log. It needs no new revision, so neither an append nor a handshake
+    /// waits for it.
+    pub async fn save_watermarks(self: &Arc<Self>) {
+        let boot = Arc::clone(self);
+        let save = move || {
+            // A job of the log's thread waits for `files` only if it has a revision to save.
+            let count_if_awaited = || {
+                if boot.saved_revision.load(Ordering::Acquire) < boot.state.lock().revision {
+                    boot.count_log_operation();
+                }
+            };
+            if !boot.files.lock().as_mut().is_some_and(|files| boot.write_identity(files, count_if_awaited)) {
+                // The next flush repeats it.
+                boot.state.lock().revision += 1;
+            }
+        };
+        self.runtime.run_blocking(Pool::Identity, save).await;
+    }
+
     fn save_identity(&self, required_revision: u64) -> bool {
         let mut files = self.files.lock();
-        if self.saved_revision.load(Ordering::Acquire) >= required_revision {
-            return true;
-        }
-        let Some(files) = files.as_mut() else { return false };
+        self.saved_revision.load(Ordering::Acquire) >= required_revision
+            || files.as_mut().is_some_and(|files| self.write_identity(files, || self.count_log_operation()))
+    }
+
+    /// Writes the current identity to `files`, and returns whether it is durable.
+    fn write_identity(&self, files: &mut IdentityFiles, on_sync: impl Fn()) -> bool {
         let (revision, identity) = {
             let mut state = self.state.lock();
             state.identity.history.current.sequence = self.wal.get_synced_sequence();
-            state.unsaved_peers.clear();
             (state.revision, state.identity.clone())
         };
-        match files.save_with_callback(&identity, || self.count_log_operation()) {
-            Ok(()) => self.saved_revision.store(revision, Ordering::Release),
-            Err(error) => tracing::warn!(%error, "cannot save the identity files"),
+        if let Err(error) = files.save_with_callback(&identity, on_sync) {
+            tracing::warn!(%error, "cannot save the identity files");
+            return false;
         }
-        self.saved_revision.load(Ordering::Acquire) >= required_revision
+        // Until now, a concurrent append had to store the watermarks too.
+        let State { unsaved_peers, identity: current, .. } = &mut *self.state.lock();
+        unsaved_peers.retain(|&peer| current.get_watermarks(peer).last() != identity.get_watermarks(peer).last());
+        self.saved_revision.store(revision, Ordering::Release);
+        true
     }
 }

@@ -54,6 +54,7 @@ mod query;
 mod space;
 mod startup;
 mod state;
+mod stored_log;
 mod version;
 #[cfg(test)]
 mod version_1_tests;
@@ -66,6 +67,7 @@ pub use error::IdentityError;
 pub use log::Log;
 pub use node_identity::NodeIdentity;
 pub use startup::{Startup, WaitCause};
+pub use stored_log::StoredLog;
 
 /// The random id of a data directory's content. Never 0.
 pub type DiskId = u64;

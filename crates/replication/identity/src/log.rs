@@ -48,7 +48,12 @@ impl Log {
         batch: Batch,
     ) -> impl Future<Output = Result<Vec<RecordLocation>, RefusedBatch>> + Send + use<> {
         let boot = Arc::clone(&self.boot);
-        let job = self.boot.runtime.run_blocking(Pool::Log, move || append_batch(&boot, batch));
+        boot.is_appending.store(true, Ordering::Relaxed);
+        let job = self.boot.runtime.run_blocking(Pool::Log, move || {
+            let result = append_batch(&boot, batch);
+            boot.is_appending.store(false, Ordering::Relaxed);
+            result
+        });
         async move {
             match job.await {
                 Some(result) => result,
@@ -58,12 +63,8 @@ impl Log {
     }
 
     /// Passes all records to `visit`, of which a new disk id has none. It blocks, and must precede the first append.
-    pub fn replay_records(&self, mut visit: impl FnMut(Record)) -> Result<(), WalError> {
-        self.boot.wal.replay_records(|record| {
-            if record.kind != RESERVED_RECORD_KIND {
-                visit(record);
-            }
-        })
+    pub fn replay_records(&self, visit: impl FnMut(Record)) -> Result<(), WalError> {
+        self.boot.replay_records(visit)
     }
 
     /// Reads the payload of a record and verifies its checksum. It blocks, so it belongs in a job of [`Pool::Disk`].
@@ -163,6 +164,17 @@ impl Log {
     }
 }
 
+impl Boot {
+    /// See [`Log::replay_records`].
+    pub fn replay_records(&self, mut visit: impl FnMut(Record)) -> Result<(), WalError> {
+        self.wal.replay_records(|record| {
+            if record.kind != RESERVED_RECORD_KIND {
+                visit(record);
+            }
+        })
+    }
+}
+
 /// Applies a replayed record of [`RESERVED_RECORD_KIND`].
 pub(crate) fn replay_watermarks(identity: &mut Identity, payload: &[u8]) -> io::Result<()> {
     for (peer, boot_id, sequence) in postcard::from_bytes::<WatermarkRecord>(payload).map_err(io::Error::other)? {
@@ -227,11 +239,11 @@ async fn run_maintenance(boot: Arc<Boot>) {
         let is_outdated = |state: &State| {
             !state.unsaved_peers.is_empty() || state.identity.history.current.sequence < previous_sequence
         };
-        // A slow append looks like idleness until a job behind it has run.
-        let is_unchanged = move |boot: &Boot| boot.wal.get_synced_sequence() == previous_sequence;
-        let must_save = is_log_idle && is_outdated(&boot.state.lock());
-        if must_save && boot.run_log_job(is_unchanged).await {
-            boot.update_identity(|_| {}).await;
+        // A slow append is no idleness, but the retries of a refused one are.
+        let is_append_pending =
+            boot.is_appending.load(Ordering::Relaxed) && !boot.has_last_append_failed.load(Ordering::Relaxed);
+        if is_log_idle && !is_append_pending && is_outdated(&boot.state.lock()) {
+            boot.save_watermarks().await;
         }
         // Saves the members that were added or removed.
         boot.flush_identity().await;

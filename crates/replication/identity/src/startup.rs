@@ -14,7 +14,7 @@ use crate::directory::{DirectoryLock, OpenDirectory, lock_directory, open_direct
 use crate::directory_state::DirectoryState;
 use crate::identity::generate_id;
 use crate::state::State;
-use crate::{IdentityConfig, IdentityError, NodeIdentity};
+use crate::{IdentityConfig, IdentityError, NodeIdentity, StoredLog};
 
 /// How long a restart waits for its first peer. A node that is alone in its groups must not wait forever.
 const FIRST_PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -75,6 +75,12 @@ impl Startup {
     /// Returns what [`Self::finish`] waits for.
     pub fn get_wait_cause(&self) -> WaitCause {
         self.wait_cause.clone()
+    }
+
+    /// Returns the log, unless the directory may be a copy, whose log says nothing about the original's.
+    pub fn get_stored_log(&self) -> Option<StoredLog> {
+        let is_confirmed = matches!(self.boot.state.lock().directory_state, DirectoryState::Confirmed);
+        is_confirmed.then(|| StoredLog(Arc::clone(&self.boot)))
     }
 
     /// Waits until the cluster is founded or joined and peers have checked the disk.

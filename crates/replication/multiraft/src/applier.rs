@@ -76,7 +76,9 @@ pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, log: Log, checkpoint
         has_checkpoint_failed: false,
         pressure_start: None,
     };
-    if let Err(error) = applier.run(checkpoint).await {
+    if let Err(error) = applier.run(checkpoint).await
+        && !applier.handle.is_closed()
+    {
         tracing::error!(group = %applier.handle.get_group(), "the state machine failed: {error:#}");
         applier.handle.report_corruption();
     }
@@ -158,7 +160,7 @@ impl Applier {
                     self.shared.subscribers.notify(&[self.handle.get_group()], false);
                     return Ok(Some(machine));
                 }
-                Err(error) if is_disk_full(&error) || error.is::<DirectoryError>() => {
+                Err(error) if is_disk_full(&error) || lacks_descriptor(&error) || error.is::<DirectoryError>() => {
                     tracing::warn!(group = %self.handle.get_group(), "opening the replica will be retried: {error:#}");
                     self.shared.runtime.sleep(OPEN_RETRY_INTERVAL).await;
                 }
@@ -358,6 +360,10 @@ fn estimate_state_bytes(machine: &Machine, entries: &[LogEntry]) -> u64 {
 
 fn is_disk_full(error: &anyhow::Error) -> bool {
     has_io_error(error, io::ErrorKind::StorageFull)
+}
+
+fn lacks_descriptor(error: &anyhow::Error) -> bool {
+    has_io_error(error, io::ErrorKind::ResourceBusy)
 }
 
 fn has_io_error(error: &anyhow::Error, kind: io::ErrorKind) -> bool {

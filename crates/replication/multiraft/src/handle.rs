@@ -350,6 +350,13 @@ impl ReplicaHandle {
         receiver.await.map_err(|_| ClosedError)
     }
 
+    /// Logs why a read of the replica has failed, unless it is closed.
+    pub fn log_read_error(&self, error: &dyn std::fmt::Display) {
+        if !self.is_closed() {
+            tracing::error!(group = %self.group, "cannot read the replica: {error:#}");
+        }
+    }
+
     /// Like [`Self::report_corruption`], for a state that only a peer's may replace.
     pub fn discard_state(&self) {
         self.requires_snapshot.store(true, Relaxed);
@@ -357,9 +364,10 @@ impl ReplicaHandle {
     }
 
     /// Stops the state machine. It is then rebuilt from a peer or, failing that, reopened once its own checkpoint passes
-    /// verification. The replica keeps its log and its vote.
+    /// verification. The replica keeps its log and its vote. A closed replica reports nothing, because its files may have been
+    /// removed on purpose.
     pub fn report_corruption(&self) {
-        if !self.is_damaged.swap(true, Release) {
+        if !self.is_damaged.swap(true, Release) && !self.is_closed() {
             tracing::error!(group = %self.group, "the replica is damaged and will be rebuilt from a peer or its checkpoint");
             metrics::counter!("raftsearch_raft_damaged_replicas_total").increment(1);
             self.wake_all();

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::{ALL_REPLICAS, Recreation, RecreationStage};
 use crate::driver::{Command, Driver, Inbox, NodeProblems};
-use crate::log_reports::register_log_report_service;
+use crate::log_reports::{register_log_report_service, report_stored_logs};
 use crate::replay::replay_log;
 use crate::shared::{ByteBudget, Registry, Shared};
 use crate::snapshot::register_snapshot_service;
@@ -71,6 +71,15 @@ impl Startup {
 
     /// Waits until the cluster is founded or joined, then starts the replicas that are on the disk.
     pub async fn finish(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
+        let (runtime, stored_log) = (self.runtime.clone(), self.identity.get_stored_log());
+        tokio::select! {
+            biased;
+            result = self.start_replicas(factory) => result,
+            never = report_stored_logs(&runtime, stored_log) => match never {},
+        }
+    }
+
+    async fn start_replicas(self, factory: Arc<dyn StateMachineFactory>) -> anyhow::Result<MultiRaft> {
         let identity = self.identity.finish().await?;
         let log = identity.get_log().clone();
         let restored = self.runtime.run_blocking(Pool::Log, move || replay_log(&log)).await?;
@@ -88,6 +97,7 @@ impl Startup {
             factory,
             commands,
             proposals,
+            is_stopping: false.into(),
             queued_proposals: ByteBudget::new(MAX_QUEUED_BYTES),
             unapplied_bytes: AtomicU64::new(0),
             read_count: AtomicU64::new(0),
@@ -143,6 +153,17 @@ pub struct MultiRaft {
     identity: NodeIdentity,
     /// A group id that no group has.
     scratch_group: GroupId,
+}
+
+/// Whether a node can store a new replica, from the worst to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum NodeCondition {
+    /// It does not respond.
+    Down,
+    /// Its disk is full or hangs.
+    DiskBlocked,
+    /// It stores entries.
+    Writable,
 }
 
 impl MultiRaft {
@@ -201,6 +222,11 @@ impl MultiRaft {
         self.registry.silences.lock().get(&node).map(|&(time, silence)| silence + (self.shared.runtime.now() - time))
     }
 
+    /// Sets the links across which leaderships move away from packet loss.
+    pub fn set_packet_loss(&self, packet_loss: crate::PacketLoss) {
+        *self.registry.packet_loss.lock() = packet_loss;
+    }
+
     /// Returns the live nodes, this one included, that are stopping or have a slow or full disk.
     pub fn list_degraded_nodes(&self) -> BTreeSet<NodeId> {
         self.registry.degraded_nodes.lock().clone()
@@ -214,6 +240,19 @@ impl MultiRaft {
     /// Returns whether `node` is live, but reports that its disk hangs. Below cluster version 5, none does.
     pub fn has_hung_disk(&self, node: NodeId) -> bool {
         self.registry.hung_nodes.lock().contains(&node)
+    }
+
+    /// Returns how well `node`, which may be this one, could store a new replica.
+    pub fn get_node_condition(&self, node: NodeId) -> NodeCondition {
+        let is_disk_full = match node == self.shared.node {
+            true => self.get_identity().get_log().is_disk_full(),
+            false => self.registry.full_peers.lock().contains(&node),
+        };
+        match self.is_node_alive(node) {
+            false => NodeCondition::Down,
+            true if is_disk_full || self.has_hung_disk(node) => NodeCondition::DiskBlocked,
+            true => NodeCondition::Writable,
+        }
     }
 
     /// Notes that a request waits for `node`. A peer that shares no group with this node sends few frames, so without
@@ -398,9 +437,15 @@ impl MultiRaft {
 
     /// Transfers the leaderships, closes all replicas and the transport, and unlocks the data directory.
     pub async fn shutdown(&self) {
+        self.shared.is_stopping.store(true, Ordering::Release);
         let (sender, receiver) = oneshot::channel();
         self.shared.send(Command::Shutdown(sender));
         let _ = receiver.await;
         self.identity.shutdown().await;
+    }
+
+    /// Returns whether [`MultiRaft::shutdown`] has begun.
+    pub fn is_stopping(&self) -> bool {
+        self.shared.is_stopping.load(Ordering::Acquire)
     }
 }

@@ -2,12 +2,12 @@
 //!
 //! A closed replica still votes and stores entries. The open ones are sealed by entries, which makes room for the next.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use raftsearch_runtime::{MemoryUse, Pool};
+use raftsearch_runtime::{Instant, MemoryUse, Pool};
 
 use crate::record::StoredCheckpoint;
 use crate::shared::Shared;
@@ -21,26 +21,87 @@ const MIN_WAITING_BYTES: u64 = 128 << 10;
 const MAX_LOG_BYTES: u64 = 64 << 20;
 /// Opening holds a state file, its decoded documents and their memtable at once.
 const STATE_FACTOR: u64 = 3;
+/// The memtable of ordinary entries takes up to about this multiple of their size.
+const LOG_FACTOR: u64 = 4;
+/// Texts of distinct words take up to this multiple of the estimate of these two factors.
+const UNDERESTIMATE_FACTOR: u64 = 2;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// If no replica is admitted for this long, all open. Seals need a majority and disk space, which may depend on them.
+/// If no replica is admitted for this long, all open that fit the memory limit. Seals need a majority and disk space,
+/// which may depend on them.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A start fails once the remaining replicas have not fit for this long, while nothing was about to free memory.
+const REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// Those memtables leave a quarter of the limit to the rest of the node, and at least this much of a larger half.
+const MIN_OTHER_BYTES: u64 = 128 << 20;
 
 /// A node's count of the replicas that are opening.
 #[derive(Default)]
 pub(crate) struct Openings {
     byte_count: AtomicU64,
+    /// The expected memory of the replicas that are waiting or opening.
+    pending_bytes: AtomicU64,
     admission_count: AtomicU64,
+    first_wait_time: OnceLock<Instant>,
 }
 
 /// Counts a replica's expected memory until it is dropped.
 pub(crate) struct OpeningPermit {
     shared: Arc<Shared>,
     byte_count: u64,
+    is_admitted: bool,
+}
+
+impl OpeningPermit {
+    fn new(shared: &Arc<Shared>, byte_count: u64) -> Self {
+        shared.openings.pending_bytes.fetch_add(byte_count, Relaxed);
+        Self { shared: shared.clone(), byte_count, is_admitted: false }
+    }
+
+    /// Admits the replica unless the memtables and the other opening replicas exceed `max_bytes`.
+    fn try_admit(&mut self, max_bytes: u64) -> bool {
+        let used_bytes = self.shared.runtime.memory.get_used_bytes(MemoryUse::Memtables);
+        let add_bytes =
+            |opening_bytes| (used_bytes + opening_bytes <= max_bytes).then_some(opening_bytes + self.byte_count);
+        self.is_admitted = self.shared.openings.byte_count.fetch_update(Relaxed, Relaxed, add_bytes).is_ok();
+        self.is_admitted
+    }
+
+    /// Waits until the replica fits the memory limit, and otherwise stops the process. A replica must not stay closed,
+    /// because a forced recovery would take it for an empty one.
+    async fn admit_or_stop(&mut self, handle: &ReplicaHandle) {
+        let Shared { runtime, openings, .. } = &*handle.shared;
+        let (memory, limit_bytes) = (&runtime.memory, runtime.memory.get_limit_bytes());
+        let max_bytes = limit_bytes - (limit_bytes / 4).max(MIN_OTHER_BYTES.min(limit_bytes / 2));
+        let mut progress_time = runtime.now();
+        while !handle.is_closed() {
+            // This close to the limit, replicas open one at a time, so that their measured memory decides.
+            let is_other_opening = openings.byte_count.load(Relaxed) > 0;
+            if !is_other_opening && self.try_admit(max_bytes) {
+                return;
+            } else if openings.byte_count.load(Relaxed) > 0 || memory.get_used_bytes(MemoryUse::Builds) > 0 {
+                progress_time = runtime.now();
+            } else if runtime.now() >= progress_time + REFUSAL_DELAY {
+                let required_bytes = memory.get_used_bytes(MemoryUse::Memtables)
+                    + UNDERESTIMATE_FACTOR * openings.pending_bytes.load(Relaxed);
+                runtime.tasks.abort_process(&format!(
+                    "the node's recent writes do not fit its memory limit of {} MiB, and it cannot move them to segments \
+                     without the majority of their shards and free disk space; start it together with its peers, or once \
+                     with a --memory-limit of about {}MiB",
+                    limit_bytes >> 20,
+                    (required_bytes / 3 * 4 + MIN_OTHER_BYTES) >> 20
+                ));
+            }
+            runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
 }
 
 impl Drop for OpeningPermit {
     fn drop(&mut self) {
-        self.shared.openings.byte_count.fetch_sub(self.byte_count, Relaxed);
+        self.shared.openings.pending_bytes.fetch_sub(self.byte_count, Relaxed);
+        if self.is_admitted {
+            self.shared.openings.byte_count.fetch_sub(self.byte_count, Relaxed);
+        }
     }
 }
 
@@ -48,7 +109,8 @@ impl Drop for OpeningPermit {
 pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> Option<OpeningPermit> {
     let (shared, group) = (&handle.shared, handle.get_group());
     let (runtime, openings) = (&shared.runtime, &shared.openings);
-    let mut byte_count = handle.tail_bytes.load(Relaxed).min(MAX_LOG_BYTES);
+    let log_bytes = handle.tail_bytes.load(Relaxed).min(MAX_LOG_BYTES);
+    let mut byte_count = log_bytes;
     for name in checkpoint.get_files().iter().filter(|name| shared.factory.is_loaded_file(name)) {
         let (disk, path) = (runtime.disk.clone(), shared.get_group_directory(group).join(name));
         let length = runtime.run_blocking(Pool::Disk, move || disk.open_file(&path)?.get_length()).await;
@@ -60,12 +122,12 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
     }
     let max_bytes = MAX_SHARE_FACTOR * runtime.memory.get_share_bytes(MemoryUse::Memtables);
     let (mut admission_count, mut start) = (openings.admission_count.load(Relaxed), runtime.now());
+    let is_starting = start < *openings.first_wait_time.get_or_init(|| start) + ADMISSION_TIMEOUT;
+    let mut permit = OpeningPermit::new(shared, byte_count + (LOG_FACTOR - 1) * log_bytes);
     while !handle.is_closed() && runtime.now() < start + ADMISSION_TIMEOUT {
-        let used_bytes = runtime.memory.get_used_bytes(MemoryUse::Memtables);
-        let add_bytes = |opening_bytes| (used_bytes + opening_bytes <= max_bytes).then_some(opening_bytes + byte_count);
-        if openings.byte_count.fetch_update(Relaxed, Relaxed, add_bytes).is_ok() {
+        if permit.try_admit(max_bytes) {
             openings.admission_count.fetch_add(1, Relaxed);
-            return Some(OpeningPermit { shared: shared.clone(), byte_count });
+            return Some(permit);
         }
         runtime.sleep(POLL_INTERVAL).await;
         let new_count = openings.admission_count.load(Relaxed);
@@ -73,5 +135,9 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
             start = runtime.now();
         }
     }
-    None
+    // A later replica comes alone, from a snapshot or a split, and is no reason to stop a node that serves.
+    if is_starting {
+        permit.admit_or_stop(handle).await;
+    }
+    Some(permit)
 }

@@ -30,6 +30,18 @@ const FLAPPING_WINDOW_QUORUM_TIMEOUTS: u64 = 10;
 /// It is stable again this many quorum timeouts after its last outage.
 const STABLE_PERIOD_QUORUM_TIMEOUTS: u64 = 5;
 
+/// Which end of each lossy link is at fault. It affects only transfers: unlike a node with a slow disk, a lossy one
+/// still stores entries, so it must count toward the majority for which a stalled leader resigns.
+#[derive(Clone, Default)]
+pub struct PacketLoss {
+    /// Whether this node loses packets.
+    pub is_local: bool,
+    /// The peers that take this node's leaderships. They blame it, and so do not hand them back.
+    pub successors: BTreeSet<NodeId>,
+    /// The peers that this node blames.
+    pub blamed_peers: BTreeSet<NodeId>,
+}
+
 /// A connected peer from which a frame has arrived.
 pub(crate) struct Peer {
     pub disk: DiskId,
@@ -79,6 +91,7 @@ pub(crate) struct Peers {
     /// What this node reports about itself.
     pub own_health: ReportedHealth,
     pub has_read_backlog: bool,
+    pub packet_loss: PacketLoss,
     pub has_liveness_changed: bool,
     pub is_network_congested: bool,
     frame_counter: metrics::Counter,
@@ -100,6 +113,7 @@ impl Peers {
             probe_budget: WorkBudget::with_refill(MAX_PROBE_BURST, PROBES_PER_SECOND, &runtime.clock),
             own_health: ReportedHealth::default(),
             has_read_backlog: false,
+            packet_loss: PacketLoss::default(),
             has_liveness_changed: false,
             is_network_congested: false,
             frame_counter: metrics::counter!("raftsearch_raft_frames_sent_total"),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use raftsearch_identity::Log;
 use raftsearch_model::LogIndex;
-use raftsearch_wal::{Record, RecordLocation};
+use raftsearch_wal::{Record, RecordLocation, WalError};
 
 use crate::log::{LogEntry, ReplicaLog};
 use crate::record::{HardState, ReplicaRecord, WalRecord, read_entry};
@@ -134,15 +134,22 @@ impl Replay {
     }
 }
 
-/// Returns the replicas and tombstones that `wal` describes, with the data of the uncommitted entries. It blocks.
-pub(crate) fn replay_log(wal: &Log) -> anyhow::Result<RestoredNode> {
+/// Returns the replicas and tombstones of the records that `read_records` passes to its argument, without any data.
+pub(crate) fn replay_records(
+    read_records: impl FnOnce(&mut dyn FnMut(Record)) -> Result<(), WalError>,
+) -> anyhow::Result<RestoredNode> {
     let (mut replay, mut result) = (Replay::default(), Ok(()));
-    wal.replay_records(|record| {
+    read_records(&mut |record| {
         if result.is_ok() {
             result = replay.add_record(record);
         }
     })?;
-    let mut node = result.and_then(|()| replay.finish())?;
+    result.and_then(|()| replay.finish())
+}
+
+/// Returns the replicas and tombstones that `wal` describes, with the data of the uncommitted entries. It blocks.
+pub(crate) fn replay_log(wal: &Log) -> anyhow::Result<RestoredNode> {
+    let mut node = replay_records(|visit| wal.replay_records(visit))?;
     for RestoredReplica { record, log, .. } in &mut node.replicas {
         let entries = (record.hard_state.commit_index + 1..=log.get_last_index()).map(|index| {
             read_entry(wal, record.group, index, log.get_location(index).expect("a replayed entry has a location"))

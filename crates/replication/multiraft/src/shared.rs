@@ -19,7 +19,7 @@ use crate::subscription::Subscribers;
 use crate::{DiskId, GroupId, ReplicaHandle, StateMachineFactory, Tuning};
 
 /// The subdirectory with one directory of state machine files per group.
-pub(crate) const GROUPS_DIRECTORY: &str = "groups";
+pub const GROUPS_DIRECTORY: &str = "groups";
 /// The subdirectory with one directory of received snapshot files per group.
 pub(crate) const INCOMING_DIRECTORY: &str = "incoming";
 
@@ -38,6 +38,7 @@ pub(crate) struct Shared {
     /// The driver's inbox. Proposals and frames hold a [`Reservation`] while they are in it.
     pub commands: mpsc::UnboundedSender<Command>,
     pub proposals: mpsc::UnboundedSender<Proposal>,
+    pub is_stopping: AtomicBool,
     pub queued_proposals: Arc<ByteBudget>,
     /// The sum of all tails' sizes.
     pub unapplied_bytes: AtomicU64,
@@ -86,6 +87,7 @@ pub(crate) struct Registry {
     pub hung_nodes: Mutex<BTreeSet<NodeId>>,
     pub problems: Mutex<NodeProblems>,
     pub is_network_congested: AtomicBool,
+    pub packet_loss: Mutex<crate::PacketLoss>,
     /// The nodes that the next tick may probe, each with its count of received frames when a call to it was late.
     pub late_nodes: Mutex<BTreeMap<NodeId, u32>>,
     /// When the driver last ticked, in nanoseconds of the monotonic clock.

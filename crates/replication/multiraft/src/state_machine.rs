@@ -147,6 +147,11 @@ pub trait StateMachineFactory: Send + Sync {
         false
     }
 
+    /// Returns whether the checkpoint file `name` has the same content in every group, which [`Self::verify_file`] checks.
+    fn is_shareable_file(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Returns the bytes of memory that a replica may take for each byte that an entry has or reads, if that is unusually many.
     fn get_expansion_factor(&self, _group: GroupId, _descriptor: &Bytes) -> Option<u64> {
         None

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_runtime::{Connection, Listener};
+use raftsearch_runtime::{CROWDED_IDLE_TIMEOUT, Connection, Listener};
 use tokio::sync::Semaphore;
 
 use crate::congestion::MAX_HANDSHAKE_TIMEOUT;
@@ -20,7 +20,8 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Accepts connections until the I/O thread stops.
 pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    let max_count = MAX_CONCURRENT_HANDSHAKES.min(listener.get_max_handshake_count());
+    let permits = Arc::new(Semaphore::new(max_count));
     while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
         let connection = match listener.accept().await {
             Ok(connection) => connection,
@@ -31,11 +32,14 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
             }
         };
         let task_shared = Arc::clone(&shared);
+        let hello_timeout = match permits.available_permits() < max_count / 2 {
+            true => CROWDED_IDLE_TIMEOUT.max(shared.connect_times.get_min_timeout(shared.runtime.now())),
+            false => MAX_HANDSHAKE_TIMEOUT,
+        };
         shared.io_thread.spawn(async move {
             let deadline = task_shared.runtime.now() + MAX_HANDSHAKE_TIMEOUT;
-            if let Ok(Err(error)) =
-                task_shared.runtime.timeout_at(deadline, answer_hello(&task_shared, connection)).await
-            {
+            let handshake = answer_hello(&task_shared, connection, hello_timeout);
+            if let Ok(Err(error)) = task_shared.runtime.timeout_at(deadline, handshake).await {
                 tracing::debug!(%error, "an incoming peer handshake failed");
             }
             drop(permit);
@@ -43,8 +47,13 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
     }
 }
 
-async fn answer_hello(shared: &Arc<Shared>, mut connection: Box<dyn Connection>) -> io::Result<()> {
-    let hello = receive_handshake(&mut *connection).await;
+async fn answer_hello(
+    shared: &Arc<Shared>,
+    mut connection: Box<dyn Connection>,
+    hello_timeout: Duration,
+) -> io::Result<()> {
+    let hello = shared.runtime.timeout_at(shared.runtime.now() + hello_timeout, receive_handshake(&mut *connection));
+    let hello = hello.await.map_err(|_| io::ErrorKind::TimedOut)?;
     let report = hello.as_ref().map(|&(_, report)| report).unwrap_or_default();
     let hello = hello.map(|(hello, _)| hello);
     let is_padded = hello.as_ref().is_ok_and(Hello::is_padded);

@@ -90,6 +90,7 @@ pub(crate) struct Channel {
     /// It also counts the parts of a frame.
     pub received_frame_count: AtomicU32,
     pub progress: Progress,
+    pub statistics: crate::statistics::StatisticsSampler,
     metrics: LaneMetrics,
 }
 
@@ -109,6 +110,7 @@ impl Channel {
             peer_process,
             is_preferred,
             is_relayed,
+            statistics: Default::default(),
             creation_time: clock.now(),
             state: Mutex::default(),
             resources: ResourceTable::default(),
@@ -221,6 +223,7 @@ impl Channel {
             let Some(frame) = self.take_frame() else { return Ok(()) };
             self.ticks_since_send.store(0, Ordering::Relaxed);
             sender.send(&[frame]).await?;
+            self.statistics.sample_if_due(sender);
         }
     }
 

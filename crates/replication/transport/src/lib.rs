@@ -32,6 +32,7 @@ mod peer;
 mod progress;
 mod relay;
 mod request;
+mod statistics;
 mod suspension;
 mod transport;
 #[cfg(test)]

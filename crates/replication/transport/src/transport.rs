@@ -381,6 +381,17 @@ impl Transport {
         self.shared.peers.load().get(&peer).map_or(0, |peer| peer.count_received_frames())
     }
 
+    /// Returns the statistics of the direct connections to each peer, with the counts since the previous call.
+    pub fn take_link_statistics(&self) -> std::collections::BTreeMap<NodeId, raftsearch_runtime::LinkStatistics> {
+        let mut totals = std::collections::BTreeMap::new();
+        for peer in self.shared.peers.load().values().filter(|peer| peer.is_connected()) {
+            for channel in peer.list_channels().filter(|channel| !channel.is_relayed) {
+                channel.statistics.collect_into(totals.entry(peer.id).or_default());
+            }
+        }
+        totals
+    }
+
     /// Returns when `lane` last had a backlog that was moving. With an earlier release, that is whenever it is in use.
     pub fn get_last_transfer_time(&self, peer: NodeId, lane: Lane) -> Option<Instant> {
         *self.shared.get_channel(peer, lane).ok()?.progress.transfer_time.lock()

@@ -137,6 +137,9 @@ impl Writer {
         let length = (self.get_max_offset() - self.file_length).min(EXTENSION_BYTES as u64);
         if self.segment.file.write_all_at(&ZEROS[..length as usize], self.file_length).is_ok() {
             self.file_length += length;
+        } else if let Ok(file_length) = self.segment.file.get_length() {
+            // The write has taken the last free space, which only this file can now use.
+            self.file_length = self.file_length.max(file_length - file_length % SECTOR_BYTES as u64);
         }
     }
 

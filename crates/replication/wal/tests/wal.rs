@@ -265,6 +265,15 @@ fn small_batches_fit_in_the_reserve_of_a_full_disk() {
 }
 
 #[test]
+fn zeros_of_an_extension_that_fills_the_disk_count_as_preallocated() {
+    let fixture = Fixture::new(1, 32 << 20);
+    let (wal, _) = fixture.open_log().unwrap();
+    fixture.host.get_disk().set_available_bytes(Some(100 << 10));
+    append_records(&wal, &[10]);
+    assert!((96 << 10..100 << 10).contains(&wal.get_preallocated_bytes()), "{}", wal.get_preallocated_bytes());
+}
+
+#[test]
 fn failed_sync_aborts_the_process() {
     let fixture = Fixture::new(1, SEGMENT_BYTES);
     let (wal, _) = fixture.open_log().unwrap();

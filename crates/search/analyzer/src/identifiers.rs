@@ -60,7 +60,8 @@ impl Analyzer {
 }
 
 fn is_punctuated_with_digit(token: &Token<'_>, text: &str) -> bool {
-    token.kind == TokenKind::Span
+    // The analyzer reads `12.7` as one word.
+    (token.kind == TokenKind::Span || token.kind == TokenKind::Word && token.term.contains('.'))
         && token.term.bytes().any(|byte| byte.is_ascii_digit())
         && !text[token.range.clone()].contains(char::is_whitespace)
 }

@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use frostem::{Algorithm, Stemmer};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::cache_size::{create_cache, select_slot};
 use crate::folding::fold_accents;
 
 /// Stemming a word costs ten times as much as splitting it off, and most words of a text are frequent ones.
@@ -13,7 +14,7 @@ const CACHE_SLOTS: usize = 1 << 15;
 
 thread_local! {
     /// A direct-mapped cache of terms, allocated at a thread's first use of a stemmer.
-    static TERM_CACHE: RefCell<Vec<CachedTerm>> = RefCell::new(vec![CachedTerm::default(); CACHE_SLOTS]);
+    static TERM_CACHE: RefCell<Vec<CachedTerm>> = RefCell::new(create_cache(CACHE_SLOTS));
 }
 
 #[derive(Clone, Default)]
@@ -71,7 +72,7 @@ impl Language {
     /// Appends the version 1 term of the case-folded `word` to `output`. The term of a stop word is empty.
     pub(crate) fn append_term(self, word: &str, output: &mut String) {
         TERM_CACHE.with_borrow_mut(|cache| {
-            let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
+            let slot = select_slot(cache, xxh3_64(word.as_bytes()));
             if slot.language != Some(self) || slot.text[..slot.word_length] != *word {
                 (slot.language, slot.word_length) = (Some(self), word.len());
                 word.clone_into(&mut slot.text);

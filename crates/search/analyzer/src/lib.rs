@@ -15,6 +15,7 @@
 //! - The output ends early only inside a search that [`raftsearch_runtime::should_stop`] interrupts.
 
 mod ascii;
+mod cache_size;
 mod folding;
 mod identifiers;
 mod language;
@@ -25,6 +26,7 @@ mod unicode;
 mod version1;
 mod version2;
 
+pub use cache_size::use_small_caches;
 use std::collections::BTreeSet;
 use std::ops::Range;
 

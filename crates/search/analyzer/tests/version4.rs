@@ -50,7 +50,15 @@ fn a_punctuated_word_with_a_digit_is_an_identifier_if_it_is_rare() {
     let identifiers = Analyzer::new("standard", 4).unwrap().list_identifiers(text);
     assert_eq!(
         Vec::from_iter(identifiers.iter().map(|identifier| (identifier.term.as_str(), identifier.requires_rarity))),
-        [("it7", true), ("20240042", true), ("24/42", true), ("a-1-2", true), ("48213", false), ("ord12345", false)]
+        [
+            ("it7", true),
+            ("20240042", true),
+            ("24/42", true),
+            ("a-1-2", true),
+            ("48213", false),
+            ("ord12345", false),
+            ("3.5", true)
+        ]
     );
 }
 

@@ -1,6 +1,7 @@
 //! Reads all live documents of a view, in pages.
 
 use raftsearch_blockfile::ReadScope;
+use raftsearch_model::limits::compute_max_document_bytes;
 use raftsearch_model::{ExportedDocuments, LogIndex, compute_fingerprint};
 
 use crate::{Result, RowAddress, View};
@@ -14,6 +15,11 @@ const JSON_BYTES_PER_DOCUMENT: usize = 100;
 const JSON_BYTES_PER_CHUNK: usize = 40;
 
 impl View {
+    /// Returns about the greatest memory of a page of [`View::export_page`] whose vectors have `dimensions`.
+    pub fn compute_max_page_bytes(dimensions: u32) -> usize {
+        MAX_PAGE_BYTES + compute_max_document_bytes(dimensions as usize)
+    }
+
     /// Returns the live documents from `start` on, in full if their version is above `since`, and the start of the next
     /// page. The first page starts at the default address.
     pub fn export_page(&self, start: RowAddress, since: LogIndex) -> Result<(ExportedDocuments, Option<RowAddress>)> {

@@ -14,10 +14,12 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Corruption, FileLayout};
 use raftsearch_runtime::{ClosableFile, DiskSpace, File, HashSet, Pool, Runtime};
 
-use crate::Result;
+use crate::open_files::FileUse;
+use crate::{OpenFiles, Result};
 
 const TEMPORARY_SUFFIX: &str = ".building";
-const SEGMENT_SUFFIX: &str = ".segment";
+/// The suffix of a segment's file, whose name is the hash of its content.
+pub const SEGMENT_SUFFIX: &str = ".segment";
 /// The suffix of the file with a checkpoint's memtables, deletions and patches.
 pub const STATE_SUFFIX: &str = ".state";
 const REMOVAL_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -45,6 +47,7 @@ fn create_reader(name: &str, file: Box<dyn File>) -> Result<BlockReader> {
 pub(crate) struct Directory {
     pub runtime: Runtime,
     pub cache: BlockCache,
+    pub open_files: OpenFiles,
     path: PathBuf,
     /// The [`TemporaryFile`]s that are neither renamed nor removed yet.
     temporary_file_count: AtomicUsize,
@@ -52,16 +55,27 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// Opens the directory at `path`, and removes the temporary files of its earlier users.
-    pub fn open(runtime: Runtime, cache: BlockCache, path: &Path) -> io::Result<Arc<Self>> {
-        let directory = Self::open_shared(runtime, cache, path)?;
+    pub fn open(runtime: Runtime, cache: BlockCache, open_files: OpenFiles, path: &Path) -> io::Result<Arc<Self>> {
+        let directory = Self::open_shared(runtime, cache, open_files, path)?;
         directory.remove_files(|name| name.ends_with(TEMPORARY_SUFFIX))?;
         Ok(directory)
     }
 
     /// Opens the directory at `path` beside its other users, whose temporary files it neither removes nor counts.
-    pub fn open_shared(runtime: Runtime, cache: BlockCache, path: &Path) -> io::Result<Arc<Self>> {
+    pub fn open_shared(
+        runtime: Runtime,
+        cache: BlockCache,
+        open_files: OpenFiles,
+        path: &Path,
+    ) -> io::Result<Arc<Self>> {
         runtime.disk.create_directory(path)?;
-        Ok(Arc::new(Self { runtime, cache, path: path.to_owned(), temporary_file_count: AtomicUsize::new(0) }))
+        Ok(Arc::new(Self {
+            runtime,
+            cache,
+            open_files,
+            path: path.to_owned(),
+            temporary_file_count: AtomicUsize::new(0),
+        }))
     }
 
     /// Removes the checkpoint files that are not in `retained_names`.
@@ -173,25 +187,27 @@ impl Drop for TemporaryFile {
     }
 }
 
+fn has_other_link(file: &dyn File) -> bool {
+    file.count_links().is_ok_and(|count| count > 1)
+}
+
 /// An open segment file.
 pub(crate) struct SegmentFile {
     directory: Arc<Directory>,
     name: String,
     /// It is `None` only during the drop.
-    blocks: Option<BlockFile>,
-    /// The file of `blocks`. It is `None` only during the drop.
-    file: Option<ClosableFile>,
+    file: Option<FileUse>,
     temporary: Option<TemporaryFile>,
     /// Whether the file had another link at the last check.
     was_shared: AtomicBool,
+    /// Whether the file is from the parent of a split, and has documents of the other child.
+    pub is_inherited: AtomicBool,
 }
 
 impl SegmentFile {
     /// Opens a checkpoint's file.
     pub fn open(directory: &Arc<Directory>, name: String) -> Result<Self> {
-        let segment_file = Self::new(directory.clone(), directory.open_raw_file(&name)?, name, None)?;
-        segment_file.check_links();
-        Ok(segment_file)
+        Self::new(directory.clone(), directory.open_raw_file(&name)?, name, None)
     }
 
     /// Completes and opens a new file.
@@ -207,14 +223,21 @@ impl SegmentFile {
         name: String,
         temporary: Option<TemporaryFile>,
     ) -> Result<Self> {
-        let file = ClosableFile::new(file);
-        let blocks = Some(BlockFile::new(create_reader(&name, Box::new(file.clone()))?, &directory.cache));
-        Ok(Self { directory, name, blocks, file: Some(file), temporary, was_shared: AtomicBool::new(false) })
+        let is_shared = temporary.is_none() && has_other_link(&*file);
+        let path = temporary.as_ref().and_then(TemporaryFile::get_path).unwrap_or_else(|| directory.path.join(&name));
+        let (inode, file) = (directory.runtime.disk.get_file_identity(&path)?.inode, ClosableFile::new(file));
+        let blocks = BlockFile::new(create_reader(&name, Box::new(file.clone()))?, &directory.cache);
+        let file = Some(directory.open_files.add_file(inode, is_shared, blocks, file));
+        Ok(Self { directory, name, file, temporary, was_shared: is_shared.into(), is_inherited: false.into() })
+    }
+
+    fn get_use(&self) -> &FileUse {
+        self.file.as_ref().expect("the file is not being dropped")
     }
 
     /// Returns whether the file has another link, so that its removal frees nothing. It asks the file system.
     pub fn check_links(&self) -> bool {
-        let is_shared = self.file.as_ref().is_some_and(|file| file.count_links().is_ok_and(|count| count > 1));
+        let is_shared = has_other_link(&self.get_use().open_file.file);
         self.was_shared.store(is_shared, Ordering::Relaxed);
         is_shared
     }
@@ -224,9 +247,9 @@ impl SegmentFile {
         self.was_shared.load(Ordering::Relaxed) && self.check_links()
     }
 
-    /// Makes every later read of the file fail. It blocks.
+    /// Makes every later read of the file fail, once no other index that links it has it open. It blocks.
     pub fn close(&self) {
-        self.file.iter().for_each(ClosableFile::close);
+        self.get_use().release(true);
     }
 
     /// Returns the name that the file has in checkpoints.
@@ -240,7 +263,7 @@ impl SegmentFile {
     }
 
     pub fn get_blocks(&self) -> BlockFile {
-        self.blocks.clone().expect("the file is not being dropped")
+        self.get_use().open_file.blocks.clone()
     }
 
     /// Syncs the file and gives it its name, which is durable after [`Directory::sync`].
@@ -260,7 +283,7 @@ impl SegmentFile {
 impl Drop for SegmentFile {
     /// Freeing the blocks of a large file takes milliseconds, and the last holder of a segment may be a search.
     fn drop(&mut self) {
-        let handles = (self.blocks.take(), self.file.take());
-        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(handles)));
+        let file = self.file.take();
+        self.directory.runtime.tasks.spawn_blocking(Pool::Disk, Box::new(move || drop(file)));
     }
 }

@@ -36,6 +36,7 @@ mod length_sum;
 mod live_counts;
 mod memory;
 mod memtable;
+mod open_files;
 mod posting;
 mod retention;
 mod routing_keys;
@@ -47,6 +48,7 @@ mod source;
 mod text;
 mod text_scan;
 mod vector_copy;
+mod verdict_cache;
 mod view;
 mod writer;
 
@@ -54,7 +56,8 @@ pub use best_chunks::ChunkSelection;
 pub use combined::{CombinedIndex, Suspension};
 pub use error::{IndexError, Result};
 pub use fetch::{DocumentParts, HitLocation, prefetch_hits};
-pub use files::{STATE_SUFFIX, verify_file};
+pub use files::{SEGMENT_SUFFIX, STATE_SUFFIX, verify_file};
+pub use open_files::OpenFiles;
 pub use raftsearch_blockfile::BlockCache;
 pub use routing_keys::{RoutingKeyCache, SegmentRoutingKeys};
 pub use search::{
@@ -65,5 +68,6 @@ pub use search::{
 pub use segment::replica_checksum::ReplicaChecksum;
 pub use selector::Selector;
 pub use text_scan::{TextScanPage, TextScanQuery};
+pub use verdict_cache::VerdictCache;
 pub use view::{IndexReader, RowAddress, StorageSummary, View};
 pub use writer::{Backlog, BuildLimiter, Checkpoint, CheckpointJob, Index, IndexOptions};

@@ -182,6 +182,17 @@ impl Snapshot {
         }
     }
 
+    /// Returns about how much of [`Self::get_byte_count`] remains without the rows of the first `deletion_count` deletions.
+    pub fn estimate_remaining_bytes(&self, deletion_count: u32) -> u64 {
+        if deletion_count == 0 {
+            return self.get_byte_count();
+        }
+        let total_sizes = self.get_total_sizes();
+        let sizes = total_sizes - self.get_changes().get_deleted_sizes(deletion_count);
+        let remaining_bytes = self.estimate_row_bytes(self.counts.rows - deletion_count, sizes);
+        scale_bytes(self.get_byte_count(), remaining_bytes, self.estimate_row_bytes(self.counts.rows, total_sizes))
+    }
+
     /// Returns about how much of [`Self::get_byte_count`] belongs to deleted rows and to removed metadata.
     pub fn estimate_garbage_bytes(&self) -> u64 {
         let total_bytes = self.estimate_row_bytes(self.counts.rows, self.get_total_sizes());

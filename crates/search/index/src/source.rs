@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_blockfile::{Corruption, ReadScope, prefetch, prefetch_lines};
@@ -25,14 +25,14 @@ use crate::text::TextLayout;
 pub(crate) struct Shared<T> {
     pub rows: T,
     pub changes: Changes,
-    /// Whether a checkpoint holds the rows on disk.
-    is_checkpointed: AtomicBool,
+    /// The bytes that the rows take in the last checkpoint, or 0 if it lacks them.
+    saved_bytes: AtomicU64,
     charge: MemoryCharge,
 }
 
 impl<T> Shared<T> {
     fn new(rows: T, changes: Changes) -> Arc<Self> {
-        Arc::new(Self { rows, changes, is_checkpointed: false.into(), charge: MemoryCharge::default() })
+        Arc::new(Self { rows, changes, saved_bytes: 0.into(), charge: MemoryCharge::default() })
     }
 }
 
@@ -129,17 +129,22 @@ impl Snapshot {
     }
 
     pub fn is_checkpointed(&self) -> bool {
-        self.get_checkpoint_flag().load(Ordering::Relaxed)
+        self.get_saved_bytes() > 0
     }
 
-    pub fn mark_checkpointed(&self) {
-        self.get_checkpoint_flag().store(true, Ordering::Relaxed);
+    /// Returns about how many bytes the rows take in the last checkpoint.
+    pub fn get_saved_bytes(&self) -> u64 {
+        self.get_saved_counter().load(Ordering::Relaxed)
     }
 
-    fn get_checkpoint_flag(&self) -> &AtomicBool {
+    pub fn mark_checkpointed(&self, saved_bytes: u64) {
+        self.get_saved_counter().store(saved_bytes.max(1), Ordering::Relaxed);
+    }
+
+    fn get_saved_counter(&self) -> &AtomicU64 {
         match &self.source {
-            Source::Memtable(memtable) => &memtable.is_checkpointed,
-            Source::Segment(segment) => &segment.is_checkpointed,
+            Source::Memtable(memtable) => &memtable.saved_bytes,
+            Source::Segment(segment) => &segment.saved_bytes,
         }
     }
 

@@ -132,7 +132,7 @@ impl View {
     }
 
     /// Closes the view's files, so that their removal frees their space. Every later read that misses the cache fails, also
-    /// in the other views of this index. It blocks.
+    /// in the other views of this index, except in a file that another shard of a split still uses. It blocks.
     pub fn close_files(&self) {
         self.snapshots.iter().filter_map(Snapshot::as_segment).for_each(|segment| segment.file.close());
     }

@@ -104,17 +104,32 @@ fn a_name_in_another_charset_or_order_of_encodings_makes_a_document_undecided() 
         ("José Müller", format!("charset=utf-16\n\n{}", STANDARD.encode(utf16))),
         ("José Müller", "charset=gbk ?name=Jos%C3%A9+M%C3%BCller&sig=%8F%A2".into()),
         ("José Müller", r"\u001b[32mJos\u00e9 M\u00fcller".into()),
+        ("José Müller", "Jos=3DC3=3DA9 M=3DC3=3DBCller".into()),
+        ("Петров", "filename*0*=utf-8''%D0%9F%D0%B5%D1;\r\n filename*1*=%82%D1%80%D0%BE%D0%B2.pdf".into()),
+        ("Петров", "filename*=koi8-r''%F0%C5%D4%D2%CF%D7.pdf".into()),
+        ("Jo Smith", "name*0=\"Jo Sm\"; name*1=\"ith.pdf\"".into()),
+        ("Петров", "charset=&quot;koi8-r&quot;\n\n=F0=C5=D4=D2=CF=D7".into()),
+        ("山田", "charset=CP932\n\n=8E=52=93=63".into()),
+        ("山田", "charset=iso-2022-jp\n\n\u{1b}$B;3ED\u{1b}(B".into()),
         ("王小明", "?q=%E7%8E%8B%E5%B0%8F%E6%98%8E%E5%8D...".into()),
     ]);
-    for (label, name) in [("gb2312", "王小明"), ("iso-2022-jp", "山田太郎"), ("koi8-r", "Иван Петров")]
-    {
+    for (label, name) in [
+        ("gb2312", "王小明"),
+        ("gb2312", "谢伟"),
+        ("euc-kr", "홍철호"),
+        ("iso-2022-jp", "山田太郎"),
+        ("koi8-r", "Иван Петров"),
+    ] {
         let bytes = encode(label, name);
         let header = format!("Content-Type: text/plain; charset=\"{label}\"\nContent-Transfer-Encoding: base64\n\n");
-        cases.extend([
-            (name, format!("From: =?{label}?B?{}?=", STANDARD.encode(&bytes))),
-            (name, format!("{header}{}", STANDARD.encode([&bytes[..], b", regards"].concat()))),
-            (name, bytes.iter().fold(header, |text, byte| format!("{text}={byte:02X}"))),
-        ]);
+        let base64_mail = format!("{header}{}", STANDARD.encode([&bytes[..], b", regards"].concat()));
+        let printable_mail = bytes.iter().fold(header.clone(), |text, byte| format!("{text}={byte:02X}"));
+        cases.push((name, format!("From: =?{label}?B?{}?=", STANDARD.encode(&bytes))));
+        // A forwarded e-mail declares its charset only inside Base64.
+        cases.push((name, STANDARD.encode([header.as_bytes(), &bytes, b", regards"].concat())));
+        for mail in [base64_mail, printable_mail] {
+            cases.extend([(name, STANDARD.encode(&mail)), (name, mail)]);
+        }
     }
     for (name, text) in cases {
         let selection = parse_selection(&format!("\"{name}\"")).unwrap();
@@ -125,11 +140,49 @@ fn a_name_in_another_charset_or_order_of_encodings_makes_a_document_undecided() 
 #[test]
 fn an_excluded_flag_makes_a_document_undecided_if_it_is_set() {
     for selection in [parse_selection("spam -hold").unwrap(), parse_negation("hold")] {
-        for key in ["hold", "legal_hold"] {
-            let verdicts = [true, false].map(|value| classify_document(&selection, "1", "spam", json!({key: value})));
-            assert_eq!(verdicts, [Verdict::Undecided, Verdict::Selected], "{key}");
+        let values = json!([
+            [true, false],
+            [1, 0],
+            [2, 0.0],
+            ["active", "Off"],
+            [{"since": "2024-01-01"}, {}],
+            ["TRUE", "false"],
+            ["Yes", "no"],
+            ["Y", ""],
+            ["1", null],
+            [[true], []],
+            [{"active": true}, {"active": false}],
+        ]);
+        for key in ["hold", "legal_hold", "legalHold", "isOnHold", "GDPRHold", "Legal Hold"] {
+            for pair in values.as_array().unwrap() {
+                let verdicts =
+                    [0, 1].map(|index| classify_document(&selection, "1", "spam", json!({key: pair[index]})));
+                assert_eq!(verdicts, [Verdict::Undecided, Verdict::Selected], "{key}: {pair}");
+            }
         }
+        assert_eq!(classify_document(&selection, "1", "spam", json!({"threshold": 1})), Verdict::Selected);
     }
+    let selection = parse_selection("spam -\"legal hold\"").unwrap();
+    for metadata in [json!({"legalHold": true}), json!({"legal": {"hold": true}}), json!({"tags": ["LegalHold"]})] {
+        assert_eq!(classify_document(&selection, "1", "spam", metadata), Verdict::Undecided);
+    }
+}
+
+#[test]
+fn a_key_makes_a_document_undecided_for_a_selecting_word_only_as_a_flag() {
+    let selection = parse_selection("order").unwrap();
+    let verdicts = [json!({"order_id": "A7"}), json!({"hasOrder": "yes"})]
+        .map(|it| classify_document(&selection, "1", "spam", it));
+    assert_eq!(verdicts, [Verdict::Spared, Verdict::Undecided]);
+}
+
+/// An open bug: fewer decoded bytes than an address has count as chance.
+#[test]
+#[should_panic(expected = "the name is not listed")]
+fn a_base64_body_that_is_only_a_short_name_makes_a_document_undecided() {
+    let text = format!("charset=koi8-r\n\n{}", STANDARD.encode(b"\xf0\xa3\xd4\xd2"));
+    let verdict = classify_document(&parse_selection("Пётр").unwrap(), "1", &text, json!({}));
+    assert_eq!(verdict, Verdict::Undecided, "the name is not listed");
 }
 
 #[test]

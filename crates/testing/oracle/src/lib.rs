@@ -18,7 +18,7 @@ pub use batch::{Case, DocumentSource, Oracle};
 pub use check::{Evaluation, ExpectedHit, Mismatch};
 pub use filter::{SortedDocument, compare_documents, matches_filter};
 pub use history::{
-    Call, Event, FeedReader, History, Verdict, Violation, ViolationKind, check_history, compute_routing_key,
-    is_read_outage,
+    Call, Condition, Event, FeedReader, History, Period, Verdict, Violation, ViolationKind, check_history,
+    compute_routing_key, is_read_outage,
 };
 pub use scoring::compute_vector_score;

@@ -5,14 +5,15 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::WriteEffect::{Created, Deleted, Updated};
 use raftsearch_model::{
-    Change, ChangesPage, CollectionSettings, Consistency, Content, Cursor, Document, DocumentChange, DocumentKey,
-    EPOCH_SHIFT, Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric, Operation, Result,
-    SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
+    Change, ChangesPage, Chunk, CollectionSettings, Consistency, Content, Cursor, Document, DocumentChange,
+    DocumentKey, EPOCH_SHIFT, Edit, Error, ErrorCode, FeedCursor, FeedPosition, Hit, LogIndex, Metadata, Metric,
+    Operation, Result, SearchRequest, SearchResponse, Text, Token, WriteEffect, WriteResult, hash_hit_id,
 };
-use raftsearch_oracle::{Call, Event, FeedReader, History, Oracle, ViolationKind, check_history};
+use raftsearch_oracle::{Call, Condition, Event, FeedReader, History, Oracle, ViolationKind, check_history};
 use raftsearch_routing::ShardMap;
 
 const TENANT: &str = "acme";
+const SPLIT: Condition = Condition::Split { generation: 0, parent: 0 };
 
 fn create_key(id: &str) -> DocumentKey {
     DocumentKey::new(TENANT, id)
@@ -90,6 +91,13 @@ impl Builder {
     fn push(mut self, call: Call) -> Self {
         let start = Duration::from_secs(2 * self.0.events.len() as u64);
         self.0.push(Event { start, end: start + Duration::from_secs(1), call });
+        self
+    }
+
+    /// Records `condition` from the second `start` to the second `end`. Event `n` lasts from `2 * n` to `2 * n + 1`.
+    fn add_period(mut self, condition: Condition, start: u64, end: u64) -> Self {
+        self.0.begin_period(condition, Duration::from_secs(start));
+        self.0.end_period(condition, Duration::from_secs(end));
         self
     }
 
@@ -220,7 +228,7 @@ fn an_unknown_outcome_needs_an_unused_index() {
 #[test]
 fn a_refused_write_must_not_take_effect() {
     for code in [ErrorCode::NoQuorum, ErrorCode::Overloaded, ErrorCode::DiskFull] {
-        let history = Builder::new().write(create_put("a", 2), fail(code));
+        let history = Builder::new().write(create_put("a", 2), fail(code)).add_period(Condition::Overload, 2, 3);
         history.clone().get(create_document("a", 1, 1)).assert_accepted();
         history.get(create_document("a", 2, 2)).assert_rejected(ViolationKind::RefusedWriteApplied);
         Builder::new().write(create_delete("a"), fail(code)).get_absent("a").assert_rejected(ViolationKind::StaleRead);
@@ -339,7 +347,8 @@ fn a_failed_search_names_its_shards_unless_the_node_does_not_know_the_collection
         |error| Builder::new().push(Call::Search { request: SearchRequest::default(), result: Some(Err(error)) });
     let error = Error::new(ErrorCode::ShardsUnreachable, "no majority of the metadata group");
     add_failure(Error { unreachable_shards: vec![0], ..error.clone() }).assert_accepted();
-    add_failure(Error { code: ErrorCode::NoQuorum, ..error.clone() }).assert_accepted();
+    let without_metadata = add_failure(Error { code: ErrorCode::NoQuorum, ..error.clone() });
+    without_metadata.add_period(Condition::MetadataOutage, 2, 3).assert_accepted();
     for unreachable_shards in [vec![1], vec![0, 0]] {
         add_failure(Error { unreachable_shards, ..error.clone() }).assert_rejected(ViolationKind::UnexpectedResponse);
     }
@@ -354,10 +363,91 @@ fn a_failed_search_names_only_the_split_of_a_shard_that_it_needs() {
     let add_failure = |shard| {
         let message = format!("shard {shard} of collection \"main\" has not finished its split by the deadline");
         let result = Some(Err(Error::new(ErrorCode::NoQuorum, message)));
-        create_split_history().0.push(Call::Search { request: SearchRequest::default(), result })
+        create_split_history()
+            .0
+            .add_period(SPLIT, 2, 3)
+            .push(Call::Search { request: SearchRequest::default(), result })
     };
     add_failure(0).assert_accepted();
     add_failure(3).assert_rejected(ViolationKind::UnexpectedResponse);
+}
+
+/// Returns a write, a read, a search and a page of the feed that have failed with `error`.
+fn list_failed_calls(error: &Error) -> [Call; 4] {
+    let (operations, result) = (vec![create_put("a", 2)], Some(Ok(vec![Err(error.clone())])));
+    [
+        Call::Write { operations, is_bulk: false, idempotency_key: None, result },
+        Call::Get { key: create_key("a"), result: Some(Err(error.clone())) },
+        Call::Search { request: SearchRequest::default(), result: Some(Err(error.clone())) },
+        FeedReader::new(None, false).apply_response(Err(error.clone()), &[]).unwrap().remove(0),
+    ]
+}
+
+#[test]
+fn an_error_names_a_cause_only_in_a_period_of_it() {
+    let cases = [
+        (Condition::Overload, ErrorCode::Overloaded, ""),
+        (Condition::MetadataOutage, ErrorCode::NoQuorum, "the node cannot reach a majority of the metadata group"),
+        (Condition::MetadataOutage, ErrorCode::NoQuorum, "the node has not joined its cluster yet"),
+        (SPLIT, ErrorCode::NoQuorum, "shard 0 of collection \"main\" has not finished its split"),
+        (Condition::Reindex { generation: 1 }, ErrorCode::NoQuorum, "it has not finished the switch of its reindex"),
+    ];
+    for (condition, code, message) in cases {
+        for call in list_failed_calls(&Error::new(code, message)) {
+            let history = Builder::new().push(call);
+            history.assert_rejected(ViolationKind::FalseCause);
+            history.clone().add_period(condition, 3, 4).assert_accepted();
+            history.clone().add_period(condition, 0, 0).assert_rejected(ViolationKind::FalseCause);
+            history.clone().add_period(condition, 4, 5).assert_rejected(ViolationKind::FalseCause);
+            for (other, ..) in cases.into_iter().filter(|(other, ..)| *other != condition) {
+                history.clone().add_period(other, 2, 3).assert_rejected(ViolationKind::FalseCause);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_backlog_of_writes_explains_no_overloaded_read() {
+    let [write, reads @ ..] = list_failed_calls(&Error::new(ErrorCode::Overloaded, ""));
+    let history = Builder::new().add_period(Condition::WriteBacklog, 0, 9);
+    history.clone().push(write).assert_accepted();
+    reads.into_iter().for_each(|read| history.clone().push(read).assert_rejected(ViolationKind::FalseCause));
+}
+
+#[test]
+fn a_parent_is_named_only_until_its_split_and_a_child_only_from_then_on() {
+    let add_failure = |shard, split_time| {
+        let error = Error { unreachable_shards: vec![shard], ..Error::new(ErrorCode::ShardsUnreachable, "") };
+        create_split_history().0.add_period(SPLIT, split_time, split_time).push(Call::FailedRead { error })
+    };
+    [(0, 4), (0, 2), (1, 2), (2, 0)].into_iter().for_each(|(shard, time)| add_failure(shard, time).assert_accepted());
+    for (shard, time) in [(0, 0), (1, 4), (3, 0)] {
+        add_failure(shard, time).assert_rejected(ViolationKind::FalseCause);
+    }
+    // A node that is cut off does not learn of the split.
+    add_failure(0, 0).add_period(Condition::MetadataOutage, 0, 2).assert_accepted();
+
+    let history = create_split_history().0.search(Consistency::Local, 1, &[]).edit_search(|request, response| {
+        (request.allow_partial, response.unreachable_shards, response.positions) = (true, vec![0], Some(Vec::new()));
+    });
+    history.clone().add_period(SPLIT, 2, 2).assert_accepted();
+    history.add_period(SPLIT, 0, 0).assert_rejected(ViolationKind::FalseCause);
+}
+
+#[test]
+fn an_edit_removes_exactly_its_chunks() {
+    let create_chunks = |ids: &[&str]| ids.iter().map(|&id| Chunk::new(id, Some("refund".to_owned()), None)).collect();
+    let put = Change::Put(Content { chunks: create_chunks(&["x", "y"]), ..create_content(2) });
+    let content = Content { metadata: create_content(3).metadata, ..Content::default() };
+    let edit = Edit { content, removed_chunks: vec!["x".to_owned()], ..Edit::default() };
+    let history = Builder::new().write(create_operation("a", put), succeed(2, Updated));
+    let history = history.write(create_operation("a", Change::Edit(Box::new(edit))), succeed(3, Updated));
+    let add_read = |ids| {
+        let content = Content { metadata: create_content(3).metadata, chunks: create_chunks(ids), ..create_content(2) };
+        history.clone().get(Document { content, ..create_document("a", 3, 3) })
+    };
+    add_read(&["y"]).assert_accepted();
+    [&["x", "y"][..], &[]].into_iter().for_each(|ids| add_read(ids).assert_rejected(ViolationKind::MixedContent));
 }
 
 #[test]

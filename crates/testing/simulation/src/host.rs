@@ -18,7 +18,7 @@ const DEFAULT_POOL_LATENCY: RangeInclusive<Duration> = Duration::from_micros(100
 /// The faults of a host that outlast a process.
 pub(crate) struct Conditions {
     /// The time from the start of a job to its effect, indexed by [`Pool`].
-    pub(crate) pool_latencies: [RangeInclusive<Duration>; 7],
+    pub(crate) pool_latencies: [RangeInclusive<Duration>; 8],
     /// The probability that a ready task is delayed, and the longest delay.
     pub(crate) task_delay: (f64, Duration),
     pub(crate) wall_clock_offset_ms: i64,
@@ -144,8 +144,12 @@ impl Host {
     }
 
     /// Sets the time from the start of a job of `pool` to its effect, which models a slow disk or a long
-    /// computation. The default is 0.1 to 1 ms. A job that has started keeps its latency.
+    /// computation. The default is 0.1 to 1 ms. A job that has started keeps its latency. The latency of [`Pool::Log`] also
+    /// applies to [`Pool::Identity`], which writes to the same disk.
     pub fn set_pool_latency(&self, pool: Pool, latency: RangeInclusive<Duration>) {
+        if pool == Pool::Log {
+            self.set_pool_latency(Pool::Identity, latency.clone());
+        }
         self.lock_conditions().pool_latencies[pool as usize] = latency;
     }
 

@@ -12,7 +12,7 @@ use raftsearch_model::{
     LogIndex, Operation, Result, SearchRequest, SearchResponse, ShardId, ShardStatus, WriteOptions, WriteResult,
 };
 use raftsearch_node::Node;
-use raftsearch_oracle::{Call, Event, FeedReader, History, check_history, is_read_outage};
+use raftsearch_oracle::{Call, Condition, Event, FeedReader, History, check_history, is_read_outage};
 
 use crate::causes::FailedRequest;
 use crate::convergence::PROGRESS_TIMEOUT;
@@ -23,6 +23,7 @@ pub(crate) const COLLECTION_NAME: &str = "main";
 const DEADLINE_TOLERANCE: Duration = Duration::from_millis(5);
 /// How long a client waits for a call that has no timeout of its own.
 pub(crate) const ADMINISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
+const FAULT_CONDITIONS: [Condition; 2] = [Condition::MetadataOutage, Condition::Overload];
 
 /// Sends requests for one collection and records them. A result is `None` if no response arrived.
 pub struct Client<'a> {
@@ -36,6 +37,8 @@ pub struct Client<'a> {
     pub(crate) replica_count: Cell<u32>,
     /// Whether searches ask for all chunks of their hits.
     pub(crate) has_chunks: Cell<bool>,
+    /// Whether writes have components that only `f16` rounds to those of the history.
+    pub(crate) sends_inexact_vectors: Cell<bool>,
     /// The shard whose split has been requested, and is not yet in `history`.
     pub(crate) splitting_shard: Cell<Option<ShardId>>,
     /// Each request in progress holds a clone.
@@ -60,12 +63,32 @@ impl<'a> Client<'a> {
             settings,
             cancel_probability,
             has_chunks,
+            sends_inexact_vectors: Cell::default(),
             history,
             splitting_shard,
             request_counter: Rc::default(),
             digests,
         };
+        client.begin_faults();
         client.record_ranges().await.map(|()| client)
+    }
+
+    /// Lets errors name an outage of the metadata or an overload from now on.
+    pub(crate) fn begin_faults(&self) {
+        FAULT_CONDITIONS.into_iter().for_each(|condition| self.begin_period(condition));
+    }
+
+    /// Undoes [`Self::begin_faults`], which holds from the creation on. The cluster must be healthy.
+    pub(crate) fn end_faults(&self) {
+        FAULT_CONDITIONS.into_iter().for_each(|condition| self.end_period(condition));
+    }
+
+    pub(crate) fn begin_period(&self, condition: Condition) {
+        self.history.borrow_mut().begin_period(condition, self.cluster.simulation.get_elapsed());
+    }
+
+    pub(crate) fn end_period(&self, condition: Condition) {
+        self.history.borrow_mut().end_period(condition, self.cluster.simulation.get_elapsed());
     }
 
     /// Tells the history the ranges of the collection's last generation, if it needs them.
@@ -101,6 +124,7 @@ impl<'a> Client<'a> {
         let deadline = runtime.now() + timeout + DEADLINE_TOLERANCE;
         let (concurrent_count, _counted) = (Rc::strong_count(&self.request_counter) - 1, self.request_counter.clone());
         let metadata_term = self.cluster.find_healthy_metadata_term(member.id);
+        let known_collection = self.cluster.find_own_collection(member.id);
         let response = runtime.timeout_at(deadline, member.call(cancel_after, request)).await;
         let result = response.clone().ok().flatten();
         let calls = create_calls(result.clone());
@@ -123,10 +147,24 @@ impl<'a> Client<'a> {
                 latency,
                 timeout,
                 metadata_term,
+                known_collection,
             });
         }
         self.history.borrow_mut().events.extend(calls.into_iter().map(|call| Event { start, end, call }));
         result
+    }
+
+    /// With `sends_inexact_vectors`, moves the components up and down in turn, by less than `f16` distinguishes.
+    fn perturb_vectors(&self, mut operation: Operation) -> Operation {
+        const RELATIVE_ERROR: f32 = 1.0 / 8192.0;
+        if let Some(content) = operation.change.get_content_mut().filter(|_| self.sends_inexact_vectors.get()) {
+            let chunk_vectors = content.chunks.iter_mut().flat_map(|chunk| &mut chunk.vector);
+            for vector in content.vector.iter_mut().chain(chunk_vectors) {
+                let factors = [1.0 - RELATIVE_ERROR, 1.0 + RELATIVE_ERROR].into_iter().cycle();
+                *vector = vector.to_f32().iter().zip(factors).map(|(component, factor)| component * factor).collect();
+            }
+        }
+        operation
     }
 
     /// Writes one document through `member`.
@@ -138,6 +176,7 @@ impl<'a> Client<'a> {
     ) -> Option<Result<WriteResult>> {
         let timeout = options.timeout;
         let (operations, idempotency_key) = (vec![operation.clone()], options.idempotency_key.clone());
+        let operation = self.perturb_vectors(operation);
         let request = |node: Node| async move { node.write(COLLECTION_NAME, operation, options).await };
         let create_calls = |result: Option<Result<_>>| {
             let result = result.map(|result| Ok(vec![result]));
@@ -155,7 +194,8 @@ impl<'a> Client<'a> {
         options: WriteOptions,
     ) -> Option<Result<Vec<Result<WriteResult>>>> {
         let timeout = options.timeout;
-        let (sent, idempotency_key) = (operations.clone(), options.idempotency_key.clone());
+        let sent = operations.iter().map(|operation| self.perturb_vectors(operation.clone())).collect();
+        let idempotency_key = options.idempotency_key.clone();
         let request = |node: Node| async move { node.write_bulk(COLLECTION_NAME, sent, options).await };
         let create_calls = |result| vec![Call::Write { operations, is_bulk: true, idempotency_key, result }];
         self.send(member, timeout, request, create_calls).await
@@ -205,7 +245,7 @@ impl<'a> Client<'a> {
             }
         };
         let create_calls = |result: Option<Result<(_, LogIndex)>>| {
-            let Some(Ok((documents, position))) = result else { return Vec::new() };
+            let Some(Ok((documents, position))) = result else { return create_failed_read(result) };
             keys.retain(|key| self.history.borrow().list_shards(key, position).contains(&shard));
             create_reads(keys, Some(Ok(documents)))
         };
@@ -235,11 +275,6 @@ impl<'a> Client<'a> {
         let timeout = request.timeout;
         let call = |node: Node| async move { node.read_changes(COLLECTION_NAME, request).await };
         let create_calls = |result: Option<Result<_>>| {
-            if let Some(Err(error)) = &result
-                && !error.unreachable_shards.iter().all(|&shard| self.may_have_shard(shard))
-            {
-                self.cluster.report_violation("feed", format!("{error:?} names a shard that never existed"));
-            }
             let reads = result.map_or(Ok(Vec::new()), |result| reader.apply_response(result, keys));
             let reads = reads.inspect_err(|message| self.cluster.report_violation("feed", message.clone()));
             reads
@@ -290,9 +325,13 @@ impl<'a> Client<'a> {
     }
 }
 
+fn create_failed_read<T>(result: Option<Result<T>>) -> Vec<Call> {
+    Vec::from_iter(result.and_then(Result::err).map(|error| Call::FailedRead { error }))
+}
+
 /// Returns the reads of `keys` that a response with all of their documents amounts to.
 fn create_reads(keys: Vec<DocumentKey>, result: Option<Result<Vec<Document>>>) -> Vec<Call> {
-    let Some(Ok(documents)) = result else { return Vec::new() };
+    let Some(Ok(documents)) = result else { return create_failed_read(result) };
     let create_read = |key: DocumentKey| {
         let document = documents.iter().find(|document| document.key == key).cloned();
         Call::Get { key, result: Some(document.ok_or_else(|| Error::new(ErrorCode::NotFound, "it was left out"))) }

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use raftsearch_metadata::ClusterState;
 use raftsearch_model::{ErrorCode, FormatVersion, NodeId};
 use raftsearch_multiraft::{Configuration, GroupId};
 use raftsearch_node::{Node, NodeConfig, Tuning};
@@ -37,6 +38,16 @@ pub struct Cluster {
     pub(crate) is_upgrading: Cell<bool>,
     /// Whether durable state was lost while an earlier loss may not have been repaired.
     pub(crate) may_have_lost_majority: Cell<bool>,
+    /// Whether a forced recovery of stopped pairs has been requested.
+    pub(crate) has_recovered_pairs: Cell<bool>,
+    /// See [`crate::RunOptions::has_small_memory`].
+    pub(crate) has_small_memory: Cell<bool>,
+    /// See [`crate::RunOptions::has_busy_nodes`].
+    pub(crate) has_busy_nodes: Cell<bool>,
+    /// The virtual time at which a replica of each group was first seen.
+    pub(crate) first_group_times: RefCell<BTreeMap<GroupId, Duration>>,
+    /// The newest metadata that a node had at any loss of a disk.
+    pub(crate) state_before_loss: RefCell<Option<Arc<ClusterState>>>,
     /// Each group's configuration at the last loss of a disk before which it had a running replica.
     pub(crate) configurations_before_loss: RefCell<BTreeMap<GroupId, Arc<Configuration>>>,
 }
@@ -72,6 +83,11 @@ impl Cluster {
             held_version,
             is_upgrading,
             may_have_lost_majority,
+            has_recovered_pairs: Cell::default(),
+            has_small_memory: Cell::default(),
+            has_busy_nodes: Cell::default(),
+            state_before_loss: RefCell::default(),
+            first_group_times: RefCell::default(),
             configurations_before_loss,
         };
         let initial_members: BTreeMap<_, _> =
@@ -141,6 +157,7 @@ impl Cluster {
                 self.check_votes();
                 self.check_parent_deletions();
                 self.restart_stopped_processes();
+                self.apply_resource_options();
             }
         };
         self.simulation.block_on(async {
@@ -150,6 +167,18 @@ impl Cluster {
                 never = supervise => never,
             }
         })
+    }
+
+    /// It is repeated, because nodes join, and each process measures its memory when it starts.
+    fn apply_resource_options(&self) {
+        for member in self.list_members() {
+            if self.has_busy_nodes.get() {
+                member.host.set_busy_without_searches(true);
+            }
+            if self.has_small_memory.get() {
+                member.set_segment_memory_bytes(0);
+            }
+        }
     }
 
     fn restart_stopped_processes(&self) {

@@ -19,7 +19,7 @@ struct Positions {
 }
 
 impl Workload<'_> {
-    /// Copies all disks during a write, returns them to that copy after further writes, and writes until the logs are as
+    /// Copies all disks during a write or a split, returns them to that copy after further writes, and writes until the logs are as
     /// long as before. Checks that exactly the positions from after the copy are refused, also by a reindex's new shards.
     pub async fn check_cluster_rollback(&self) -> Result<(), String> {
         let (client, cluster) = (self.client, self.client.cluster);
@@ -28,20 +28,43 @@ impl Workload<'_> {
         if cluster.has_damaged_member() {
             return Ok(());
         }
+        let member = cluster.choose_member();
+        let (shards, earlier_splits) = (client.list_shards(), client.history.borrow().splits.clone());
+        let has_split = self.has_splits && cluster.has_latest_version() && cluster.sample_event(0.8);
+        let [parent, other_parent] = [(); 2].map(|()| choose(&mut cluster.get_generator(), &shards));
+        let max_delay_ms = if has_split { choose(&mut cluster.get_generator(), &[0, 0, 5, 30]) } else { 3 };
         let copy_disks = async {
-            cluster.sleep_millis(0..=3).await;
+            if max_delay_ms > 0 {
+                cluster.sleep_millis(0..=max_delay_ms).await;
+            }
             Vec::from_iter(cluster.list_hosts().iter().map(|host| host.get_disk().create_image()))
         };
-        let member = cluster.choose_member();
-        let (images, _) = futures::join!(copy_disks, self.write_to_shard(&member, self.client.get_first_shard()));
+        let change_shard = async {
+            if has_split {
+                return client.split_shard(parent, PROGRESS_TIMEOUT).await.map(drop);
+            }
+            self.write_to_shard(&member, client.get_first_shard()).await;
+            Ok(())
+        };
+        let (images, result) = futures::join!(copy_disks, change_shard);
+        result?;
         // Without a restart, the lost writes continue leaderships that the copy has.
         if cluster.sample_event(0.5) {
             cluster.list_hosts().iter().for_each(Host::kill);
         }
         let lost = self.collect_positions().await?;
         cluster.list_members().iter().zip(&images).for_each(|(member, image)| member.restore_disk(image, true));
-        for (_, token) in &lost.tokens {
-            while self.write_until_acknowledged(&member, token.shard).await?.index < token.index {}
+        if has_split {
+            // The children of another shard take the numbers of the lost ones, unless the copy has begun the split.
+            client.history.borrow_mut().splits = earlier_splits;
+            client.split_shard(if max_delay_ms == 0 { other_parent } else { parent }, PROGRESS_TIMEOUT).await?;
+            metrics::counter!("simulator_rollbacks_during_splits_total").increment(1);
+        }
+        for (key, token) in &lost.tokens {
+            let owner = client.history.borrow().find_shard(key, u64::MAX);
+            for shard in client.list_shards().into_iter().filter(|&it| it == token.shard || Some(it) == owner) {
+                while self.write_until_acknowledged(&member, shard).await?.index < token.index {}
+            }
         }
         let later = self.collect_positions().await?;
 
@@ -81,9 +104,17 @@ impl Workload<'_> {
             .await
     }
 
-    /// Sends one of `tokens` in each kind of request that takes one.
+    /// Checks a random one of `tokens`, and with splits also that of the newest shard.
     async fn check_tokens(&self, tokens: &[(DocumentKey, Token)], is_valid: bool) -> Result<(), String> {
-        let (key, token) = choose(&mut self.client.cluster.get_generator(), tokens);
+        let random_token = choose(&mut self.client.cluster.get_generator(), tokens);
+        for (key, token) in tokens.last().filter(|_| self.has_splits).cloned().into_iter().chain([random_token]) {
+            self.check_token(key, token, is_valid).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends `token` in each kind of request that takes one.
+    async fn check_token(&self, key: DocumentKey, token: Token, is_valid: bool) -> Result<(), String> {
         let request = SearchRequest { tokens: vec![token], ..self.create_covering_search(&key) };
         let search = |node: Node| async move { node.search(COLLECTION_NAME, request).await };
         let resolve = move |node: Node| async move { node.resolve_tokens(COLLECTION_NAME, vec![token]).await };

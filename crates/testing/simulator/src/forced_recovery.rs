@@ -174,6 +174,7 @@ impl Workload<'_> {
             }
             metrics::counter!("simulator_stopped_pairs_total").increment(1);
             self.reset_positions();
+            cluster.has_recovered_pairs.set(true);
             cluster.wait_until(PROGRESS_TIMEOUT, async || recover(true).await).await?;
         }
     }

@@ -52,17 +52,21 @@ impl Cluster {
         newest_configurations
     }
 
-    /// Returns whether the metadata of `node` has the checked collection.
-    pub(crate) fn has_applied_collection(&self, node: NodeId) -> bool {
-        let state = self.find_replica(node, GroupId::METADATA).and_then(read_state);
-        state.is_some_and(|state| state.collections.contains_key(COLLECTION_NAME))
+    /// Returns the checked collection in the metadata of `node`.
+    pub(crate) fn find_own_collection(&self, node: NodeId) -> Option<Arc<raftsearch_metadata::Collection>> {
+        read_state(self.find_replica(node, GroupId::METADATA)?)?.collections.get(COLLECTION_NAME).cloned()
     }
 
-    /// Returns the checked collection in the newest metadata of the running nodes.
-    pub(crate) fn find_collection(&self) -> Option<Arc<raftsearch_metadata::Collection>> {
+    /// Returns the newest metadata of the running nodes.
+    pub(crate) fn find_newest_state(&self) -> Option<Arc<ClusterState>> {
         let members = self.list_members();
         let replicas = members.iter().filter_map(|member| self.find_replica(member.id, GroupId::METADATA));
-        replicas.filter_map(read_state).max_by_key(|state| state.index)?.collections.get(COLLECTION_NAME).cloned()
+        replicas.filter_map(read_state).max_by_key(|state| state.index)
+    }
+
+    /// Returns the checked collection in [`Self::find_newest_state`].
+    pub(crate) fn find_collection(&self) -> Option<Arc<raftsearch_metadata::Collection>> {
+        self.find_newest_state()?.collections.get(COLLECTION_NAME).cloned()
     }
 
     /// Returns the newest configuration of `shard` of the checked collection that one of `members` has.
@@ -271,13 +275,13 @@ impl Cluster {
 }
 
 impl crate::Client<'_> {
-    /// Tells the history the ranges of a reindex or a split that has stopped with the cluster, from the newest metadata of any node.
+    /// Tells the history the ranges of a reindex or a split that has stopped with the cluster, from the newest metadata that
+    /// any node has, or had before a loss of disks.
     pub(crate) fn inspect_ranges(&self) {
         let history = &mut *self.history.borrow_mut();
-        let read_member = |member: Rc<SimulatedNode>| {
-            read_state(self.cluster.get_multiraft(member.id)?.get_replica(GroupId::METADATA)?)
-        };
-        let newest = self.cluster.list_members().into_iter().filter_map(read_member).max_by_key(|state| state.index);
+        let states =
+            self.cluster.find_newest_state().into_iter().chain(self.cluster.state_before_loss.borrow().clone());
+        let newest = states.max_by_key(|state| state.index);
         // The children of a decided split serve without the metadata.
         let newest = newest.map(|mut state| {
             let route = state.find_live_collection(COLLECTION_NAME).and_then(|it| state.find_decided_route(it.id));

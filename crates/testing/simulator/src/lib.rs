@@ -21,12 +21,15 @@ mod cluster_rollback;
 mod collections;
 mod convergence;
 mod counters;
+mod deleting;
 mod faults;
 mod forced_recovery;
 mod growth;
 mod inspection;
 mod majority_loss;
 mod member;
+mod merging;
+mod options;
 mod parents;
 mod purging;
 mod reindexing;
@@ -34,6 +37,7 @@ mod restoring;
 mod run;
 mod scenario;
 mod sequences;
+mod side_collections;
 mod split_steps;
 mod splitting;
 mod upgrade;
@@ -47,10 +51,9 @@ pub use client::Client;
 pub use cluster::Cluster;
 pub use counters::Counters;
 pub use member::SimulatedNode;
+pub use options::RunOptions;
 pub use restoring::RestoreClient;
-pub use run::{
-    Report, RunOptions, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed, run_upgrade_seed,
-};
+pub use run::{Report, run_reindex_seed, run_seed, run_seed_with, run_upgrade_and_reindex_seed, run_upgrade_seed};
 pub use scenario::Scenario;
 pub use split_steps::SplitStep;
 

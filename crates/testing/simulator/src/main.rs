@@ -56,9 +56,12 @@ struct Arguments {
     // after a change to routing or reindexing. See journal/design/tenant-ranges.md.
     #[arg(long, default_value_t)]
     routing: raftsearch_model::Routing,
-    /// Gives documents chunks, and patches them.
+    /// Gives documents chunks, and patches them, also during deletions by text.
     #[arg(long)]
     chunks: bool,
+    /// Lets each seed choose those options, and also the vector type, small memory and busy nodes.
+    #[arg(long, conflicts_with_all = ["upgrade", "reindex", "split", "routing", "chunks"])]
+    combine: bool,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]
     counters: bool,
@@ -81,7 +84,9 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Report {
         has_reindexes: arguments.reindex,
         has_splits: arguments.split,
         routing: arguments.routing,
+        ..RunOptions::default()
     };
+    let options = if arguments.combine { RunOptions::sample(seed) } else { options };
     let run_seed = |seed| run_seed_with(seed, options);
     let run = || {
         let mut report = run_seed(seed);

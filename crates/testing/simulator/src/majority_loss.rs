@@ -172,7 +172,7 @@ impl Workload<'_> {
         };
         let is_searched = |shard: &ShardId| self.client.get_settings().routing.is_hash() || span.contains(shard);
         let lost_shards = &Vec::from_iter(lost_shards.iter().copied().filter(is_searched));
-        let knows_shards = self.client.cluster.has_applied_collection(member.id);
+        let knows_shards = self.client.cluster.find_own_collection(member.id).is_some();
         let Some(result) = self.client.search(member, request).await else { return };
         // A node that joined just before the outage may have no metadata. It must still refuse the search.
         if !knows_shards && result.as_ref().is_err_and(|error| error.code == ErrorCode::NoQuorum) {

@@ -89,6 +89,8 @@ pub struct SimulatedNode {
     pub(crate) votes: RefCell<Votes>,
     /// The disk that a process was first seen with.
     pub(crate) first_disk: Cell<Option<raftsearch_multiraft::DiskId>>,
+    /// The virtual time at which a process was last seen with open replicas.
+    pub(crate) last_running_time: Cell<Duration>,
     /// The groups whose replicas a process was last seen with.
     pub(crate) groups: RefCell<std::collections::BTreeSet<raftsearch_multiraft::GroupId>>,
 }
@@ -113,6 +115,7 @@ impl SimulatedNode {
             is_retired: Cell::default(),
             votes: RefCell::default(),
             first_disk: Cell::default(),
+            last_running_time: Cell::default(),
             groups: RefCell::default(),
         }
     }
@@ -143,6 +146,11 @@ impl SimulatedNode {
             block_cache.set_max_capacity(0);
             block_cache.set_capacity(0);
         }
+    }
+
+    /// Makes the running process search from disk once its segments exceed `memory_bytes`.
+    pub(crate) fn set_segment_memory_bytes(&self, memory_bytes: u64) {
+        self.process.borrow().iter().for_each(|process| process.block_cache.set_memory_bytes(memory_bytes));
     }
 
     /// Records that a fault destroys the disk.

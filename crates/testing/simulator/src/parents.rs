@@ -6,8 +6,22 @@ use raftsearch_metadata::ClusterState;
 use raftsearch_model::NodeId;
 use raftsearch_multiraft::GroupId;
 
+use crate::cluster::POLL_INTERVAL;
 use crate::inspection::read_state;
 use crate::{Cluster, SimulatedNode};
+
+const GROUPS_DIRECTORY: &str = "/node/data/groups";
+const INCOMING_DIRECTORY: &str = "/node/data/incoming";
+
+/// Returns the groups that have a file in `directory` on the disk of `member`.
+fn list_stored_groups(member: &SimulatedNode, directory: &str) -> BTreeSet<GroupId> {
+    let mut groups = BTreeSet::new();
+    for (path, _) in member.host.get_disk().list_files() {
+        let name = path.strip_prefix(directory).ok().and_then(|rest| rest.iter().next()?.to_str());
+        groups.extend(name.and_then(|name| name.parse().ok()).map(GroupId));
+    }
+    groups
+}
 
 impl Cluster {
     fn find_own_state(&self, member: &SimulatedNode) -> Option<std::sync::Arc<ClusterState>> {
@@ -20,11 +34,9 @@ impl Cluster {
             let Some(state) = self.find_own_state(&member).filter(|state| state.removes_parents()) else { continue };
             let mut groups = BTreeSet::from_iter(self.list_replicas(&member).iter().map(|it| it.get_group()));
             groups.extend(state.splits.keys().map(|&group| GroupId(group)));
-            for (path, _) in member.host.get_disk().list_files() {
-                let names =
-                    ["/node/data/groups", "/node/data/incoming"].map(|it| path.strip_prefix(it).ok()?.iter().next());
-                groups.extend(names.into_iter().filter_map(|name| name?.to_str()?.parse().ok().map(GroupId)));
-            }
+            groups.extend(
+                [GROUPS_DIRECTORY, INCOMING_DIRECTORY].into_iter().flat_map(|it| list_stored_groups(&member, it)),
+            );
             if let Some(group) = groups.into_iter().find(|&group| state.is_unplaced_parent(group)) {
                 return Err(format!("node {} keeps the replica, a file or the split of the parent {group}", member.id));
             }
@@ -37,13 +49,30 @@ impl Cluster {
         let has_all_data = |member: &SimulatedNode| {
             let disk = self.get_multiraft(member.id).map(|multiraft| multiraft.get_identity().get_disk_id());
             member.first_disk.set(member.first_disk.get().or(disk));
-            // A node that shuts down has closed all of its replicas.
-            let is_running = self.find_replica(member.id, GroupId::METADATA).is_some();
-            is_running && disk == member.first_disk.get() && !member.has_lost_disk.get() && !member.is_damaged.get()
+            disk.is_none_or(|disk| Some(disk) == member.first_disk.get())
+                && !member.has_lost_disk.get()
+                && !member.is_damaged.get()
+                && !member.is_retired.get()
         };
-        let may_have_replica =
-            |node: NodeId, group| !has_all_data(&self.get_member(node)) || self.find_replica(node, group).is_some();
-        for member in self.list_members().iter().filter(|member| has_all_data(member)) {
+        let is_running = |member: &SimulatedNode| self.find_replica(member.id, GroupId::METADATA).is_some();
+        let now = self.simulation.get_elapsed();
+        for member in self.list_members().iter().filter(|member| is_running(member)) {
+            member.last_running_time.set(now);
+            for replica in self.list_replicas(member) {
+                self.first_group_times.borrow_mut().entry(replica.get_group()).or_insert(now);
+            }
+        }
+        // A node that is stopped, starts or shuts down has no open replicas, and an empty child has no files. So such a node
+        // counts unless it stopped before any node had the child.
+        let may_have_replica = |node: NodeId, group| {
+            let member = self.get_member(node);
+            let first_time = self.first_group_times.borrow().get(&group).copied().unwrap_or(now);
+            !has_all_data(&member)
+                || self.find_replica(node, group).is_some()
+                || list_stored_groups(&member, GROUPS_DIRECTORY).contains(&group)
+                || (!is_running(&member) && member.last_running_time.get() + 2 * POLL_INTERVAL >= first_time)
+        };
+        for member in self.list_members().iter().filter(|member| has_all_data(member) && is_running(member)) {
             // The node's own metadata may lack a drop or a later split, which delete the children's replicas.
             let members = self.list_members().into_iter();
             let Some(state) = members.filter_map(|it| self.find_own_state(&it)).max_by_key(|it| it.index) else {
@@ -52,10 +81,9 @@ impl Cluster {
             let groups = BTreeSet::from_iter(self.list_replicas(member).iter().map(|it| it.get_group()));
             for &group in member.groups.replace(groups.clone()).difference(&groups) {
                 let parent = state.find_parent(group).filter(|_| state.removes_parents());
-                let Some((collection, shard)) = parent.filter(|(it, _)| state.find_live_generation(it.id).is_some())
-                else {
-                    continue;
-                };
+                // A drop needs the children until it ends. Only the parents of a replaced generation may go at once.
+                let is_current = |id, name| state.collections.get(name).is_some_and(|current| current.id == id);
+                let Some((collection, shard)) = parent.filter(|(it, _)| is_current(it.id, &it.name)) else { continue };
                 // A replica that had moved away before the split is deleted as any other.
                 if !collection.shards[shard as usize].current_nodes.contains(&member.id) {
                     continue;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::{CollectionSettings, ErrorCode, ReindexRequest, Routing, SettingsUpdate, VectorType};
 use raftsearch_node::Node;
+use raftsearch_oracle::Condition;
 
 use crate::Client;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
@@ -29,6 +30,7 @@ impl Client<'_> {
             settings.analyzer_version = Analyzer::CURRENT_VERSION;
         }
         self.history.borrow_mut().reindexes.push(settings);
+        self.begin_period(self.create_reindex_condition());
         self.cluster.wait_until(PROGRESS_TIMEOUT, async || self.send_reindex_request(request).await.map(drop)).await
     }
 
@@ -39,8 +41,13 @@ impl Client<'_> {
             Some(status) => Err(format!("the reindex is at {status}")),
         };
         self.cluster.wait_until(timeout, check).await?;
+        self.end_period(self.create_reindex_condition());
         metrics::counter!("simulator_reindexes_total").increment(1);
         self.record_ranges().await
+    }
+
+    fn create_reindex_condition(&self) -> Condition {
+        Condition::Reindex { generation: self.history.borrow().reindexes.len() }
     }
 
     /// Returns the status of the reindex, unless it has ended.

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    Change, CollectionRequest, Consistency, Content, DocumentKey, Error, ErrorCode, Operation, RestoreRequest,
+    Change, CollectionRequest, Consistency, Content, DocumentKey, ErrorCode, Operation, RestoreRequest,
     RestoreTargetRequest, Result, SearchRequest, Text, WriteOptions, format_write_name,
 };
-use raftsearch_node::{Node, RequestScope};
+use raftsearch_node::Node;
 use rand::Rng;
 
 use crate::Cluster;
 use crate::client::ADMINISTRATION_TIMEOUT;
-use crate::convergence::PROGRESS_TIMEOUT;
+use crate::side_collections::is_outage;
 
 const NAMES: [&str; 2] = ["restored-articles", "restored-tickets"];
 const DOCUMENT_COUNT: usize = 6;
@@ -27,10 +27,6 @@ pub struct RestoreClient<'a> {
     /// The backup that the next job restores.
     pub backup_number: u32,
     job_id: Option<String>,
-}
-
-fn is_outage(error: &Error) -> bool {
-    matches!(error.code.get_http_status(), 429 | 500..)
 }
 
 impl<'a> RestoreClient<'a> {
@@ -54,7 +50,7 @@ impl<'a> RestoreClient<'a> {
         let collections = NAMES.map(|name| (name.to_owned(), target.clone())).into();
         let request = RestoreRequest { backup, collections, replaces: self.job_id.clone(), ..Default::default() };
         let begin = |node: Node, (id, request): (String, _)| async move { node.begin_restore(&id, &request).await };
-        Ok(self.repeat_request((id.clone(), request), begin).await?.map(|()| self.job_id = Some(id)))
+        Ok(self.cluster.repeat_request((id.clone(), request), begin).await?.map(|()| self.job_id = Some(id)))
     }
 
     /// Writes the documents `numbers` of the backup to each collection.
@@ -67,7 +63,8 @@ impl<'a> RestoreClient<'a> {
             node.write_bulk(&name, operations, options).await?.into_iter().try_for_each(|result| result.map(drop))
         };
         for name in NAMES {
-            let result = self.repeat_request((format_write_name(name, &self.get_job_id()), operations.clone()), write);
+            let result =
+                self.cluster.repeat_request((format_write_name(name, &self.get_job_id()), operations.clone()), write);
             result.await?.map_err(|error| format!("a write of a restore failed: {error}"))?;
         }
         Ok(())
@@ -81,7 +78,7 @@ impl<'a> RestoreClient<'a> {
     /// Publishes both collections.
     pub async fn publish_job(&mut self) -> Result<Result<()>, String> {
         let publish = |node: Node, id: String| async move { node.publish_restore(&id, &NAMES.map(String::from)).await };
-        Ok(self.repeat_request(self.get_job_id(), publish).await?.map(|()| self.job_id = None))
+        Ok(self.cluster.repeat_request(self.get_job_id(), publish).await?.map(|()| self.job_id = None))
     }
 
     /// Checks through every node that each collection has exactly the backup's documents if `is_published`, and else
@@ -136,7 +133,7 @@ impl<'a> RestoreClient<'a> {
         if cluster.sample_event(0.2) {
             metrics::counter!("simulator_cancelled_restores_total").increment(1);
             let cancel = |node: Node, id: String| async move { node.cancel_restore(&id).await };
-            return Ok(self.repeat_request(self.get_job_id(), cancel).await?.map(|()| self.job_id = None));
+            return Ok(self.cluster.repeat_request(self.get_job_id(), cancel).await?.map(|()| self.job_id = None));
         }
         if cluster.sample_event(0.4) {
             metrics::counter!("simulator_interrupted_restores_total").increment(1);
@@ -154,31 +151,9 @@ impl<'a> RestoreClient<'a> {
     /// Drops those of the collections that exist, hidden or not.
     pub async fn drop_collections(&self) -> Result<(), String> {
         for name in NAMES {
-            match self.repeat_request(name, |node, name| async move { node.drop_collection(name).await }).await? {
-                Err(error) if error.code != ErrorCode::CollectionNotFound => return Err(error.to_string()),
-                _ => {}
-            }
+            self.cluster.drop_side_collection(name).await?;
         }
         Ok(())
-    }
-
-    /// Repeats `request` under one id until a node gives a final result. An abandoned attempt keeps running.
-    async fn repeat_request<A: Clone, F: Future<Output = Result<()>> + Send + 'static>(
-        &self,
-        argument: A,
-        request: impl Fn(Node, A) -> F,
-    ) -> Result<Result<()>, String> {
-        let (cluster, runtime) = (self.cluster, self.cluster.simulation.get_runtime());
-        let scope = RequestScope { request_id: Some(cluster.get_generator().random()), ..RequestScope::default() };
-        let attempt = async || {
-            let member = cluster.choose_member();
-            let call = member.call(PROGRESS_TIMEOUT, |node| request(node.with_scope(scope.clone()), argument.clone()));
-            match runtime.timeout_at(runtime.now() + ADMINISTRATION_TIMEOUT, call).await.ok().flatten() {
-                Some(result) if !result.as_ref().is_err_and(is_outage) => Ok(result),
-                result => Err(format!("a request of a restore through node {} gave {result:?}", member.id)),
-            }
-        };
-        cluster.wait_until(PROGRESS_TIMEOUT, attempt).await
     }
 
     fn get_job_id(&self) -> String {

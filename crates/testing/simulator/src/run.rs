@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{FormatVersion, Routing};
+use raftsearch_model::{FormatVersion, Routing, VectorType};
 use raftsearch_simulation::Simulation;
 
 use crate::collections::CollectionChurn;
 use crate::faults::{Fault, FaultInjector};
 use crate::growth::GrowingCollection;
 use crate::workload::Workload;
-use crate::{Client, Cluster, RestoreClient, Scenario, Violation};
+use crate::{Client, Cluster, RestoreClient, RunOptions, Scenario, Violation};
 
 const BOOTSTRAP_FAULT_DURATION: Duration = Duration::from_secs(2);
+const FAULT_FREE_DURATION: Duration = Duration::from_secs(3);
 /// The probability that a client disconnects right after sending a request.
 const CANCEL_PROBABILITY: f64 = 0.02;
+/// From this length of the vectors on, a node whose segments exceed its memory searches their 2-bit codes.
+const MIN_CODE_DIMENSIONS: u32 = 129;
 
 /// The result of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,24 +56,9 @@ pub fn run_upgrade_and_reindex_seed(seed: u64) -> Report {
     run_seed_with(seed, RunOptions { has_upgrade: true, has_reindexes: true, ..RunOptions::default() })
 }
 
-/// What the caller of a run chooses, and not its seed.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RunOptions {
-    /// See [`run_upgrade_seed`].
-    pub has_upgrade: bool,
-    /// See [`run_reindex_seed`].
-    pub has_reindexes: bool,
-    /// Whether shards are split during the faults; with `has_reindexes`, one before each reindex.
-    pub has_splits: bool,
-    /// Under tenant routing, reindexes convert between both routings, and a run with an upgrade begins with hash routing.
-    pub routing: Routing,
-    /// Whether documents have chunks. An upgrade then begins at version 4, the first that has them.
-    pub has_chunks: bool,
-}
-
 /// Like [`run_seed`], with `options`.
 pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
-    let RunOptions { has_upgrade, has_reindexes, has_splits, routing, has_chunks } = options;
+    let RunOptions { has_upgrade, has_reindexes, has_splits, routing, has_chunks, .. } = options;
     let held_version = has_upgrade.then_some(FormatVersion::OLDEST_SERVED);
     let simulation = Simulation::new(seed);
     let mut scenario =
@@ -78,7 +66,12 @@ pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
     if routing == Routing::Tenant {
         scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade && !has_chunks);
     }
-    tracing::info!(seed, ?scenario);
+    (scenario.has_small_memory, scenario.has_busy_nodes) = (options.has_small_memory, options.has_busy_nodes);
+    scenario.collection.vector_type = options.vector_type;
+    if options.has_small_memory {
+        scenario.collection.dimensions = MIN_CODE_DIMENSIONS;
+    }
+    tracing::info!(seed, ?options, ?scenario);
     run_simulation(simulation, &scenario, held_version)
 }
 
@@ -90,6 +83,8 @@ fn run_simulation(simulation: Simulation, scenario: &Scenario, held_version: Opt
         scenario.tuning.clone(),
         held_version,
     );
+    cluster.has_small_memory.set(scenario.has_small_memory);
+    cluster.has_busy_nodes.set(scenario.has_busy_nodes);
     if let Err(problem) = cluster.run(run_scenario(&cluster, scenario)) {
         cluster.report_violation("progress", format!("{problem}\n{}", cluster.describe()));
     }
@@ -109,8 +104,9 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
         futures::join!(Client::create_collection(cluster, &scenario.collection), injector.run_until(bootstrap_end));
     let client = bootstrap_result.and(client)?;
     client.has_chunks.set(scenario.has_chunks);
+    client.sends_inexact_vectors.set(scenario.collection.vector_type == VectorType::F16 && !scenario.has_reindexes);
     injector.allow_lasting_faults();
-    if scenario.expects_availability {
+    if scenario.expects_availability || scenario.has_fault_free_phase {
         cluster.wait_until_healthy().await?;
     }
 
@@ -139,21 +135,40 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
     Ok(())
 }
 
+/// Runs the clients, and the reindexes or splits of their collection, until the virtual time `end`.
+async fn run_main_collection(workload: &Workload<'_>, scenario: &Scenario, end: Duration) -> Result<(), String> {
+    let cluster = workload.client.cluster;
+    let run_client = async |_| {
+        while cluster.simulation.get_elapsed() < end {
+            workload.send_request().await;
+            // Bursts make requests race with each other.
+            cluster.sleep_millis(0..=if cluster.sample_event(0.3) { 1 } else { scenario.max_think_time_ms }).await;
+        }
+    };
+    let run_reindexes = async {
+        if scenario.has_reindexes {
+            workload.client.run_reindexes(end, scenario.changes_routing, scenario.has_splits).await
+        } else if scenario.has_splits {
+            workload.client.run_splits(end).await
+        } else {
+            Ok(())
+        }
+    };
+    futures::join!(join_all((0..scenario.client_count).map(run_client)), run_reindexes).1
+}
+
 async fn run_workload(
     workload: &Workload<'_>,
     injector: &FaultInjector<'_>,
     scenario: &Scenario,
 ) -> Result<(), String> {
     let cluster = workload.client.cluster;
+    if scenario.has_fault_free_phase {
+        let end = cluster.simulation.get_elapsed() + FAULT_FREE_DURATION;
+        workload.run_without_faults(run_main_collection(workload, scenario, end)).await?;
+    }
     let end = cluster.simulation.get_elapsed() + scenario.duration;
     let is_running = || cluster.simulation.get_elapsed() < end;
-    let run_client = async |_| {
-        while is_running() {
-            workload.send_request().await;
-            // Bursts make requests race with each other.
-            cluster.sleep_millis(0..=if cluster.sample_event(0.3) { 1 } else { scenario.max_think_time_ms }).await;
-        }
-    };
     let run_churn = async {
         let mut churn = CollectionChurn::new(cluster, &scenario.collection);
         while scenario.has_collection_churn && is_running() {
@@ -167,7 +182,15 @@ async fn run_workload(
         let mut client = RestoreClient::new(cluster, scenario.collection.replicas);
         if scenario.has_collection_churn { client.run_restores(end).await } else { Ok(()) }
     };
-    let run_churn = async { futures::try_join!(run_churn, run_restores).map(drop) };
+    let run_merges = async {
+        let has_merges = (scenario.has_collection_churn || scenario.has_splits) && cluster.sample_event(0.3);
+        if has_merges { cluster.run_merges(scenario, injector, end).await } else { Ok(()) }
+    };
+    let run_deletions = async {
+        let has_deletions = scenario.has_chunks && cluster.sample_event(0.5);
+        if has_deletions { cluster.run_deletions(scenario, end).await } else { Ok(()) }
+    };
+    let run_churn = async { futures::try_join!(run_churn, run_restores, run_merges, run_deletions).map(drop) };
     let run_upgrade = async {
         if cluster.held_version.is_some() {
             cluster.sleep_millis(0..=scenario.duration.as_millis() as u64 * 2 / 3).await;
@@ -177,30 +200,19 @@ async fn run_workload(
         }
     };
     workload.client.cancel_probability.set(CANCEL_PROBABILITY);
-    let clients = join_all((0..scenario.client_count).map(run_client));
-    let run_reindexes = async {
-        if scenario.has_reindexes {
-            workload.client.run_reindexes(end, scenario.changes_routing, scenario.has_splits).await
-        } else if scenario.has_splits {
-            workload.client.run_splits(end).await
-        } else {
-            Ok(())
-        }
-    };
     let run_growth = async {
         match scenario.has_splits && cluster.sample_event(0.5) {
             true => GrowingCollection::fill(cluster, scenario.collection.replicas, end).await,
             false => Ok(None),
         }
     };
-    let (_, growth_result, churn_result, fault_result, (), (), reindex_result) = futures::join!(
-        clients,
+    let (reindex_result, growth_result, churn_result, fault_result, (), ()) = futures::join!(
+        run_main_collection(workload, scenario, end),
         run_growth,
         run_churn,
         injector.run_until(end),
         injector.aim_at_splits(end),
-        run_upgrade,
-        run_reindexes
+        run_upgrade
     );
     workload.client.cancel_probability.set(0.0);
     tracing::info!("the faults have stopped");

@@ -59,14 +59,20 @@ pub struct Scenario {
     pub(crate) fault_sequence: Option<FaultSequence>,
     /// Whether a disk may be lost before the loss of another one is repaired.
     pub(crate) has_overlapping_losses: bool,
+    /// Whether the clients first run without any fault, so that no error may blame the metadata group or an overload.
+    pub(crate) has_fault_free_phase: bool,
     /// Whether the collection is reindexed meanwhile. The caller chooses it, not the seed.
     pub(crate) has_reindexes: bool,
     /// The same for splits of its shards.
     pub(crate) has_splits: bool,
     /// Whether reindexes choose between both routings.
     pub(crate) changes_routing: bool,
-    /// Whether documents have chunks. It excludes an upgrade.
+    /// See [`crate::RunOptions::has_chunks`].
     pub(crate) has_chunks: bool,
+    /// See [`crate::RunOptions::has_small_memory`].
+    pub(crate) has_small_memory: bool,
+    /// See [`crate::RunOptions::has_busy_nodes`].
+    pub(crate) has_busy_nodes: bool,
 }
 
 /// Returns one of `choices`, which must not be empty.
@@ -121,10 +127,13 @@ impl Scenario {
             fault_sequence: FaultSequence::sample(generator, initial_member_count),
             has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
             has_cluster_rollback: generator.random_bool(0.2),
+            has_fault_free_phase: generator.random_bool(0.15),
             has_reindexes: false,
             has_splits: false,
             changes_routing: false,
             has_chunks: false,
+            has_small_memory: false,
+            has_busy_nodes: false,
         }
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use raftsearch_model::{DocumentKey, ShardId};
 use raftsearch_node::Node;
+use raftsearch_oracle::Condition;
 
 use crate::Client;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME, require_success};
@@ -28,13 +29,6 @@ impl Client<'_> {
     fn find_pending_split(&self) -> Option<(ShardId, [ShardId; 2])> {
         let first_child = self.list_shards().last().map_or(0, |last| last + 1);
         self.splitting_shard.get().map(|parent| (parent, [first_child, first_child + 1]))
-    }
-
-    /// Returns whether any generation may have had `shard`.
-    pub(crate) fn may_have_shard(&self, shard: ShardId) -> bool {
-        let history = self.history.borrow();
-        (0..=history.reindexes.len()).any(|generation| shard < history.count_shard_ids(generation))
-            || self.find_pending_split().is_some_and(|(_, children)| children.contains(&shard))
     }
 
     /// Returns whether a generation from `first_generation` on has split `shard` into `children`, or without those lacks it.
@@ -75,9 +69,12 @@ impl Client<'_> {
             let is_listed = self.history.borrow_mut().record_split(shard, children, &shards);
             is_listed.then_some(children).ok_or_else(|| format!("{shards:?} lack the children {children:?}"))
         };
+        let condition = Condition::Split { generation: self.history.borrow().reindexes.len(), parent: shard };
+        self.begin_period(condition);
         self.splitting_shard.set(Some(shard));
         let children = self.cluster.wait_until(timeout, split).await?;
         self.splitting_shard.set(None);
+        self.end_period(condition);
         metrics::counter!("simulator_splits_total").increment(1);
         Ok(children)
     }

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, ChangesRequest, Chunk, Consistency, Content, DocumentKey, Error, ErrorCode, Filter, LogIndex, Metadata,
-    Operation, Predicate, Result, Scalar, SearchRequest, Text, Token, Vector, WriteEffect, WriteOptions, WriteResult,
+    Change, ChangesRequest, Chunk, Consistency, Content, DocumentKey, Edit, Error, ErrorCode, Filter, LogIndex,
+    Metadata, Operation, Predicate, Result, Scalar, SearchRequest, Text, Token, Vector, WriteEffect, WriteOptions,
+    WriteResult,
 };
-use raftsearch_oracle::FeedReader;
+use raftsearch_oracle::{Condition, FeedReader};
 use raftsearch_simulation::Generator;
 use rand::Rng;
 use serde_json::json;
@@ -34,6 +35,8 @@ pub(crate) struct Workload<'a> {
     /// Whether the final checks split shards too.
     pub has_splits: bool,
     expects_availability: bool,
+    /// Whether [`Workload::run_without_faults`] is in progress.
+    is_fault_free: Cell<bool>,
     has_chunks: bool,
     /// Whether slow or full disks, or a tiny limit on unapplied entries, let a few writes be a backlog that a leader refuses.
     may_have_backlog: bool,
@@ -90,6 +93,18 @@ fn sample_filter(generator: &mut Generator) -> Filter {
     if generator.random_bool(0.2) { Filter::Not(Box::new(condition)) } else { condition }
 }
 
+/// Returns whether `operations` are so large a bulk request that one full disk refuses them.
+fn is_load(operations: &[Operation]) -> bool {
+    const MIN_LOAD_BYTES: usize = 4 << 10;
+    /// It covers a line's key, and the lengths of its parts.
+    const MAX_LINE_OVERHEAD_BYTES: usize = 64;
+    let count_bytes =
+        |it: &Operation| MAX_LINE_OVERHEAD_BYTES + it.change.get_content().map_or(0, Content::get_byte_count);
+    operations.len() > 1
+        && operations.iter().any(|it| it.change != Change::Delete)
+        && operations.iter().map(count_bytes).sum::<usize>() >= MIN_LOAD_BYTES
+}
+
 impl<'a> Workload<'a> {
     pub fn new(client: &'a Client<'a>, scenario: &Scenario) -> Self {
         let Scenario { key_count, expects_availability, .. } = *scenario;
@@ -114,6 +129,7 @@ impl<'a> Workload<'a> {
             keys: keys.collect(),
             has_chunks: scenario.has_chunks,
             expects_availability,
+            is_fault_free: Cell::default(),
             may_have_backlog: [Fault::FullDisk, Fault::SlowDisk].iter().any(|fault| scenario.faults.contains(fault))
                 || *scenario.pool_latency.end() > Duration::from_millis(5)
                 || scenario.tuning.raft.max_group_unapplied_bytes < 1 << 20,
@@ -127,6 +143,22 @@ impl<'a> Workload<'a> {
 
     fn choose_key(&self, generator: &mut Generator) -> DocumentKey {
         self.keys[sample_skewed_index(generator, self.keys.len())].clone()
+    }
+
+    /// Runs `requests` with their default timeouts, while the history has no outage.
+    pub async fn run_without_faults<T>(&self, requests: impl Future<Output = T>) -> T {
+        if self.may_have_backlog {
+            self.client.begin_period(Condition::WriteBacklog);
+        }
+        self.client.end_faults();
+        self.is_fault_free.set(true);
+        let output = requests.await;
+        // The last requests must not touch the next period.
+        self.client.cluster.simulation.sleep(Duration::from_millis(1)).await;
+        self.is_fault_free.set(false);
+        self.client.begin_faults();
+        metrics::counter!("simulator_fault_free_phases_total").increment(1);
+        output
     }
 
     /// Lets a purge expire the feed readers' cursors from now on.
@@ -173,6 +205,13 @@ impl<'a> Workload<'a> {
         let key = self.choose_key(generator);
         let change = match generator.random_range(0..20) {
             0..4 => Change::Delete,
+            4 if self.has_chunks => {
+                let is_removed = |id: &String| content.chunks.iter().all(|chunk| chunk.id != *id);
+                let ids = (generator.random_range(0..6)..8).map(|id: u32| id.to_string());
+                let removed_chunks = ids.filter(is_removed).take(3).collect();
+                let content = Content { text: None, vector: None, ..content };
+                Change::Edit(Box::new(Edit { content, removed_chunks, ..Edit::default() }))
+            }
             4..7 => Change::Patch(Content { text: None, vector: None, ..content }),
             7 if content.text.is_some() && content.vector.is_some() => Change::Patch(content),
             _ => Change::Put(content),
@@ -233,11 +272,13 @@ impl<'a> Workload<'a> {
         write
     }
 
-    /// Sends a write, and returns the errors of its first attempt. One with an idempotency key is repeated through other
+    /// Sends a write, and returns the errors of its first attempt but that of a load on a full disk. One with an idempotency key is repeated through other
     /// nodes while its outcome is unknown, and sometimes although it is known.
     async fn send_write(&self, member: &SimulatedNode, timeout: Duration, is_bulk: bool) -> Vec<Error> {
         let cluster = self.client.cluster;
         let (operations, options, is_bulk) = self.choose_write(timeout, is_bulk);
+        let members = cluster.list_members();
+        let ended_faults = Vec::from_iter(members.iter().map(|member| member.faults.get_ended_count()));
         let (mut member, mut first_errors) = (cluster.get_member(member.id), None);
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let results = match is_bulk {
@@ -254,13 +295,19 @@ impl<'a> Workload<'a> {
             }
             member = cluster.choose_member();
         }
-        first_errors.unwrap_or_default()
+        let mut errors: Vec<Error> = first_errors.unwrap_or_default();
+        // The fault of a run that expects availability lasts until the nodes have measured their disks again.
+        let had_full_disk = members.iter().zip(&ended_faults).any(|(member, &ended_count)| {
+            member.faults.was_active_since(ended_count) && member.full_disks.was_active_since(0)
+        });
+        errors.retain(|error| !(error.code == ErrorCode::DiskFull && had_full_disk && is_load(&operations)));
+        errors
     }
 
     /// Returns `default` if the request must succeed, and otherwise a timeout that faults often exceed.
     fn choose_timeout(&self, default: Duration) -> Duration {
         let timeout_ms = choose(&mut self.generator.borrow_mut(), &[30, 100, 100, 300, 1500]);
-        if self.expects_availability { default } else { Duration::from_millis(timeout_ms) }
+        if self.expects_availability || self.is_fault_free.get() { default } else { Duration::from_millis(timeout_ms) }
     }
 
     /// Reads a page of the change feed with the reader that has waited longest. Returns whether more changes follow.

@@ -51,8 +51,11 @@ pub struct Arguments {
     #[arg(long)]
     pub(crate) reindex: bool,
     /// Gives the checked documents chunks, and patches them.
-    #[arg(long, conflicts_with = "upgrade_from")]
+    #[arg(long)]
     pub(crate) chunks: bool,
+    /// The first vector type of the checked collection: `f32`, `f16` or `int8`.
+    #[arg(long, default_value_t)]
+    pub(crate) vector_type: raftsearch_model::VectorType,
     /// Splits shards of the checked collection during the faults; with --upgrade-from, once the version has risen.
     /// With --reindex, one split precedes each reindex.
     #[arg(long)]

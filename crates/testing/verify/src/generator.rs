@@ -1,7 +1,8 @@
 //! Random documents, writes and searches.
 
 use raftsearch_model::{
-    Change, Chunk, Consistency, Content, DocumentKey, Filter, Metadata, Predicate, Scalar, SearchRequest, Text, Vector,
+    Change, Chunk, Consistency, Content, DocumentKey, Edit, Filter, Metadata, Predicate, Scalar, SearchRequest, Text,
+    Vector,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -9,6 +10,7 @@ use serde_json::json;
 
 pub const DIMENSIONS: u32 = 8;
 const KEYS_PER_TENANT: usize = 200;
+const MAX_CHUNK_COUNT: u32 = 9;
 const WORD_COUNT: usize = 40;
 const STATUSES: [&str; 3] = ["open", "pending", "closed"];
 
@@ -59,9 +61,21 @@ impl Generator {
         }
     }
 
+    /// Gives a put or a patch chunks. Some patches of only the metadata also remove all chunks with higher ids.
+    pub fn add_chunks(&mut self, mut change: Change) -> Change {
+        change.get_content_mut().into_iter().for_each(|content| content.chunks = self.sample_chunks());
+        match change {
+            Change::Patch(content @ Content { text: None, vector: None, .. }) if self.0.random_bool(0.4) => {
+                let removed_chunks = (content.chunks.len() as u32..=MAX_CHUNK_COUNT).map(|id| id.to_string()).collect();
+                Change::Edit(Box::new(Edit { content, removed_chunks, ..Edit::default() }))
+            }
+            change => change,
+        }
+    }
+
     /// Returns chunks with the ids from 0 on, so that patches keep the stored order that of the ids.
-    pub fn sample_chunks(&mut self) -> Vec<Chunk> {
-        let ids = 0..self.choose(&[0, 1, 1, 2, 3, 9]);
+    fn sample_chunks(&mut self) -> Vec<Chunk> {
+        let ids = 0..self.choose(&[0, 1, 1, 2, 3, MAX_CHUNK_COUNT]);
         let sample_chunk = |id: u32| {
             let (has_text, has_vector) = self.choose(&[(true, false), (false, true), (true, true), (true, true)]);
             Chunk::new(id.to_string(), has_text.then(|| self.sample_text(4)), has_vector.then(|| self.sample_vector()))

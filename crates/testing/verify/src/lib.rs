@@ -25,6 +25,7 @@ mod health;
 mod history_file;
 mod http;
 mod nemesis;
+mod probing;
 mod recorder;
 mod reindexing;
 mod round;

@@ -11,11 +11,12 @@ use raftsearch_model::{
     Change, ChangesRequest, CollectionSettings, Document, DocumentKey, IncludedChunks, Operation, Result,
     SearchRequest, SearchResponse, WriteOptions, WriteResult, json,
 };
-use raftsearch_oracle::{Call, Event, FeedReader, History, check_history};
+use raftsearch_oracle::{Call, Condition, Event, FeedReader, History, check_history};
 
 use crate::health::Cluster;
 use crate::history_file::{Attempt, HistoryFile};
 use crate::http::Request;
+use crate::probing::record_overloads;
 
 /// How long after a request's own timeout the client closes the connection.
 pub const RESPONSE_MARGIN: Duration = Duration::from_secs(1);
@@ -36,13 +37,9 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn new(cluster: Arc<Cluster>, path: String, settings: CollectionSettings, file: &Path) -> anyhow::Result<Self> {
-        Ok(Self {
-            cluster,
-            path,
-            has_chunks: false,
-            history: Mutex::new(History::new(settings)),
-            file: HistoryFile::create(file)?,
-        })
+        let mut history = History::new(settings);
+        history.begin_period(Condition::MetadataOutage, Duration::ZERO);
+        Ok(Self { cluster, path, has_chunks: false, history: Mutex::new(history), file: HistoryFile::create(file)? })
     }
 
     /// Returns the settings after the last reindex, which may not have switched yet.
@@ -69,6 +66,22 @@ impl Recorder {
     /// Tells the checker that the collection is about to be reindexed to `settings`.
     pub fn record_reindex(&self, settings: CollectionSettings) {
         self.history.lock().reindexes.push(settings);
+        self.begin_period(Condition::Reindex { generation: self.get_generation() }, self.cluster.start.elapsed());
+    }
+
+    /// Returns the number of reindexes, including an unfinished one.
+    pub fn get_generation(&self) -> usize {
+        self.history.lock().reindexes.len()
+    }
+
+    /// See [`History::begin_period`].
+    pub fn begin_period(&self, condition: Condition, start: Duration) {
+        self.history.lock().begin_period(condition, start);
+    }
+
+    /// Records that `condition` has ended by now.
+    pub fn end_period(&self, condition: Condition) {
+        self.history.lock().end_period(condition, self.cluster.start.elapsed());
     }
 
     /// Tells the history the ranges of the collection's last generation, if it needs them.
@@ -180,7 +193,8 @@ impl Recorder {
 
     /// Checks the record, and adds the verdict to the cluster's findings.
     pub fn check_record(&self) -> anyhow::Result<()> {
-        let history = self.history.lock();
+        let mut history = self.history.lock();
+        record_overloads(&mut history);
         let verdict = check_history(&history);
         verdict.violations.iter().for_each(|violation| self.cluster.report_violation(violation));
         let mut findings = self.cluster.findings.lock();
@@ -199,10 +213,12 @@ impl Recorder {
         target.extend(operation.if_version.map(|version| format!("&if_version={version}")));
         match &operation.change {
             Change::Put(content) => Request::new(Method::PUT, target, json::encode_content(content)),
-            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
-                unreachable!("a history has only changes of version 1")
+            Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
+                unreachable!("a history has only puts, patches and deletes")
             }
-            Change::Patch(_) => Request::new(Method::PATCH, target, json::encode_change(&operation.change)),
+            Change::Patch(_) | Change::Edit(_) => {
+                Request::new(Method::PATCH, target, json::encode_change(&operation.change))
+            }
             Change::Delete => Request::new(Method::DELETE, target, ""),
         }
     }

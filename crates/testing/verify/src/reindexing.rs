@@ -7,6 +7,7 @@ use hyper::Method;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_model::json::{self, CollectionJson, SuccessJson};
 use raftsearch_model::{ReindexRequest, Routing, VectorType};
+use raftsearch_oracle::Condition;
 use rand::Rng;
 use tokio::time::sleep;
 
@@ -99,6 +100,7 @@ pub async fn run_reindexes(
                         && collection.settings == recorder.get_last_settings()
                         && recorder.record_ranges(&url).await.is_ok() =>
                 {
+                    recorder.end_period(Condition::Reindex { generation: recorder.get_generation() });
                     cluster.findings.lock().add_count("checks", "reindexes during the faults", 1);
                     recorder.repeat_keyed_writes(&url, REPEATED_WRITE_COUNT).await;
                     break;

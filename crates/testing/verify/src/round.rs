@@ -90,6 +90,7 @@ impl Round<'_> {
         let request = CollectionRequest {
             routing,
             tenant_sizes: tenant_sizes.collect(),
+            vector_type: self.arguments.vector_type,
             metric: generator.choose(&[Metric::Cosine, Metric::Dot, Metric::L2]),
             shards: Some(self.arguments.shards.unwrap_or(generator.choose(&[2, 6, 16, 64]))),
             replicas: self.arguments.replicas.or(has_five_replicas.then_some(5)),
@@ -138,6 +139,7 @@ impl Round<'_> {
                     Generator::new(self.seed, 7),
                 )));
             });
+            scope.spawn(|| self.runtime.block_on(workload.recorder.probe_metadata()));
             scope.spawn(|| self.runtime.block_on(self.run_background_clients(has_purges)));
             scope.spawn(|| backup_client.create_backups().unwrap_or_else(|error| cluster.report_violation(error)));
             let reindexes = self.arguments.reindex.then(|| {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hyper::Method;
 use raftsearch_model::{ShardId, SplitResult, json};
+use raftsearch_oracle::Condition;
 use rand::Rng;
 use tokio::time::sleep;
 
@@ -61,11 +62,15 @@ impl PendingSplit {
     pub async fn attempt(&self, recorder: &Recorder, url: &str) -> Result<()> {
         let (path, key) = (format!("{}/shards/{}/split", recorder.path, self.shard), self.idempotency_key.get());
         let request = Request { idempotency_key: Some(format!("split-{key}")), ..Request::new(Method::POST, path, "") };
+        let condition = Condition::Split { generation: recorder.get_generation(), parent: self.shard };
+        recorder.begin_period(condition, recorder.cluster.start.elapsed());
         let reply = recorder.cluster.http.send(url, &request).await;
         if matches!(reply, Reply::Received { status: 400..=413 | 507, .. }) {
             self.idempotency_key.set(key.wrapping_add(1));
         }
         let SplitResult { shards } = reply.decode(|body| json::decode(body))?.context("no response")??;
-        recorder.record_split(url, self.shard, &shards).await
+        recorder.record_split(url, self.shard, &shards).await?;
+        recorder.end_period(condition);
+        Ok(())
     }
 }

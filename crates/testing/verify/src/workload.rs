@@ -153,8 +153,8 @@ impl Workload {
     fn create_operation(&self, key: DocumentKey, generator: &mut Generator) -> Operation {
         let version = *self.knowledge.lock().versions.entry(key.clone()).or_default();
         let mut change = generator.sample_change(self.write_count.fetch_add(1, Ordering::Relaxed));
-        if let Some(content) = change.get_content_mut().filter(|_| self.recorder.has_chunks) {
-            content.chunks = generator.sample_chunks();
+        if self.recorder.has_chunks {
+            change = generator.add_chunks(change);
         }
         Operation { key, change, if_version: generator.0.random_bool(0.15).then_some(version.into()) }
     }

@@ -100,9 +100,12 @@ fn large_file_is_padded_with_verified_zeros() {
 fn file_of_each_layout_is_valid_and_slightly_below_its_length_bound() {
     let host = Simulation::new(0).add_host("host");
     let (disk, path) = (host.start().disk, Path::new("/file"));
-    for (has_parity, has_padding) in [(false, false), (false, true), (true, false), (true, true)] {
+    let redundancies = [(false, false), (true, false), (true, true)];
+    for ((has_parity, has_directory_copy), has_padding) in
+        redundancies.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         for section_bytes in [20_000, 1 << 20, 2 << 20, 3_000_000] {
-            let layout = FileLayout { has_parity, has_padding };
+            let layout = FileLayout { has_parity, has_directory_copy, has_padding };
             let mut writer = BlockFileWriter::new(disk.create_file(path).unwrap()).with_layout(layout);
             writer.write_section("state", &create_bytes(section_bytes)).unwrap();
             writer.finish().unwrap();

@@ -7,9 +7,20 @@ const PATH: &str = "/file";
 /// Writes a file with parity blocks, damages it at `offsets` before or after it is opened, and reads it. Returns whether the
 /// reads succeeded, and then asserts that they were right and have restored the file.
 fn read_damaged_file(length: usize, is_open: bool, offsets: &[usize], is_unreadable: bool) -> bool {
+    let layout = FileLayout { has_parity: true, has_directory_copy: false, has_padding: true };
+    read_damaged_layout(layout, length, is_open, offsets, is_unreadable)
+}
+
+fn read_damaged_layout(
+    layout: FileLayout,
+    length: usize,
+    is_open: bool,
+    offsets: &[usize],
+    is_unreadable: bool,
+) -> bool {
     let (host, content, path) = (Simulation::new(0).add_host("host"), create_bytes(length), Path::new(PATH));
     let disk = host.start().disk;
-    let mut writer = BlockFileWriter::new(disk.create_file(path).unwrap()).with_parity(true);
+    let mut writer = BlockFileWriter::new(disk.create_file(path).unwrap()).with_layout(layout);
     writer.write_section("0", &content).unwrap();
     writer.finish().unwrap();
     let expected_file = host.get_disk().read_file(path).unwrap();
@@ -75,4 +86,24 @@ fn verification_reads_the_disk_instead_of_the_page_cache() {
         }
     }
     assert!(cached_count > 0);
+}
+
+#[test]
+fn any_one_damaged_or_unreadable_byte_of_a_closed_file_with_a_directory_copy_is_repaired() {
+    for (length, has_padding) in
+        [(1, true), (2 * BLOCK_BYTES, true), (257 * BLOCK_BYTES, true), (500 * BLOCK_BYTES, false)]
+    {
+        let layout = FileLayout { has_parity: true, has_directory_copy: true, has_padding };
+        let host = Simulation::new(0).add_host("host");
+        let disk = host.start().disk;
+        let mut writer = BlockFileWriter::new(disk.create_file(Path::new(PATH)).unwrap()).with_layout(layout);
+        writer.write_section("0", &create_bytes(length)).unwrap();
+        let file_length = writer.finish().unwrap().0.get_length().unwrap() as usize;
+        for (index, offset) in (0..file_length).rev().step_by(61).take(3 * BLOCK_BYTES / 61).enumerate() {
+            assert!(
+                read_damaged_layout(layout, length, false, &[offset], index % 2 == 1),
+                "offset {offset} of {length}"
+            );
+        }
+    }
 }

@@ -56,6 +56,9 @@ pub struct CollectionJson {
     /// The ids of the backups that unfinished restore jobs are writing to the collection. It is omitted if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restoring_backups: Vec<String>,
+    /// The position in the metadata's log at which the last `restore --merge` into the collection began. It is omitted if there was none since cluster version 5 and the last reindex.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_merge_index: Option<u64>,
 }
 
 /// The shards of a collection.

@@ -83,7 +83,7 @@ pub struct DeletionJson {
     /// Only in a dry run: the first 10 of their ids.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sample_ids: Option<Vec<String>>,
-    /// Only with `text` or `$text`: the documents that are not deleted, but have its letters and digits in the same sequence.
+    /// Only with `text` or `$text`: the documents that are not deleted, but may be meant, as by having its letters and digits in the same sequence.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub undecided: Option<u64>,
     /// Only with `undecided`: the first 1000 of their ids. Read these documents, and delete by id those that are meant.

@@ -20,7 +20,7 @@ pub struct ErrorJson {
     code: ErrorCode,
     /// A description that names the field and the value.
     message: String,
-    /// All affected shards, for `shards_unreachable` and `token_not_reached`.
+    /// All affected shards, for `shards_unreachable` and `token_not_reached`, and for a `no_quorum` of a search that could not confirm its synonyms.
     #[serde(skip_serializing_if = "Option::is_none")]
     unreachable_shards: Option<Vec<u32>>,
     /// The log position at which a shard has refused a write, as for a `version_conflict`. A search that carries this token

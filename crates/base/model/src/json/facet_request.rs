@@ -62,7 +62,7 @@ impl<'de> Deserialize<'de> for FacetRequestJson {
         let json = <&RawValue>::deserialize(deserializer)?.get();
         let result = match json.starts_with('"') {
             true => serde_json::from_str(json).map(Self::Key),
-            false => serde_json::from_str(json).map(Self::Options),
+            false => super::strict::deserialize_strictly(json).map(Self::Options),
         };
         result.map_err(de::Error::custom)
     }

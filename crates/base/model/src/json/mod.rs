@@ -24,6 +24,7 @@ mod patch;
 mod search;
 mod search_options;
 mod search_response;
+mod strict;
 mod strings;
 mod text;
 mod tokens;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::strict::{Strict, deserialize_strictly};
 use super::text::TextFormatter;
 use crate::limits::{MAX_TIMEOUT_MS, check_limit};
 use crate::{Error, Result};
@@ -59,9 +60,8 @@ pub(super) fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
 
 /// Decodes the object `json`, which is the value of `field`, or a whole body if `field` is empty.
 pub(super) fn decode_field<'a, T: Deserialize<'a>>(field: &str, json: &'a str) -> Result<T> {
-    // A derived `Deserialize` would also accept an array of the fields' values.
     check_object(field, json)?;
-    serde_json::from_str(json).map_err(|error| describe_error::<T>(field, json, &error))
+    deserialize_strictly(json).map_err(|error| describe_error::<T>(field, json, &error))
 }
 
 pub(super) fn check_object(field: &str, json: &str) -> Result<()> {
@@ -75,7 +75,7 @@ pub(super) fn check_object(field: &str, json: &str) -> Result<()> {
 /// Parses `json` a second time to find the path of `error`, so that valid input does not pay for path tracking.
 #[cold]
 pub(super) fn describe_error<'a, T: Deserialize<'a>>(field: &str, json: &'a str, error: &serde_json::Error) -> Error {
-    let tracked = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_str(json));
+    let tracked = serde_path_to_error::deserialize::<_, T>(Strict(&mut serde_json::Deserializer::from_str(json)));
     let inner_path = tracked.err().map(|error| error.path().to_string()).unwrap_or_default();
     let path = format!("{field}.{inner_path}");
     let location = match path.trim_matches(['.', '?']) {

@@ -148,5 +148,6 @@ pub(super) fn parse_facets(json: FacetsJson) -> Vec<Facet> {
 #[schema(as = Highlight)]
 pub(super) enum HighlightJson {
     Enabled(bool),
+    #[serde(deserialize_with = "super::strict::deserialize_variant")]
     Options(crate::HighlightOptions),
 }

@@ -36,9 +36,9 @@ struct HitJson<'a> {
     version: u64,
     /// The fused score, or the score of the only ranking.
     score: f64,
-    /// The BM25 score, or null if the hit is outside the keyword ranking's window.
+    /// The BM25 score, or null if the hit is outside the keyword ranking's window and does not tie with its last hit.
     keyword_score: Option<f64>,
-    /// The exact similarity, or null if the hit is outside the vector ranking's window.
+    /// The exact similarity, or null if the hit is outside the vector ranking's window and does not tie with its last hit.
     vector_score: Option<f64>,
     #[schema(value_type = Option<TextSchema>)]
     text: Option<TextJson<'a>>,

@@ -142,17 +142,22 @@ pub fn encode_bulk_line(operation: &Operation, body: &mut Vec<u8>) {
     encode_bulk_line_as(operation, VectorEncoding::Array, body);
 }
 
-/// Like [`encode_bulk_line`], with the vector in `encoding`.
+/// Like [`encode_bulk_line`], with the vectors in `encoding`, or in base64 if arrays could exceed the limits of a request.
 pub fn encode_bulk_line_as(operation: &Operation, encoding: VectorEncoding, body: &mut Vec<u8>) {
+    let vectors = operation.change.get_content().into_iter().flat_map(crate::Content::iterate_vectors);
+    let component_count: usize = vectors.map(|vector| vector.as_slice().get_dimensions()).sum();
+    let encoding = if component_count > MAX_ARRAY_COMPONENTS { VectorEncoding::TypedBase64 } else { encoding };
+    encode_file_line(operation, encoding, body);
+}
+
+/// Appends `operation` to a file for `import`, as a bulk line that has all vectors in `encoding`, whatever its size.
+pub fn encode_file_line(operation: &Operation, encoding: VectorEncoding, body: &mut Vec<u8>) {
     let Operation { key, change, if_version } = operation;
     let op = Some(match change {
         _ if change.is_patch() => OperationKind::Patch,
         _ if change.is_delete() => OperationKind::Delete,
         _ => OperationKind::Put,
     });
-    let vectors = change.get_content().into_iter().flat_map(crate::Content::iterate_vectors);
-    let component_count: usize = vectors.map(|vector| vector.as_slice().get_dimensions()).sum();
-    let encoding = if component_count > MAX_ARRAY_COMPONENTS { VectorEncoding::TypedBase64 } else { encoding };
     let PatchJson { text, vector, metadata, append, add, remove, remove_vector, mut put_chunks, remove_chunks } =
         PatchJson::new(change, encoding);
     let chunks = put_chunks.take_if(|_| change.is_put());

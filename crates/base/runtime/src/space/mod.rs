@@ -70,6 +70,8 @@ pub struct SpaceStatus {
     pub transient_bytes: u64,
     /// A small share of the capacity.
     pub margin_bytes: u64,
+    /// Whether further writes would take the space of the builds and the checkpoint that free the log and the state files.
+    pub lacks_checkpoint_space: bool,
 }
 
 impl Default for SpaceStatus {
@@ -81,6 +83,7 @@ impl Default for SpaceStatus {
             headroom_bytes: 1 << 60,
             transient_bytes: 0,
             margin_bytes: MAX_MARGIN_BYTES,
+            lacks_checkpoint_space: false,
         }
     }
 }
@@ -223,16 +226,24 @@ impl DiskBudget {
         }
     }
 
+    /// Takes only the capacity from a measurement of the disk.
+    pub fn record_capacity(&self, space: DiskSpace) {
+        self.capacity_bytes.store(space.total_bytes, Relaxed);
+    }
+
     /// Takes a measurement of the disk, and returns the new status.
     pub fn record_space(&self, space: DiskSpace, now: Instant) -> SpaceStatus {
-        self.capacity_bytes.store(space.total_bytes, Relaxed);
+        self.record_capacity(space);
         let mut state = self.state.lock();
         let (free_bytes, margin_bytes) = (self.count_free_bytes(space), compute_margin(space));
         let pending_bytes = state.sum_usages(|usage| usage.pending_bytes + usage.committed_bytes);
         let rewrite_bytes =
             state.iterate_usages().map(|usage| usage.rewrite_bytes).fold(state.reserved_bytes, u64::max);
         let transient_bytes = state.reserved_bytes + state.sum_obsolete_bytes();
-        let file_bytes = state.iterate_usages().map(|usage| usage.checkpoint_bytes).fold(rewrite_bytes, u64::max);
+        let checkpoint_bytes = state.iterate_usages().map(|usage| usage.checkpoint_bytes).max().unwrap_or(0);
+        let file_bytes = checkpoint_bytes.max(rewrite_bytes);
+        let lacks_checkpoint_space = free_bytes + state.reserved_bytes
+            < state.sum_usages(|usage| usage.pending_bytes) + checkpoint_bytes + margin_bytes;
         let headroom_bytes = free_bytes as i64 - (pending_bytes + file_bytes + 3 * margin_bytes) as i64;
         let returning_bytes = transient_bytes + file_bytes - rewrite_bytes;
         let final_headroom_bytes =
@@ -251,8 +262,14 @@ impl DiskBudget {
             || state.throttle_start.is_some_and(|start| now > start + THROTTLE_TIMEOUT)
             || (final_headroom_bytes < 0 && free_bytes + state.reserved_bytes < margin_bytes)
             || (state.status.level >= SpaceLevel::Full && headroom_bytes < margin_bytes as i64 / 2);
-        let mut status =
-            SpaceStatus { level: SpaceLevel::Ample, free_bytes, headroom_bytes, transient_bytes, margin_bytes };
+        let mut status = SpaceStatus {
+            level: SpaceLevel::Ample,
+            free_bytes,
+            headroom_bytes,
+            transient_bytes,
+            margin_bytes,
+            lacks_checkpoint_space,
+        };
         let uses_reserve = headroom_bytes + ((returning_bytes + margin_bytes) as i64) < 0;
         if is_full && (uses_reserve || state.status.level == SpaceLevel::Exhausted) {
             status.level = SpaceLevel::Exhausted;
@@ -586,6 +603,17 @@ mod tests {
             |second| budget.record_space(create_space(1000), Instant::default() + Duration::from_secs(second));
         let _build = budget.reserve_space(20, create_space(1000));
         assert_eq!([0, 30].map(measure_space).map(|it| (it.level, it.headroom_bytes)), [(Throttled, -200); 2]);
+    }
+
+    #[test]
+    fn writes_may_take_the_room_for_a_rewrite_but_not_that_for_memtables() {
+        let budget = DiskBudget::default();
+        let mut account = budget.open_account(Arc::default());
+        let usage =
+            SpaceUsage { pending_bytes: 200, rewrite_bytes: 500, checkpoint_bytes: 300, ..SpaceUsage::default() };
+        account.set_usage(usage);
+        let statuses = [600, 599].map(|bytes| budget.record_space(create_space(bytes), Instant::default()));
+        assert_eq!(statuses.map(|it| (it.level, it.lacks_checkpoint_space)), [(Throttled, false), (Throttled, true)]);
     }
 
     #[test]

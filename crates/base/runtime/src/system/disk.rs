@@ -5,23 +5,30 @@ use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 use std::{fs, io};
 
 use parking_lot::Mutex;
 
+use super::descriptors::Counted;
 use crate::{Directory, Disk, DiskSpace, File, FileIdentity};
 
+static HAS_LACKED_DESCRIPTOR: AtomicBool = AtomicBool::new(false);
 static READ_COUNT: AtomicU64 = AtomicU64::new(0);
 /// The numbers of the process's reads that have not returned yet.
 static PENDING_READS: Mutex<BTreeSet<u64>> = Mutex::new(BTreeSet::new());
 
 pub(super) struct SystemDisk;
 
-/// The file, and from its first batched read on, a second descriptor of it with `O_DIRECT`.
-struct SystemFile(fs::File, #[cfg_attr(not(target_os = "linux"), expect(dead_code))] OnceLock<Option<Arc<OwnedFd>>>);
+/// The file, and from its first batched read on, a second descriptor of it with `O_DIRECT` if their share has one.
+struct SystemFile(
+    fs::File,
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))] OnceLock<Option<DirectDescriptor>>,
+);
+
+type DirectDescriptor = Counted<Arc<OwnedFd>>;
 
 struct SystemDirectory(fs::File, PathBuf);
 
@@ -33,11 +40,17 @@ fn convert_quota_error(error: io::Error) -> io::Error {
     }
 }
 
+/// Returns whether the process has ever failed to open a file or a directory for lack of a descriptor.
+pub fn has_lacked_descriptor() -> bool {
+    HAS_LACKED_DESCRIPTOR.load(Ordering::Relaxed)
+}
+
 /// Returns a function that adds `path` to the message of an error and keeps its kind.
 fn add_path(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
         let error = convert_quota_error(error);
         let lacks_descriptor = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+        HAS_LACKED_DESCRIPTOR.fetch_or(lacks_descriptor, Ordering::Relaxed);
         io::Error::new(
             if lacks_descriptor { io::ErrorKind::ResourceBusy } else { error.kind() },
             format!("{}: {error}", path.display()),
@@ -96,10 +109,23 @@ impl File for SystemFile {
     #[cfg(target_os = "linux")]
     fn get_direct_descriptor(&self) -> Option<Arc<OwnedFd>> {
         use std::os::fd::AsRawFd;
+
+        use super::descriptors::DescriptorShare;
+
+        static SHARE: DescriptorShare = DescriptorShare::new();
         // This path also reaches a file that was renamed or removed.
         let get_path = || format!("/proc/self/fd/{}", self.0.as_raw_fd());
-        let open = || fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(get_path()).ok();
-        self.1.get_or_init(|| open().map(|file| Arc::new(file.into()))).clone()
+        let open = || {
+            let result = fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(get_path());
+            result.map(|file| Arc::new(file.into())).inspect_err(|_| _ = self.1.set(None)).ok()
+        };
+        // A refusal of the share is not stored, because other files return their descriptors.
+        if self.1.get().is_none()
+            && let Some(descriptor) = SHARE.try_open(open)
+        {
+            self.1.set(Some(descriptor)).ok();
+        }
+        self.1.get()?.as_ref().map(|descriptor| descriptor.value.clone())
     }
 }
 

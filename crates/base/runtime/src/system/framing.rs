@@ -1,11 +1,12 @@
 //! Frames over a byte stream. Each frame is its length as a little-endian `u32`, followed by its bytes.
 
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{BoxFuture, Connection, FrameReceiver, FrameSender, MAX_FRAME_BYTES};
+use crate::{BoxFuture, Connection, FrameReceiver, FrameSender, LinkStatistics, MAX_FRAME_BYTES};
 
 const HEADER_BYTES: usize = 4;
 /// Received frames share buffers of this size.
@@ -18,7 +19,7 @@ const MAX_INITIAL_RESERVATION_BYTES: usize = 4 << 20;
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 /// A byte stream over a socket.
-pub(super) trait Stream: Sized + 'static {
+pub(super) trait Stream: AsRawFd + Sized + 'static {
     type Reader: AsyncRead + Send + Unpin;
     type Writer: AsyncWrite + Send + Unpin;
 
@@ -37,6 +38,8 @@ fn check_frame_length(length: usize, error_kind: io::ErrorKind) -> io::Result<()
 
 struct StreamSender<W> {
     stream: W,
+    /// `stream` keeps it open.
+    socket: RawFd,
     buffer: Vec<u8>,
 }
 
@@ -57,6 +60,10 @@ impl<W: AsyncWrite + Send + Unpin> FrameSender for StreamSender<W> {
             self.stream.write_all(&self.buffer).await?;
             self.stream.flush().await
         })
+    }
+
+    fn read_statistics(&self) -> Option<LinkStatistics> {
+        super::tcp_info::read_statistics(self.socket)
     }
 }
 
@@ -108,9 +115,10 @@ pub(super) struct FramedConnection<S: Stream> {
 
 impl<S: Stream> FramedConnection<S> {
     pub(super) fn new(stream: S) -> Self {
+        let socket = stream.as_raw_fd();
         let (reader, writer) = stream.into_halves();
         Self {
-            sender: StreamSender { stream: writer, buffer: Vec::new() },
+            sender: StreamSender { stream: writer, socket, buffer: Vec::new() },
             receiver: StreamReceiver { stream: reader, buffer: BytesMut::new() },
         }
     }

@@ -13,8 +13,13 @@ use mimalloc::MiMalloc;
 
 /// Up to this limit, a process has no room to keep the memory that large requests have freed.
 const MAX_SMALL_LIMIT_BYTES: u64 = 4 << 30;
-/// The size from which such a process maps a block.
-pub(super) const MIN_MAPPED_BYTES: usize = 1 << 20;
+/// Below this limit, a process frees pages at once, and uses no huge ones, of which one touched byte makes 2 MiB resident.
+pub const MIN_RETAINING_LIMIT_BYTES: u64 = 1 << 30;
+/// The size from which a process with a small limit maps a block.
+const SMALL_LIMIT_MAPPED_BYTES: usize = 1 << 20;
+/// The same below [`MIN_RETAINING_LIMIT_BYTES`]. Each thread would keep larger blocks in pages of 4 MiB, which one live
+/// block keeps resident.
+pub(super) const MIN_MAPPED_BYTES: usize = 80 << 10;
 /// The size from which this process does.
 static MAPPING_THRESHOLD: AtomicUsize = AtomicUsize::new(32 << 20);
 
@@ -40,8 +45,14 @@ pub(super) fn configure_retention(limit_bytes: u64) {
         set_option(PURGE_DELAY_OPTION, 10_000);
         return set_option(ARENA_SIZE_OPTION, 1 << 20);
     }
-    set_option(PURGE_DELAY_OPTION, 10);
-    if MAPPING_THRESHOLD.swap(MIN_MAPPED_BYTES, Relaxed) == MIN_MAPPED_BYTES {
+    let is_minimal = limit_bytes < MIN_RETAINING_LIMIT_BYTES;
+    set_option(PURGE_DELAY_OPTION, if is_minimal { 0 } else { 10 });
+    #[cfg(target_os = "linux")]
+    if is_minimal {
+        rustix::thread::disable_transparent_huge_pages(true).ok();
+    }
+    let threshold = if is_minimal { MIN_MAPPED_BYTES } else { SMALL_LIMIT_MAPPED_BYTES };
+    if MAPPING_THRESHOLD.swap(threshold, Relaxed) <= SMALL_LIMIT_MAPPED_BYTES {
         return;
     }
     #[cfg(target_os = "linux")]
@@ -51,7 +62,7 @@ pub(super) fn configure_retention(limit_bytes: u64) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     // SAFETY: the function has no precondition.
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, MIN_MAPPED_BYTES as i32);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, threshold as i32);
     }
 }
 
@@ -95,16 +106,22 @@ unsafe impl GlobalAlloc for LargeBlocks {
         // SAFETY: each allocator gets its own block, and the caller guarantees that `new_size` is valid. A refused
         // reallocation leaves `block` intact, and both blocks hold the copied bytes.
         unsafe {
-            if !is_mapped(block) {
-                return MiMalloc.realloc(block, layout, new_size);
-            }
-            let mut new_block = System.realloc(block, layout, new_size);
-            if new_block.is_null() {
-                new_block = MiMalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            let threshold = MAPPING_THRESHOLD.load(Relaxed);
+            let new_block = if is_mapped(block) {
+                let new_block = System.realloc(block, layout, new_size);
                 if !new_block.is_null() {
-                    new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                    System.dealloc(block, layout);
+                    return new_block;
                 }
+                MiMalloc.alloc(new_layout)
+            } else if layout.size() < threshold.min(SMALL_LIMIT_MAPPED_BYTES) && new_size >= threshold {
+                self.alloc(new_layout)
+            } else {
+                return MiMalloc.realloc(block, layout, new_size);
+            };
+            if !new_block.is_null() {
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                self.dealloc(block, layout);
             }
             new_block
         }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+use super::descriptors::get_descriptor_share;
 use super::framing::{FramedConnection, Stream};
 use super::resolver::connect_socket;
 use crate::{BoxFuture, Connection, Listener, Network};
@@ -13,8 +14,11 @@ use crate::{BoxFuture, Connection, Listener, Network};
 /// The connections that may wait to be accepted. Each of 1,000 peers opens four to a node that has started.
 const LISTEN_BACKLOG: u32 = 4096;
 
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    start_listening(bind_socket(address)?)
+pub(super) async fn bind_listener(address: String) -> io::Result<TcpListener> {
+    let no_address = Err(io::ErrorKind::AddrNotAvailable.into());
+    lookup_host(address)
+        .await?
+        .fold(no_address, |result, address| result.or_else(|_| start_listening(bind_socket(address)?)))
 }
 
 /// Takes `address`, which refuses connections until [`start_listening`].
@@ -35,12 +39,7 @@ pub(super) struct TcpNetwork;
 impl Network for TcpNetwork {
     fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
         let address = address.to_owned();
-        Box::pin(async move {
-            let no_address = Err(io::ErrorKind::AddrNotAvailable.into());
-            let addresses = lookup_host(address).await?;
-            let listener = addresses.fold(no_address, |result, address| result.or_else(|_| bind_listener(address)))?;
-            Ok(Box::new(listener) as Box<dyn Listener>)
-        })
+        Box::pin(async move { Ok(Box::new(bind_listener(address).await?) as Box<dyn Listener>) })
     }
 
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Connection>>> {
@@ -56,6 +55,10 @@ impl Listener for TcpListener {
 
     fn get_local_address(&self) -> io::Result<String> {
         Ok(self.local_addr()?.to_string())
+    }
+
+    fn get_max_handshake_count(&self) -> usize {
+        get_descriptor_share()
     }
 }
 

@@ -8,14 +8,18 @@ use std::sync::Once;
 
 use io_uring::{IoUring, opcode, types};
 
+use super::descriptors::{Counted, DescriptorShare};
 use super::disk::track_read;
 use crate::{BatchRead, DIRECT_READ_ALIGNMENT};
 
 const QUEUE_DEPTH: usize = 128;
 
+static SHARE: DescriptorShare = DescriptorShare::new();
+
 thread_local! {
-    /// `None` where io_uring is unavailable, as under Docker's default seccomp profile.
-    static RING: RefCell<Option<IoUring>> = RefCell::new(create_ring().inspect_err(report_unavailability).ok());
+    /// `None` where io_uring is unavailable, as under Docker's default seccomp profile, or `SHARE` has no descriptor.
+    static RING: RefCell<Option<Counted<IoUring>>> =
+        RefCell::new(SHARE.try_open(|| create_ring().inspect_err(report_unavailability).ok()));
 }
 
 fn create_ring() -> io::Result<IoUring> {
@@ -36,7 +40,7 @@ pub(crate) fn read_directly(reads: &mut [BatchRead<'_>]) {
         return;
     }
     RING.with_borrow_mut(|ring| {
-        if let Some(ring) = ring {
+        if let Some(Counted { value: ring, .. }) = ring {
             track_read(|| reads.chunks_mut(QUEUE_DEPTH).for_each(|reads| submit_and_wait(ring, reads)));
         }
     });

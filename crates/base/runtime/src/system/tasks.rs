@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::num::NonZero;
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -22,11 +22,14 @@ const DISK_THREAD_COUNT: usize = 8;
 const MIN_BACKGROUND_THREAD_COUNT: usize = 2;
 /// HTTP bodies take about one thread of [`Pool::Encoding`] per core, and peer messages have these besides.
 const PEER_ENCODING_THREAD_COUNT: usize = 2;
+/// The threads of the transport, of Raft and of the log output.
+const DEDICATED_THREAD_COUNT: usize = 4;
 
 static CORE_COUNT: OnceLock<usize> = OnceLock::new();
+static MEASURES_LOAD: AtomicBool = AtomicBool::new(true);
 /// The shared worker threads of the process, which start with its first task.
 static WORKERS: LazyLock<&Executor> =
-    LazyLock::new(|| Executor::start(count_cores(), CORE_COUNT.get().is_none().then(CoreShare::new)));
+    LazyLock::new(|| Executor::start(count_cores(), MEASURES_LOAD.load(Relaxed).then(CoreShare::new)));
 
 /// A thread of a pool that is idle for this long releases its memory, which mimalloc otherwise does only while allocating.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);
@@ -55,6 +58,7 @@ pub fn create_tokio_runtime(thread_count: Option<usize>) -> io::Result<tokio::ru
 pub(super) struct SystemTasks {
     parallelism: usize,
     log_jobs: flume::Sender<Job>,
+    identity_jobs: flume::Sender<Job>,
     disk_jobs: flume::Sender<Job>,
     compute_jobs: flume::Sender<Job>,
     encoding_jobs: flume::Sender<Job>,
@@ -66,23 +70,49 @@ pub(super) struct SystemTasks {
 impl SystemTasks {
     pub(super) fn new() -> Self {
         let parallelism = count_cores();
-        let search_thread_count = parallelism
-            + Pool::RESERVE_SEARCH_THREAD_COUNT
-            + Pool::DOCUMENT_READ_THREAD_COUNT
-            + parallelism * (Pool::DISK_SEARCH_THREADS_PER_CORE + Pool::DISK_FETCH_THREADS_PER_CORE);
+        let start = |name, pool, initialize: fn()| start_pool(name, count_pool_threads(pool, parallelism), initialize);
         Self {
             parallelism,
-            log_jobs: start_pool("log", 1, || ()),
-            disk_jobs: start_pool("disk", DISK_THREAD_COUNT, || ()),
-            compute_jobs: start_pool("compute", parallelism, || ()),
-            encoding_jobs: start_pool("encoding", parallelism + PEER_ENCODING_THREAD_COUNT, || ()),
-            bulk_jobs: start_pool("bulk", parallelism, || lower_thread_priority(10)),
-            background_jobs: start_pool("background", parallelism.max(MIN_BACKGROUND_THREAD_COUNT), || {
-                lower_thread_priority(10)
-            }),
-            search_jobs: start_pool("search", search_thread_count, || lower_thread_priority(5)),
+            log_jobs: start("log", Pool::Log, || ()),
+            identity_jobs: start("identity", Pool::Identity, || ()),
+            disk_jobs: start("disk", Pool::Disk, || ()),
+            compute_jobs: start("compute", Pool::Compute, || ()),
+            encoding_jobs: start("encoding", Pool::Encoding, || ()),
+            bulk_jobs: start("bulk", Pool::Bulk, || lower_thread_priority(10)),
+            background_jobs: start("background", Pool::Background, || lower_thread_priority(10)),
+            search_jobs: start("search", Pool::Search, || lower_thread_priority(5)),
         }
     }
+}
+
+fn count_pool_threads(pool: Pool, core_count: usize) -> usize {
+    match pool {
+        Pool::Log | Pool::Identity => 1,
+        Pool::Disk => DISK_THREAD_COUNT,
+        Pool::Compute | Pool::Bulk => core_count,
+        Pool::Encoding => core_count + PEER_ENCODING_THREAD_COUNT,
+        Pool::Background => core_count.max(MIN_BACKGROUND_THREAD_COUNT),
+        Pool::Search => {
+            core_count * (1 + Pool::DISK_SEARCH_THREADS_PER_CORE + Pool::DISK_FETCH_THREADS_PER_CORE)
+                + Pool::RESERVE_SEARCH_THREAD_COUNT
+                + Pool::DOCUMENT_READ_THREAD_COUNT
+        }
+    }
+}
+
+/// Returns about how many threads a node with `core_count` cores has.
+pub(super) fn count_threads(core_count: usize) -> usize {
+    let pools = [
+        Pool::Log,
+        Pool::Identity,
+        Pool::Disk,
+        Pool::Compute,
+        Pool::Encoding,
+        Pool::Bulk,
+        Pool::Background,
+        Pool::Search,
+    ];
+    core_count + DEDICATED_THREAD_COUNT + pools.map(|pool| count_pool_threads(pool, core_count)).iter().sum::<usize>()
 }
 
 /// Returns the time for which a job sleeps even without a backlog, relative to its run time. All replicas of a shard
@@ -125,12 +155,14 @@ fn run_jobs(receiver: &flume::Receiver<Job>) {
     }
 }
 
-/// Sizes the process's workers and pools for `core_count` cores. Call it before creating a runtime.
-pub fn set_core_count(core_count: NonZero<usize>) {
+/// Sizes the process's workers and pools for `core_count` cores. With `measures_load`, it still keeps fewer workers awake
+/// beside other processes. Call it before creating a runtime.
+pub fn set_core_count(core_count: NonZero<usize>, measures_load: bool) {
+    MEASURES_LOAD.store(measures_load, Relaxed);
     CORE_COUNT.get_or_init(|| core_count.get());
 }
 
-fn count_cores() -> usize {
+pub(super) fn count_cores() -> usize {
     static AVAILABLE_COUNT: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get));
     *CORE_COUNT.get().unwrap_or(&AVAILABLE_COUNT)
 }
@@ -206,6 +238,7 @@ impl Tasks for SystemTasks {
     fn spawn_blocking(&self, pool: Pool, job: Job) {
         let jobs = match pool {
             Pool::Log => &self.log_jobs,
+            Pool::Identity => &self.identity_jobs,
             Pool::Disk => &self.disk_jobs,
             Pool::Compute => &self.compute_jobs,
             Pool::Encoding => &self.encoding_jobs,

@@ -17,8 +17,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::framing::{FramedConnection, Stream};
+use super::network::bind_listener;
 use super::resolver::connect_socket;
-use crate::{BoxFuture, Connection, Listener, Network};
+use crate::{BoxFuture, CROWDED_IDLE_TIMEOUT, Connection, Listener, Network};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further connections wait in the listener's backlog.
@@ -79,7 +80,7 @@ impl Network for TlsNetwork {
     fn listen(&self, address: &str) -> BoxFuture<'static, io::Result<Box<dyn Listener>>> {
         let (address, acceptor) = (address.to_owned(), self.acceptor.clone());
         Box::pin(async move {
-            let listener = TcpListener::bind(address).await?;
+            let listener = bind_listener(address).await?;
             Ok(Box::new(TlsListener { listener, acceptor, handshakes: FuturesUnordered::new() }) as Box<dyn Listener>)
         })
     }
@@ -117,6 +118,7 @@ struct TlsListener {
 impl Listener for TlsListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Connection>>> {
         Box::pin(async move {
+            let max_count = MAX_CONCURRENT_HANDSHAKES.min(self.get_max_handshake_count());
             loop {
                 tokio::select! {
                     biased;
@@ -124,8 +126,10 @@ impl Listener for TlsListener {
                         Ok(stream) => return Ok(Box::new(FramedConnection::new(stream)) as Box<dyn Connection>),
                         Err(error) => tracing::debug!(%error, "an incoming TLS handshake failed"),
                     },
-                    accepted = self.listener.accept(), if self.handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
-                        self.handshakes.push(Box::pin(authenticate_client(self.acceptor.clone(), accepted?.0)));
+                    accepted = self.listener.accept(), if self.handshakes.len() < max_count => {
+                        let is_crowded = self.handshakes.len() >= max_count / 2;
+                        let handshake = authenticate_client(self.acceptor.clone(), accepted?.0, is_crowded);
+                        self.handshakes.push(Box::pin(handshake));
                     }
                 }
             }
@@ -135,10 +139,21 @@ impl Listener for TlsListener {
     fn get_local_address(&self) -> io::Result<String> {
         self.listener.get_local_address()
     }
+
+    fn get_max_handshake_count(&self) -> usize {
+        self.listener.get_max_handshake_count()
+    }
 }
 
-async fn authenticate_client(acceptor: TlsAcceptor, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+async fn authenticate_client(
+    acceptor: TlsAcceptor,
+    socket: TcpStream,
+    is_crowded: bool,
+) -> io::Result<TlsStream<TcpStream>> {
     socket.set_nodelay(true)?;
+    if is_crowded {
+        tokio::time::timeout(CROWDED_IDLE_TIMEOUT, socket.peek(&mut [0])).await??;
+    }
     let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     // The authority may also issue client certificates for other purposes.
     check_peer_name(stream.get_ref().1.peer_certificates().unwrap_or_default())?;

@@ -11,25 +11,25 @@ use raftsearch_model::{CollectionId, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 
+use super::latencies::CommitLatencies;
 use super::wait_for_next_check;
 
 /// An attempt to switch is aborted after this time, so that writes pause for less than a second.
 const FREEZE_TIMEOUT: Duration = Duration::from_millis(600);
-/// A switch takes several commits in a row, so a repeated attempt may last this many times as long as the commit that began
-/// it. A fault that stalls the switch of a fast cluster does not lengthen the pause.
+/// A switch takes several commits in a row, so a repeated attempt may last this many times as long as a commit of its slowest
+/// group.
 const FREEZE_TIMEOUT_COMMITS: u32 = 8;
-const MAX_FREEZE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FREEZE_TIMEOUT: Duration = Duration::from_secs(20);
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait before the next attempt is this for each aborted one.
 const SWITCH_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_SWITCH_BACKOFF: Duration = Duration::from_secs(30);
 
-pub(super) async fn control_reindexes(member: &MemberContext) -> Infallible {
+pub(super) async fn control_reindexes(member: &MemberContext, latencies: &CommitLatencies) -> Infallible {
     // When this leader first saw each target's phase and each retired generation. A new leader waits anew.
     let mut first_seen = BTreeMap::<CollectionId, (Option<Phase>, Instant)>::new();
     // The targets, each with an epoch of the metadata, whose sources are known not to be retired.
     let mut unswitched = BTreeSet::new();
-    // How long this node's last proposal of a `Freeze` took.
-    let mut commit_duration = Duration::ZERO;
     loop {
         let (state, now) = (member.catalog.get_state(), member.runtime.now());
         let previous = std::mem::take(&mut first_seen);
@@ -49,7 +49,7 @@ pub(super) async fn control_reindexes(member: &MemberContext) -> Infallible {
                         result => commands.extend(result.flatten()),
                     }
                 } else {
-                    commands.extend(plan_step(member, &state, reindex, phase_age, commit_duration));
+                    commands.extend(plan_step(member, &state, reindex, phase_age, latencies.find_latency(reindex)));
                 }
             }
             let retired = state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
@@ -61,10 +61,7 @@ pub(super) async fn control_reindexes(member: &MemberContext) -> Infallible {
         }
         for command in commands {
             // A failed proposal is planned again from the state that follows it.
-            let (is_freeze, start) = (matches!(command, ReindexCommand::Freeze(_)), member.runtime.now());
-            if member.propose_command(Command::Reindex(command), start + PROPOSAL_TIMEOUT).await.is_ok() && is_freeze {
-                commit_duration = member.runtime.now() - start;
-            }
+            member.propose_command(Command::Reindex(command), member.runtime.now() + PROPOSAL_TIMEOUT).await.ok();
         }
         wait_for_next_check(member, state).await;
     }
@@ -85,7 +82,7 @@ async fn find_lost_switch(member: &MemberContext, reindex: &Reindex) -> Option<O
     }
     let import_indexes = member.coordinator.get_all_read_indexes(&target.routes, deadline).await.ok()?;
     // The tokens of a shard that does not answer become invalid, since it may be lost for good.
-    let deadline = member.runtime.now() + MAX_FREEZE_TIMEOUT;
+    let deadline = member.runtime.now() + HISTORY_TIMEOUT;
     let fetch_history = |shard| async move {
         Some((shard, member.coordinator.fetch_history(&source.routes, shard, 0, deadline).await.ok()?.history))
     };
@@ -114,12 +111,10 @@ fn plan_step(
     state: &ClusterState,
     reindex: &Reindex,
     phase_age: Duration,
-    commit_duration: Duration,
+    commit_latency: Option<Duration>,
 ) -> Option<ReindexCommand> {
-    let timeout = match reindex.aborted_count {
-        0 => FREEZE_TIMEOUT,
-        _ => (commit_duration * FREEZE_TIMEOUT_COMMITS).clamp(FREEZE_TIMEOUT, MAX_FREEZE_TIMEOUT),
-    };
+    let timeout =
+        (commit_latency.unwrap_or_default() * FREEZE_TIMEOUT_COMMITS).clamp(FREEZE_TIMEOUT, MAX_FREEZE_TIMEOUT);
     match reindex.phase {
         Phase::Freezing { attempt } if phase_age >= timeout || reindex.needs_restart => {
             Some(ReindexCommand::AbortSwitch(reindex.target, attempt))
@@ -127,8 +122,9 @@ fn plan_step(
         Phase::Copying { .. } if reindex.needs_restart => {
             let (source, Collection { settings, shard_map, .. }) =
                 (state.find_generation(reindex.source)?, state.find_generation(reindex.target)?);
-            let (id, is_alive) = (member.runtime.random.generate_u64(), |node| member.multiraft.is_node_alive(node));
-            Some(match plan_reindex(state, source, id, settings.clone(), shard_map.clone(), is_alive) {
+            let (id, get_condition) =
+                (member.runtime.random.generate_u64(), |node| member.multiraft.get_node_condition(node));
+            Some(match plan_reindex(state, source, id, settings.clone(), shard_map.clone(), get_condition) {
                 Ok(target) if !has_majorities(member, &target) => return None,
                 Ok(target) => ReindexCommand::Begin {
                     source: source.id,
@@ -144,7 +140,8 @@ fn plan_step(
         }
         Phase::Copying { .. } => {
             let backoff = MAX_SWITCH_BACKOFF.min(SWITCH_BACKOFF * reindex.aborted_count);
-            (reindex.is_phase_finished() && phase_age >= backoff).then_some(ReindexCommand::Freeze(reindex.target))
+            (reindex.is_phase_finished() && phase_age >= backoff && commit_latency.is_some())
+                .then_some(ReindexCommand::Freeze(reindex.target))
         }
         Phase::Freezing { .. } | Phase::Retiring => None,
     }

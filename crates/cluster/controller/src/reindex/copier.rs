@@ -17,6 +17,7 @@ use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{Command, Fence, Import};
 
 use super::commit_command;
+use super::pacing::Pacer;
 use super::pages::{MAX_PAGE_BYTES, PageBudget};
 use super::reports::Reports;
 
@@ -35,6 +36,8 @@ const RETRY_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(500);
 /// How long the switch waits for the target's builds, which never end during a bulk load.
 const SETTLING_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same once the writes have outpaced the copy, or if the source's own builds do not end within this time either.
+const LOADED_SETTLING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the copiers of one node share.
 #[derive(Clone, Copy)]
@@ -58,6 +61,9 @@ pub(super) struct Copier<'a> {
     disk_full_start: Option<Instant>,
     /// The local shards of the target whose builds have not ended since the copy, and the end of the wait for them.
     settling: Option<(Vec<ShardId>, Instant)>,
+    /// Since when the source has had builds at every check of `settling`.
+    source_build_start: Option<Instant>,
+    pacer: Pacer<'a>,
 }
 
 /// The result of copying one page.
@@ -97,7 +103,19 @@ impl<'a> Copier<'a> {
     pub fn new(context: CopyContext<'a>, replica: &'a LocalReplica, target: CollectionId) -> Self {
         let shard = replica.reader.get_descriptor().shard;
         let (import_indexes, last_page) = (BTreeMap::new(), (context.member.runtime.now(), 0));
-        Self { context, replica, target, shard, import_indexes, last_page, disk_full_start: None, settling: None }
+        let pacer = Pacer::new(context.service, replica.handle.get_group());
+        Self {
+            context,
+            replica,
+            target,
+            shard,
+            import_indexes,
+            last_page,
+            disk_full_start: None,
+            settling: None,
+            source_build_start: None,
+            pacer,
+        }
     }
 
     /// Returns once the reindex has ended or the replica no longer leads.
@@ -264,6 +282,9 @@ impl<'a> Copier<'a> {
             false => progress.total_count.min(progress.copied_count + initial_count),
         };
         (self.last_page, self.disk_full_start) = ((start_time, initial_count), None);
+        if is_complete {
+            self.pacer.record_complete_page();
+        }
         if is_complete && has_all_versions { PageOutcome::Complete } else { PageOutcome::Incomplete }
     }
 
@@ -303,10 +324,15 @@ impl<'a> Copier<'a> {
                 true => coordinator.bulk_throttle.acquire_permit(count, runtime.now() + MAX_THROTTLE_DELAY).await,
                 false => None,
             };
-            let batch = Import { changes, deleted_versions, ..page };
+            let (batch, start) = (Import { changes, deleted_versions, ..page }, runtime.now());
             let indexes =
-                coordinator.import_changes(&source_map, &target.routes, batch, runtime.now() + IMPORT_TIMEOUT).await?;
+                coordinator.import_changes(&source_map, &target.routes, batch, start + IMPORT_TIMEOUT).await?;
             self.import_indexes.extend(indexes);
+            if !is_throttled {
+                self.pacer.record_later_batch(count, start);
+            } else if reindex.max_documents_per_second.is_none() {
+                self.pacer.record_initial_batch(count, start);
+            }
         }
         Ok(())
     }
@@ -359,6 +385,13 @@ impl<'a> Copier<'a> {
         let (now, replicas) = (self.context.member.runtime.now(), target.replicas.load());
         let list_shards = || (Vec::from_iter(target.routes.shard_map.iter_shards()), now + SETTLING_TIMEOUT);
         let (shards, deadline) = self.settling.get_or_insert_with(list_shards);
+        let has_source_builds = self.replica.reader.get_view().has_pending_builds();
+        self.source_build_start = has_source_builds.then(|| self.source_build_start.unwrap_or(now));
+        if self.source_build_start.is_some_and(|start| now - start >= LOADED_SETTLING_TIMEOUT) {
+            *deadline = now;
+        } else if self.pacer.has_lagged() {
+            *deadline = (now + LOADED_SETTLING_TIMEOUT).min(*deadline);
+        }
         if now >= *deadline {
             return true;
         }

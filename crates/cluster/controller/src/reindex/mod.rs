@@ -5,6 +5,8 @@
 
 mod control;
 mod copier;
+mod latencies;
+mod pacing;
 mod pages;
 mod reports;
 mod retirement;
@@ -25,6 +27,7 @@ use raftsearch_replica::Service;
 use raftsearch_shard::{Command, Fence};
 
 use self::copier::{Copier, CopyContext};
+use self::latencies::CommitLatencies;
 use self::pages::PageBudget;
 use self::reports::Reports;
 
@@ -54,11 +57,12 @@ impl ReindexTask {
 }
 
 pub(super) async fn run_reindexes(member: &MemberContext, service: &Service) -> Infallible {
-    let reports = Reports::default();
+    let (reports, latencies) = (Reports::default(), CommitLatencies::default());
     let tasks = futures::join!(
         lead_shards(member, service, &reports),
         reports.send_reports(member),
-        control::control_reindexes(member),
+        control::control_reindexes(member, &latencies),
+        latencies.measure_latencies(member),
         retirement::retire_remaining_shards(member, &reports)
     );
     tasks.0

@@ -5,13 +5,15 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
+use raftsearch_context::MemberContext;
 use raftsearch_metadata::{Command, ProgressReport, ReindexCommand};
 use raftsearch_model::{CollectionId, ShardId};
 use tokio::sync::Notify;
 
 /// After a failure, a shard's next leader repeats this much of the copy.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// On slow disks a commit takes seconds, and a report that is sent again delays the next one.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_BACKOFF: Duration = Duration::from_millis(20);
 
 /// The latest unsent report of each shard. A report supersedes its copier's earlier ones.
@@ -40,7 +42,7 @@ impl Reports {
             runtime.timeout_at(runtime.now() + REPORT_INTERVAL, self.urgency.notified()).await.ok();
             let reports = std::mem::take(&mut *self.pending.lock());
             let command = Command::Reindex(ReindexCommand::Report(reports.values().cloned().collect()));
-            if member.propose_command(command, runtime.now() + PROPOSAL_TIMEOUT).await.is_err() {
+            if member.propose_command(command, runtime.now() + REPORT_TIMEOUT).await.is_err() {
                 for (key, report) in reports {
                     self.pending.lock().entry(key).or_insert(report);
                 }

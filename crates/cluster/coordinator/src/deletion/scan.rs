@@ -164,6 +164,17 @@ impl<'a> Selection<'a> {
         SearchResources::new(self.coordinator, self.routes, self.request, self.deadline)
     }
 
+    /// Names the scan's duration as the cause of `error`, if that is a timeout of shards that have their majorities.
+    fn describe_timeout(self, error: Error) -> Error {
+        let has_majority = |&shard: &ShardId| self.coordinator.has_live_majority(self.routes.get_group(shard));
+        if error.code != ErrorCode::ShardsUnreachable || !error.unreachable_shards.iter().all(has_majority) {
+            return error;
+        }
+        let message = "the scan of the stored texts has not finished within `timeout_ms`; repeat the request, which \
+                       continues the scan, or raise `timeout_ms`";
+        Error { message: message.into(), ..error }
+    }
+
     async fn scan_shard(self, call: TextScanCall) -> Result<TextScanPage> {
         let select_page = |response| match response {
             Response::TextScan(page) => page.map(Ok),
@@ -252,12 +263,14 @@ impl Scan<'_> {
         while selected.is_empty() && !pending_shards.is_empty() {
             let call_count = pending_shards.len().min(max_call_count);
             let (shards, last_ids): (Vec<_>, Vec<_>) = pending_shards.drain(..call_count).unzip();
-            let read_indexes = coordinator.require_read_indexes(routes, shards.clone(), deadline).await?;
+            let has_begun = last_ids.iter().any(|id| !id.is_empty());
+            let read_indexes = (coordinator.require_read_indexes(routes, shards.clone(), deadline).await)
+                .map_err(|error| if has_begun { self.selection.describe_timeout(error) } else { error })?;
             let calls = read_indexes.into_iter().zip(last_ids).map(|((shard, minimum_index), after)| {
                 let (collection, query, limit) = (routes.first_group, query.clone(), MAX_RESULT_WINDOW / call_count);
                 self.selection.scan_shard(TextScanCall { collection, shard, minimum_index, query, after, limit })
             });
-            let pages = try_join_all(calls).await?;
+            let pages = try_join_all(calls).await.map_err(|error| self.selection.describe_timeout(error))?;
             if coordinator.cluster.has_earlier_release() {
                 let message = "a node has started an earlier release during the scan for `text`; repeat the request";
                 return Err(Error::new(ErrorCode::NoQuorum, message));

@@ -50,7 +50,7 @@ fn create_version_3_log() -> Log {
         ("register_node_again", register(41)),
         ("drain_node_again", Command::DrainNode(4)),
         ("remove_node_again", Command::RemoveNode(4)),
-        ("clear_member_lists", Command::ClearMemberLists { base_version: 5 }),
+        ("clear_member_lists", Command::ClearMemberLists { base_version: 5, unconfirmed_nodes: Vec::new() }),
         ("begin_failing_reindex", begin(911)),
         ("fail_reindex", Command::Reindex(ReindexCommand::Fail(911, "cause".into()))),
         ("begin_recovered_reindex", begin(912)),

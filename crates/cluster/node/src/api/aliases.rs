@@ -59,6 +59,16 @@ impl Node {
 }
 
 impl Context<'_> {
+    /// Returns the origin by which shards refuse this attempt after its job's end, if `name` is a restore job's.
+    pub(super) fn resolve_restore_origin(&self, name: &str, origin: &WriteOrigin) -> Result<Option<WriteOrigin>> {
+        let resolve = |_| {
+            let state = self.member.catalog.get_state();
+            state.find_by_write_name(name).ok_or_else(|| create_not_found_error(name))?;
+            Ok(origin.with_restore_resolution(state.index))
+        };
+        raftsearch_model::parse_write_name(name).map(resolve).transpose()
+    }
+
     /// Returns the `routes` of `name`. For a keyed write through an alias, they include the collections that it has recently stood for,
     /// and come with the origin of this attempt. Such a write is fenced if the alias has left `routes`.
     /// A keyed write of a restore job also gets an origin, and is fenced if the job has ended.
@@ -69,10 +79,10 @@ impl Context<'_> {
         idempotency_key: Option<RequestKey<'_>>,
     ) -> Result<(Arc<CollectionRoutes>, Option<WriteOrigin>)> {
         let Some(key) = idempotency_key.filter(|_| name != routes.name) else { return Ok((routes.clone(), None)) };
-        let snapshot = self.member.catalog.snapshot.load();
-        if snapshot.state.find_by_write_name(name).is_some() {
-            return Ok((routes.clone(), Some(key.origin.with_restore_resolution(snapshot.state.index))));
+        if let Some(origin) = self.resolve_restore_origin(name, key.origin)? {
+            return Ok((routes.clone(), Some(origin)));
         }
+        let snapshot = self.member.catalog.snapshot.load();
         if snapshot.state.aliases.get(name) != Some(&routes.name) {
             return Err(create_not_found_error(name));
         }

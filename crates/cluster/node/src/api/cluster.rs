@@ -1,5 +1,6 @@
 //! Lists, assesses and drains nodes.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use raftsearch_metadata::Command;
@@ -14,6 +15,8 @@ use crate::health::HealthSnapshot;
 
 /// How long health waits for a leader. A new group, or one that transfers its leadership, has none without any fault.
 const ELECTION_WAIT: Duration = Duration::from_secs(1);
+/// How long it waits for a metadata leader that has a majority, and may be distant.
+const LEADER_ANSWER_WAIT: Duration = Duration::from_secs(4);
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Node {
@@ -59,9 +62,14 @@ impl Node {
 
     async fn collect_health_snapshot(&self) -> Result<HealthSnapshot> {
         let context = self.begin_cluster_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
+        let (member, start_time) = (context.member, context.member.runtime.now());
         // It takes two round trips, and a timeout counts as a metadata group without a leader.
-        let is_synced = context.member.sync_catalog(context.member.runtime.now() + ELECTION_WAIT).await;
-        Ok(HealthSnapshot::collect(context.member, is_synced).await)
+        let mut sync = pin!(member.sync_catalog(start_time + LEADER_ANSWER_WAIT));
+        let is_synced = match member.runtime.timeout_at(start_time + ELECTION_WAIT, &mut sync).await {
+            Ok(is_synced) => is_synced,
+            Err(_) => context.has_metadata_leader() && sync.await,
+        };
+        Ok(HealthSnapshot::collect(member, is_synced).await)
     }
 
     /// Recovers the groups that have lost their majority for good or have diverged, or only reports what that would do.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_context::CollectionEntry;
+use raftsearch_context::{CollectionEntry, MemberContext};
+use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, Collection, Command, check_equal_settings, plan_collection};
 use raftsearch_model::{
     CollectionId, CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState,
-    Result, ShardStatus, check_collection_name,
+    Result, ShardStatus, ShardTransition, check_collection_name,
 };
 
 use super::requests::create_committed_error;
@@ -66,6 +67,7 @@ impl Node {
                 reindex_recommendation: recommend_reindex(&current.settings, state.version),
                 restore,
                 restoring_backups: state.list_restoring_backups(current),
+                last_merge_index: current.last_merge_index,
             })
         };
         context.run_on_collection(name, |_| false, count).await
@@ -113,22 +115,42 @@ impl Node {
     ) -> Result<Vec<ShardStatus>> {
         let timeout = if with_digest { DIGEST_TIMEOUT } else { ADMINISTRATION_TIMEOUT };
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, timeout).await?;
-        let describe = |entry: Arc<CollectionEntry>| async move {
+        let describe = |mut entry: Arc<CollectionEntry>| async move {
             tenant.map_or(Ok(()), |tenant| entry.routes.settings.check_tenant(tenant))?;
-            let span = entry.routes.shard_map.find_span(tenant);
-            let mut shards =
-                member.coordinator.get_shards(&entry.routes, span.get_shards(), with_digest, deadline).await?;
-            super::shard_loads::add_shard_loads(member, &entry.routes, &mut shards).await;
-            // Only a confirmed leader shows that the collection still exists.
-            let is_replaced = shards.iter().any(|shard| shard.leader.is_none())
-                && context.try_sync_catalog().await
-                && member
-                    .catalog
-                    .find_by_name_or_alias(name)
-                    .is_none_or(|current| current.routes.id != entry.routes.id);
-            if is_replaced { Err(create_not_found_error(name)) } else { Ok(shards) }
+            loop {
+                let routes = &entry.routes;
+                let span = routes.shard_map.find_span(tenant);
+                let mut shards =
+                    member.coordinator.get_shards(routes, span.get_shards(), with_digest, deadline).await?;
+                super::shard_loads::add_shard_loads(member, routes, &mut shards).await;
+                add_transitions(member, routes, &mut shards);
+                // Only a confirmed leader shows that the collection still exists, and that the shard has not been split.
+                if shards.iter().all(|shard| shard.leader.is_some()) || !context.try_sync_catalog().await {
+                    return Ok(shards);
+                }
+                let current = member.catalog.find_by_name_or_alias(name).filter(|it| it.routes.id == routes.id);
+                let current = current.ok_or_else(|| create_not_found_error(name))?;
+                if current.routes.shard_map.get_id_limit() == routes.shard_map.get_id_limit() {
+                    return Ok(shards);
+                }
+                entry = current;
+            }
         };
         context.run_on_collection(name, |_| false, describe).await
+    }
+}
+
+/// Sets `transition` of `shards`. A child counts as splitting for as long as the health accepts that it has no leader.
+fn add_transitions(member: &MemberContext, routes: &CollectionRoutes, shards: &mut [ShardStatus]) {
+    let state = member.catalog.get_state();
+    let placements = state.find_generation(routes.id).map_or(&[][..], |collection| &collection.shards);
+    let starting_groups = Vec::from_iter(routes.iter_starting_groups(member.runtime.now()).map(|(group, _)| group));
+    for ShardStatus { shard, transition, .. } in shards {
+        *transition = if starting_groups.contains(&routes.shard_map.get_group(*shard)) {
+            Some(ShardTransition::Splitting)
+        } else {
+            placements.get(*shard as usize).filter(|it| it.is_moving()).map(|_| ShardTransition::Moving)
+        };
     }
 }
 
@@ -186,10 +208,10 @@ impl Context<'_> {
         name: &str,
         request: &CollectionRequest,
     ) -> Result<Collection> {
-        let is_alive = |node| self.member.multiraft.is_node_alive(node);
+        let get_condition = |node| self.member.multiraft.get_node_condition(node);
         let analyzer_version = Analyzer::select_version(state.version);
         Analyzer::new(&request.analyzer, analyzer_version)?;
-        let collection = plan_collection(state, id, name, request.clone(), analyzer_version, is_alive)?;
+        let collection = plan_collection(state, id, name, request.clone(), analyzer_version, get_condition)?;
         raftsearch_context::check_replica_memory(&self.member.runtime.memory, state, &collection)?;
         Ok(collection)
     }

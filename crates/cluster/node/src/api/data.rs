@@ -13,7 +13,6 @@ use raftsearch_model::{
     ChangesPage, ChangesRequest, Document, DocumentKey, Error, ErrorCode, ExportPage, FeedStart, FormatVersion, Result,
     ShardId, Token,
 };
-use raftsearch_runtime::MemoryUse;
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, RequestProgress};
 use crate::Node;
@@ -77,9 +76,6 @@ impl Node {
             self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         let _permit = member.admission.admit_bulk_request()?;
         // The last page ends the export, so its response must not be refused.
-        if member.runtime.memory.is_exceeded(MemoryUse::Requests) {
-            return Err(Error::new(ErrorCode::Overloaded, "the node's memory for requests is exhausted"));
-        }
         RequestProgress::update_current(|progress| RequestProgress { may_have_effect: true, ..progress });
         let export = |entry: Arc<CollectionEntry>| async move {
             // Only the metadata group knows whether a split has created the shard.

@@ -8,6 +8,7 @@ use raftsearch_model::{
     ChangesRequest, CopyResponse, ExportedVersion, FeedStart, MAX_IMPORTED_VERSIONS, Result, Token,
     VersionExportRequest, VersionPage,
 };
+use raftsearch_shard::WriteOrigin;
 
 use super::{ADMINISTRATION_TIMEOUT, Access, Context};
 use crate::Node;
@@ -37,7 +38,8 @@ impl Node {
             self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         let _permit = member.admission.admit_bulk_request()?;
         let import = |entry: Arc<CollectionEntry>| async move {
-            member.coordinator.import_deleted_versions(&entry.routes, versions, deadline).await
+            let origin = context.resolve_restore_origin(collection, &WriteOrigin::default())?;
+            member.coordinator.import_deleted_versions(&entry.routes, versions, origin.as_ref(), deadline).await
         };
         context.run_on_collection(collection, |_| false, import).await
     }

@@ -46,8 +46,7 @@ impl Node {
             })
         };
         let write = context.run_on_collection(collection, |_| false, write);
-        let is_needed = |routes: &CollectionRoutes, shard| routes.shard_map.find_shard(&operation.key) == shard;
-        let result = context.await_across_split(collection, is_needed, || permit.release(), write).await;
+        let result = context.await_write(&mut permit, collection, &operation.key, write).await;
         result.map_err(|error| context.report_error(&permit, collection, error))?
     }
 

@@ -170,14 +170,17 @@ impl<'a> Context<'a> {
         self.describe_metadata_failure("")
     }
 
+    /// Returns whether this node sees a leader and a majority of the metadata group.
+    fn has_metadata_leader(&self) -> bool {
+        let has_leader = |handle: Arc<ReplicaHandle>| handle.get_leader().is_some() && !handle.lacks_majority();
+        self.member.multiraft.get_replica(GroupId::METADATA).is_some_and(has_leader)
+            && self.member.coordinator.has_live_majority(&self.member.metadata_route)
+    }
+
     /// Returns the error of a failed read of the metadata, whose message ends with `purpose`. It names a missing majority
     /// only if this node sees none, or no leader.
     fn describe_metadata_failure(&self, purpose: &str) -> Error {
-        let member = self.member;
-        let has_leader = |handle: Arc<ReplicaHandle>| handle.get_leader().is_some() && !handle.lacks_majority();
-        if member.multiraft.get_replica(GroupId::METADATA).is_some_and(has_leader)
-            && member.coordinator.has_live_majority(&member.metadata_route)
-        {
+        if self.has_metadata_leader() {
             let error = create_unavailable_error(self.access, &format!("{LATE_METADATA_CAUSE}{purpose}"));
             return Error { code: ErrorCode::Overloaded, ..error };
         }

@@ -46,7 +46,7 @@ impl Node {
             settings.check_vector_type(state.version)?;
             settings.routing.check(settings.multi_tenant, state.version)?;
             let running = state.reindexes.get(&source.name);
-            let is_unchanged = settings == source.settings && !renumbers_shards(&request, &source.shard_map);
+            let is_unchanged = settings == source.settings && !changes_initial_count(&request, source);
             let command = match running.and_then(|it| Some((it, &state.find_generation(it.target)?.settings))) {
                 // The cluster version, and with it the latest analyzer version, may have risen since the reindex began.
                 Some((_, expected))
@@ -85,7 +85,7 @@ impl Node {
                         }
                     };
                     let mut target = plan_reindex(state, source, id, settings, shard_map.into(), |node| {
-                        member.multiraft.is_node_alive(node)
+                        member.multiraft.get_node_condition(node)
                     })?;
                     target.set_initial_shard_count(
                         state,
@@ -240,10 +240,10 @@ fn create_no_reindex_error(name: &str) -> Error {
     Error::new(ErrorCode::NotFound, format!("collection \"{name}\" has no reindex that has not switched yet"))
 }
 
-/// Returns whether `request` names a shard count, and `shard_map` has split shards. No reindex leaves such a map, so the
-/// request repeats none.
-fn renumbers_shards(request: &ReindexRequest, shard_map: &ShardMap) -> bool {
-    request.shards.is_some() && shard_map.get_id_limit() > shard_map.count_shards() as usize
+/// Returns whether `request` names another shard count than a user has last asked for. Then it repeats no reindex, even
+/// if splits have led to that count.
+fn changes_initial_count(request: &ReindexRequest, source: &Collection) -> bool {
+    request.shards.is_some_and(|count| count != source.get_initial_shard_count())
 }
 
 impl Context<'_> {
@@ -262,7 +262,7 @@ impl Context<'_> {
                 && settings.routing.check(settings.multi_tenant, state.version).is_ok()
                 && (request.routing.is_some()
                     || settings != *current
-                    || renumbers_shards(request, &entry.routes.shard_map))
+                    || state.find_generation(entry.routes.id).is_some_and(|it| changes_initial_count(request, it)))
                 && !state.reindexes.contains_key(&entry.routes.name)
         };
         if !member.catalog.find_by_name_or_alias(name).is_some_and(|entry| needs_sizes(&entry)) {

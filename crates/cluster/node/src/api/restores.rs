@@ -57,8 +57,7 @@ impl Node {
             let import_indexes = select_supported_indexes(state, preparation.clone()?);
             Ok(Some(Command::Restore(RestoreCommand::Publish { id, names, is_forced: false, import_indexes })))
         };
-        context.commit_request(plan).await?;
-        context.commit_fences(&[id.to_owned()], Vec::new()).await
+        context.commit_job_end(&[id.to_owned()], plan).await
     }
 
     /// Ends the restore job `id`, and returns once none of its writes can apply. Its hidden collections are dropped in the background.
@@ -145,8 +144,9 @@ impl Context<'_> {
             let entry = snapshot.find_by_id(target.generation).ok_or_else(|| create_not_found_error(name))?;
             let indexes = self.member.coordinator.get_all_read_indexes(&entry.routes, self.deadline).await?;
             // A shard that has been split has no read index.
-            let has_epoch = |shard| get_epoch(indexes[shard as usize]) == target.epochs[shard as usize];
-            if indexes.len() != target.epochs.len() || !entry.routes.shard_map.iter_shards().all(has_epoch) {
+            let epochs = target.list_shard_epochs(&entry.routes.shard_map, snapshot.state.version);
+            let has_epoch = |shard| get_epoch(indexes[shard as usize]) == epochs[shard as usize];
+            if indexes.len() != epochs.len() || !entry.routes.shard_map.iter_shards().all(has_epoch) {
                 return Err(create_invalidation_error(name));
             }
             self.member.coordinator.fence_restore_writes(&entry.routes, snapshot.state.index, self.deadline).await?;

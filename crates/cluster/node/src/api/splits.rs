@@ -99,7 +99,12 @@ impl Context<'_> {
             let (mut blocked_index, mut unchecked_collection) = (None, None);
             let plan = |state: &ClusterState| {
                 let collection = id.and_then(|id| state.find_live_generation(id));
-                let collection = collection.ok_or_else(|| create_not_found_error(name))?;
+                let Some(collection) = collection else {
+                    // After the switch of a reindex, the caller finds the shard's children or the cause.
+                    let has_shard =
+                        |id| find_shard_map(state, id).is_some_and(|map| (shard as usize) < map.get_id_limit());
+                    return if id.is_some_and(has_shard) { Ok(None) } else { Err(create_not_found_error(name)) };
+                };
                 if collection.shard_map.find_children(shard).is_some()
                     || state.iter_splits(collection.id).any(|split| split.parent == shard)
                 {

@@ -6,13 +6,20 @@ use std::time::Duration;
 use raftsearch_admission::{Bottleneck, Permit};
 use raftsearch_context::LocalReplica;
 use raftsearch_coordinator::CollectionRoutes;
-use raftsearch_model::{Error, ErrorCode, Result, ShardId};
+use raftsearch_model::{DocumentKey, Error, ErrorCode, Result, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::MemoryUse;
 
 use super::Context;
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A read that times out sooner than this after its majority has returned has failed for the lack of that majority.
+const MIN_TIME_AFTER_RECONNECTION: Duration = Duration::from_millis(250);
+
+fn create_unreachable_error(collection: &str, shards: Vec<ShardId>, cause: &str) -> Error {
+    let message = format!("{} shards of collection \"{collection}\" {cause}", shards.len());
+    Error { unreachable_shards: shards, ..Error::new(ErrorCode::ShardsUnreachable, message) }
+}
 
 impl Context<'_> {
     /// Awaits `read`, and releases `permit` once a split pauses one of the shards of `list_shards`, or the read
@@ -29,14 +36,23 @@ impl Context<'_> {
         let (member, mut read) = (self.member, pin!(read));
         let memory = &member.runtime.memory;
         let is_scarce = |memory_use| memory.get_used_bytes(memory_use) > memory.get_share_bytes(memory_use) / 2;
+        // The shards that lacked a majority just before the deadline.
+        let mut awaited_shards = Vec::new();
         let mut has_released_permit = false;
         loop {
             let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
             if let Ok(result) = member.runtime.timeout_at(check_time, &mut read).await {
-                return result;
+                let has_waited = !awaited_shards.is_empty() && member.runtime.now() >= self.deadline;
+                return result.map_err(|error| match error.code {
+                    ErrorCode::Overloaded if has_waited => {
+                        create_unreachable_error(collection, awaited_shards, "regained their majority too late")
+                    }
+                    _ => error,
+                });
             }
             let lacks_memory = [MemoryUse::Connections, MemoryUse::Requests].into_iter().any(is_scarce);
-            if has_released_permit && !lacks_memory {
+            let is_near_deadline = member.runtime.now() + MIN_TIME_AFTER_RECONNECTION >= self.deadline;
+            if has_released_permit && !lacks_memory && !is_near_deadline {
                 continue;
             }
             let Some(entry) = member.catalog.find_by_name_or_alias(collection) else { continue };
@@ -51,19 +67,39 @@ impl Context<'_> {
                 continue;
             }
             if lacks_memory && !member.multiraft.is_resuming() {
-                let message = format!(
-                    "{} shards of collection \"{}\" have no majority, and the node has no memory for more reads that wait \
-                     for them",
-                    lost_shards.len(),
-                    entry.routes.name
-                );
-                return Err(Error {
-                    unreachable_shards: lost_shards,
-                    ..Error::new(ErrorCode::ShardsUnreachable, message)
-                });
+                let cause = "have no majority, and the node has no memory for more reads that wait for them";
+                return Err(create_unreachable_error(&entry.routes.name, lost_shards, cause));
             }
             permit.release();
             has_released_permit = true;
+            if is_near_deadline {
+                awaited_shards = lost_shards;
+            }
+        }
+    }
+
+    /// Awaits a single `write`, and releases `permit` once a split pauses the shard of `key`, or that lacks a live majority.
+    pub(super) async fn await_write<T>(
+        &self,
+        permit: &mut Permit<'_>,
+        collection: &str,
+        key: &DocumentKey,
+        write: impl Future<Output = T>,
+    ) -> T {
+        let (member, mut write) = (self.member, pin!(write));
+        let is_blocked = |routes: &CollectionRoutes| {
+            let shard = routes.shard_map.find_shard(key);
+            self.is_paused_by_split(routes, shard) || !member.coordinator.has_live_majority(routes.get_group(shard))
+        };
+        loop {
+            let check_time = member.runtime.now() + STALL_CHECK_INTERVAL;
+            if let Ok(result) = member.runtime.timeout_at(check_time, &mut write).await {
+                return result;
+            }
+            if member.catalog.find_by_name_or_alias(collection).is_some_and(|entry| is_blocked(&entry.routes)) {
+                permit.release();
+                return write.await;
+            }
         }
     }
 

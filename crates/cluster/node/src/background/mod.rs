@@ -2,6 +2,8 @@
 //! keeps anything that a crash could lose.
 
 mod formats;
+mod links;
+mod packet_loss;
 mod readiness;
 mod reconciler;
 mod registration;
@@ -20,6 +22,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             raftsearch_replica::run_maintenance(member, &member.service),
             formats::follow_cluster_version(member),
             formats::upgrade_shards(member),
+            links::monitor_links(member),
             raftsearch_forced_recovery::follow_epochs(&member.recovery),
             raftsearch_auth::keep_key_lease(&member.key_lease),
             raftsearch_auth::clear_member_lists(&member.key_lease),

@@ -25,7 +25,7 @@ pub(super) fn is_registered(member: &Member, state: &ClusterState) -> bool {
 }
 
 /// Completes when the node has left the cluster. A removed node no longer receives the log, so it learns of its removal
-/// from the answer to a registration. It registers at each start, and whenever it may have been removed.
+/// from the answer to a registration. It registers at each start, and whenever it may have been removed or counts as lost.
 pub(super) async fn maintain_registration(member: &Member) {
     let (mut must_register, mut has_warned) = (true, false);
     let (mut has_registered, mut timeout) = (false, PROPOSAL_TIMEOUT);
@@ -51,6 +51,10 @@ pub(super) async fn maintain_registration(member: &Member) {
                      `raftsearch adopt --data-dir DIR --address {}`",
                     member.multiraft.get_identity().get_advertise_address()
                 ),
+                Some(Outcome::IdReserved) if !std::mem::replace(&mut has_warned, true) => tracing::warn!(
+                    "a drained node with this id may still run; if this node does not join soon, stop it, and give it an \
+                     unused id or name the drained nodes in `raftsearch recover --lost-nodes`"
+                ),
                 Some(_) => {}
                 None => {
                     member.runtime.sleep(RETRY_INTERVAL).await;
@@ -72,7 +76,10 @@ fn may_be_removed(member: &Member) -> bool {
     let state = member.catalog.get_state();
     let has_leader =
         member.multiraft.get_replica(GroupId::METADATA).is_some_and(|handle| handle.get_leader().is_some());
-    !has_leader || !is_registered(member, &state) || state.nodes[&member.config.id].is_draining
+    !has_leader
+        || !is_registered(member, &state)
+        || state.nodes[&member.config.id].is_draining
+        || state.lost_nodes.contains(&member.config.id)
 }
 
 fn is_needed_by_recovery(member: &Member) -> bool {

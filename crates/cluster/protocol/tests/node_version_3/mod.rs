@@ -34,6 +34,7 @@ fn health_messages_keep_their_bytes() {
         damaged_groups: vec![GroupId(432)],
         disputed_groups: vec![GroupId(433)],
         is_wal_growing: true,
+        has_packet_loss: false,
     };
     let mut fixtures = load_fixtures();
     fixtures.check_bytes(

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use raftsearch_context::{MemberContext, PROPOSAL_TIMEOUT};
 use raftsearch_metadata::{Command, ConfigurationReport};
 use raftsearch_model::FormatVersion;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::HashMap;
 
@@ -52,20 +52,26 @@ fn collect_reports(member: &MemberContext) -> Vec<ConfigurationReport> {
             let Some(replica) = replica.as_ref().filter(|replica| replica.handle.is_leader()) else { continue };
             let configuration = replica.handle.get_configuration();
             let nodes: BTreeSet<_> = configuration.iter_members().map(|member| member.node).collect();
+            let is_version_5 = snapshot.state.version >= FormatVersion::V5;
+            let is_learner = |&node: &NodeId| is_version_5 && configuration.iter_voters().all(|it| it.node != node);
+            let learner_nodes = Vec::from_iter(nodes.iter().copied().filter(is_learner));
+            let is_correctable = is_version_5 && configuration.index == placement.configuration_index;
             // The child of a split begins with the nodes that its parent has last reported, which may not be its founders.
-            let has_other_founders = configuration.index == placement.configuration_index
-                && snapshot.state.version >= FormatVersion::V5
-                && nodes != BTreeSet::from_iter(placement.current_nodes.iter().copied());
+            let has_other_founders =
+                is_correctable && nodes != BTreeSet::from_iter(placement.current_nodes.iter().copied());
+            // A report from before version 5 lacks the learners.
+            let has_other_learners = is_correctable && learner_nodes != placement.learner_nodes;
             // A learner's node can leave the cluster before the report arrives.
             if !has_other_founders && placement.current_nodes.iter().all(|node| snapshot.state.nodes.contains_key(node))
             {
                 replica.handle.mark_configuration_reported(placement.configuration_index);
             }
             // A report lets a drained node exit.
-            if (configuration.index > placement.configuration_index || has_other_founders)
+            if (configuration.index > placement.configuration_index || has_other_founders || has_other_learners)
                 && replica.handle.is_configuration_durable(&configuration)
             {
-                reports.push(ConfigurationReport { group, index: configuration.index, nodes: Vec::from_iter(nodes) });
+                let (index, nodes) = (configuration.index, Vec::from_iter(nodes));
+                reports.push(ConfigurationReport { group, index, nodes, learner_nodes });
             }
         }
     }

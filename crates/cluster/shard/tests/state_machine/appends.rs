@@ -35,6 +35,43 @@ fn appends_count_their_document_once_from_version_3_on() {
 }
 
 #[test]
+fn list_edits_count_their_document_once_from_version_5_on() {
+    for (version, expected_count) in [(FormatVersion::V4, 15), (FormatVersion::V5, 1000)] {
+        let simulation = Simulation::new(1);
+        let mut replica = Replica::with_version(&simulation, "a", version);
+        let create_list = |numbers| create_content(None, None, &format!(r#"{{"k":{numbers:?}}}"#).replace(' ', ""));
+        let put = create_operation("1", Change::Put(create_list(Vec::from_iter(0..100_000))), None);
+        replica.write_at_version(version, None, &[put]).unwrap();
+        let lines = Vec::from_iter((0..1000).map(|number| {
+            let [added_values, removed_values] = [100_000 + number, number].map(|it| create_list(vec![it]).metadata);
+            create_operation(
+                "1",
+                Change::Edit(Box::new(Edit { added_values, removed_values, ..Edit::default() })),
+                None,
+            )
+        }));
+        assert_eq!(replica.write_at_version(version, None, &lines).unwrap().len(), expected_count, "{version:?}");
+        replica.machine.publish(replica.log_index);
+        assert!(
+            replica.get_content("1").unwrap() == create_list(Vec::from_iter(expected_count..100_000 + expected_count))
+        );
+    }
+}
+
+#[test]
+fn each_refused_list_edit_of_a_large_string_counts_as_work() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::new(&simulation, "a");
+    let create_string = |length| create_content(None, None, &format!(r#"{{"k":"{}"}}"#, "x".repeat(length)));
+    replica.write_one(None, create_operation("1", Change::Put(create_string(MAX_METADATA_BYTES - 20)), None)).unwrap();
+    let edit = Edit { added_values: create_string(50).metadata, ..Edit::default() };
+    let lines = vec![create_operation("1", Change::Edit(Box::new(edit)), None); 100];
+    let results = replica.write_at_version(FormatVersion::V5, None, &lines).unwrap();
+    assert!(results.iter().all(Result::is_err));
+    assert_eq!(results.len(), 8);
+}
+
+#[test]
 fn a_refused_append_keeps_the_earlier_appends_of_its_entry() {
     for create_text in TEXT_CONSTRUCTORS {
         let simulation = Simulation::new(1);

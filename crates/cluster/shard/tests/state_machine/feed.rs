@@ -127,6 +127,75 @@ fn deletions_in_files_survive_a_restart_until_they_exceed_the_capacity() {
     assert_eq!(read_page(&replica, &query), Err(FeedExpiry::Retention));
 }
 
+/// Deletes `count` documents of `tenant`, whose ids have 1,000 bytes.
+fn delete_long_ids(replica: &mut Replica<'_>, tenant: &str, count: usize) {
+    let operations = (0..count).flat_map(|number| {
+        let key = DocumentKey::new(tenant, format!("{number:01000}"));
+        [create_put("", "a"), create_delete("")].map(|operation| Operation { key: key.clone(), ..operation })
+    });
+    for batch in Vec::from_iter(operations).chunks(100) {
+        replica.write_batch(None, batch.to_vec()).unwrap();
+    }
+}
+
+#[test]
+fn mass_deletions_leave_the_deletions_of_other_tenants() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::new(&simulation, "replica");
+    replica.write_one(None, create_put("0", "a")).unwrap();
+    let start = FeedPosition::after_version(replica.log_index);
+    let count_changes = |replica: &Replica<'_>, tenant| {
+        read_page(replica, &create_query(start, tenant, 9999)).map(|it| it.changes.len())
+    };
+    delete_long_ids(&mut replica, "erased", 1);
+    let last_version = replica.log_index;
+    delete_long_ids(&mut replica, "small", 100);
+    replica.restart_from_checkpoint();
+    delete_long_ids(&mut replica, "leaving", 17_500);
+    replica.apply_command(&Command::EraseKeys { last_version }).unwrap();
+    for _ in 0..2 {
+        assert_eq!(count_changes(&replica, Some("quiet")), Ok(0));
+        assert_eq!(count_changes(&replica, Some("small")), Ok(100));
+        assert_eq!(count_changes(&replica, Some("erased")), Err(FeedExpiry::Purge));
+        assert_eq!(count_changes(&replica, Some("leaving")), Err(FeedExpiry::Retention));
+        assert_eq!(count_changes(&replica, None), Err(FeedExpiry::Retention));
+        replica.restart_from_checkpoint();
+    }
+    delete_long_ids(&mut replica, "next", 2000);
+    assert_eq!(count_changes(&replica, Some("small")), Ok(100));
+    replica.advance_minutes(24 * 60 + 3);
+    assert_eq!(count_changes(&replica, Some("small")), Err(FeedExpiry::Retention));
+}
+
+#[test]
+fn each_of_many_tenants_gets_all_its_deletions_or_is_refused_at_version_4() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::with_version(&simulation, "replica", FormatVersion::V4);
+    let delete_document = |replica: &mut Replica<'_>, tenant: &str, id: &str| {
+        let operations = [create_put("", "a"), create_delete("")];
+        let operations = operations.map(|operation| Operation { key: DocumentKey::new(tenant, id), ..operation });
+        replica.write_at_version(FormatVersion::V4, None, &operations).unwrap();
+    };
+    delete_document(&mut replica, "first", "1");
+    let start = FeedPosition::after_version(replica.log_index);
+    let tenants = Vec::from_iter((0..600).map(|number| format!("tenant{number}")));
+    for number in 0..1200 {
+        delete_document(&mut replica, &tenants[number / 2], &format!("{number:01000}"));
+    }
+    let end = FeedPosition::after_version(replica.log_index);
+    (0..17_500).for_each(|number| delete_document(&mut replica, "leaving", &format!("{number:01000}")));
+    replica.machine.publish(replica.log_index);
+    for tenant in &tenants {
+        let change_count = read_page(&replica, &create_query(start, Some(tenant), 9)).map(|page| page.changes.len());
+        assert!([Ok(2), Err(FeedExpiry::Retention)].contains(&change_count), "{tenant}: {change_count:?}");
+    }
+    for tenant in tenants.iter().step_by(100) {
+        assert_eq!(read_page(&replica, &create_query(end, Some(tenant), 9)).unwrap().changes, []);
+    }
+    replica.restart_from_checkpoint();
+    assert_eq!(read_page(&replica, &create_query(start, Some("tenant299"), 9)), Err(FeedExpiry::Retention));
+}
+
 #[test]
 fn erased_keys_expire_only_the_readers_that_lack_them() {
     let simulation = Simulation::new(1);

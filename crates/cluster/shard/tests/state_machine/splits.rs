@@ -1,8 +1,8 @@
 //! A parent keeps its state from its split until its release, and each child opens its part of that state.
 
-use raftsearch_model::{KeyRange, RoutingKey};
+use raftsearch_model::{KeyRange, RoutingKey, SplitId};
 use raftsearch_multiraft::GroupId;
-use raftsearch_routing::KeyLayout;
+use raftsearch_routing::{KeyLayout, ShardEntry};
 use raftsearch_shard::{DescriptorExtension, SplitPlan, is_split_checkpoint};
 
 use super::*;
@@ -59,6 +59,28 @@ fn children_divide_the_documents_that_the_parent_had_at_its_split() {
         let reader: Arc<ShardReader> = child.get_reader().downcast().unwrap();
         assert_eq!((reader.get_view().get_document_count(), reader.is_dropped()), (expected_count, false));
     }
+}
+
+#[test]
+fn memtable_of_a_child_has_the_share_of_the_shard_count_at_its_split() {
+    let count_memtables = |shard, split_id| {
+        let simulation = Simulation::new(1);
+        let mut replica = Replica::new(&simulation, "a");
+        let descriptor = ShardDescriptor { shard, ..replica.get_reader().get_descriptor().clone() };
+        let range = KeyLayout::from_settings(&descriptor.settings).get_full_range();
+        let ancestry = vec![(shard, ShardEntry { range, group: 10, parent: Some(3), split_id })];
+        let extension = DescriptorExtension { range: Some(range), ancestry, ..Default::default() };
+        let (descriptor, options) = (descriptor.encode_extended(&extension), IndexOptions::default());
+        replica.machine =
+            ShardStateMachine::open(&replica.runtime, &descriptor, Path::new(DIRECTORY), options, None).unwrap();
+        for id in 0..10 {
+            replica.write_one(None, create_put(&id.to_string(), &" ".repeat(1 << 20))).unwrap();
+        }
+        replica.get_reader().get_view().count_memtables()
+    };
+    let split_id = SplitId::from_random(1);
+    assert_eq!([count_memtables(4, split_id), count_memtables(2000, SplitId::default())], [1, 1]);
+    assert!(count_memtables(2000, split_id) > 1);
 }
 
 #[test]

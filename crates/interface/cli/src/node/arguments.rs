@@ -13,7 +13,7 @@ use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_node::{NodeConfig, SlotMode, Tuning};
 use raftsearch_server::{AdminKeys, Security, ServerConfig};
 
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::b(raftsearch_runtime::system::MIN_MEMORY_LIMIT_BYTES);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {
@@ -68,7 +68,7 @@ pub struct Arguments {
     #[arg(long)]
     allow_plain_http: bool,
     /// The cores that the node sizes its threads for. By default these are all that it may run on, and it keeps fewer
-    /// workers awake while other processes use them too.
+    /// workers awake while other processes use them too. It uses at most one for each 128 MiB of its memory limit.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub cores: Option<u16>,
     /// The memory that the node may use, such as 8GiB. Set it to the node's share where several nodes run on one machine

@@ -2,6 +2,7 @@
 
 mod admin_keys;
 mod arguments;
+mod file_limit;
 mod logging;
 mod permissions;
 mod settings_file;
@@ -15,18 +16,18 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use raftsearch_credentials::Credentials;
 use raftsearch_node::{BlockCache, Node, StopReason};
-use raftsearch_runtime::system::{LogOutput, create_limited_runtime, set_core_count};
+use raftsearch_runtime::system::{
+    LogOutput, MIN_RETAINING_LIMIT_BYTES, MemoryPlan, create_limited_runtime, set_core_count,
+};
 use raftsearch_server::{AdminKeys, MetricsRecorder};
 
 pub use self::arguments::{Arguments, parse_dial_address};
+use self::file_limit::FileUsage;
 pub use self::settings_file::apply_settings_file;
 use crate::signals::{StopSignals, ignore_hangups};
 
 /// How long the transfer of leaderships may delay the exit. Every acknowledged write is already on disk.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
-/// With huge pages, all of the program's code is resident. A node with less memory cannot spare those 30 MB.
-#[cfg(target_os = "linux")]
-const MIN_HUGE_CODE_LIMIT_BYTES: u64 = 1 << 30;
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     logging::install_panic_hook();
@@ -34,10 +35,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let admin_keys = AdminKeys::default();
     let mut server_config = arguments.create_server_config(credentials.as_ref(), &admin_keys)?;
     let node_config = arguments.create_node_config()?;
-    if let Some(core_count) = arguments.cores.and_then(|count| NonZero::new(count.into())) {
-        set_core_count(core_count);
+    let core_count = arguments.cores.map(usize::from);
+    let MemoryPlan { limit_bytes, lowered_core_count } = MemoryPlan::create(arguments.memory_limit, core_count)?;
+    if let Some(core_count) = lowered_core_count.or(core_count.and_then(NonZero::new)) {
+        set_core_count(core_count, arguments.cores.is_none());
     }
-    let mut runtime = create_limited_runtime(arguments.memory_limit);
+    if limit_bytes < MIN_RETAINING_LIMIT_BYTES {
+        raftsearch_node::use_small_caches();
+    }
+    let mut runtime = create_limited_runtime(Some(limit_bytes));
     if let Some(credentials) = &credentials {
         let secrets = [credentials.load_next_admin_key()?, Some(credentials.load_admin_key()?)];
         admin_keys.replace_secrets(secrets.iter().flatten());
@@ -46,16 +52,27 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
 
     logging::initialize_logging(arguments.log_format);
-    match raftsearch_launcher::raise_file_limit() {
-        Ok(file_limit) => server_config.fit_file_limit(file_limit as usize),
-        Err(error) => tracing::warn!(%error, "cannot raise the limit of open files"),
+    if arguments.memory_limit.is_some_and(|requested_bytes| requested_bytes > limit_bytes) {
+        tracing::warn!(
+            "the limit of the data segment (`ulimit -d`) lowers --memory-limit to {} MiB",
+            limit_bytes >> 20
+        );
     }
+    if let Some(core_count) = lowered_core_count {
+        tracing::warn!("the memory limit of {} MiB lowers --cores to {core_count}", limit_bytes >> 20);
+    }
+    let file_limit = raftsearch_launcher::raise_file_limit()
+        .inspect_err(|error| tracing::warn!(%error, "cannot raise the limit of open files"))
+        .map_or(usize::MAX, |limit| limit as usize);
+    let file_usage = FileUsage::measure(&node_config.data_directory, file_limit);
+    server_config.fit_file_limit(file_limit, file_usage.count_spare_descriptors());
     #[cfg(target_os = "linux")]
     if let Err(error) = raftsearch_runtime::system::start_memory_holder() {
         tracing::warn!(%error, "cannot start the memory holder, so peers may notice a crash of this node late");
     }
+    // With huge pages, all 30 MB of the program's code are resident.
     #[cfg(target_os = "linux")]
-    if runtime.memory.get_limit_bytes() >= MIN_HUGE_CODE_LIMIT_BYTES
+    if limit_bytes >= MIN_RETAINING_LIMIT_BYTES
         && let Err(error) = raftsearch_runtime::system::map_code_with_huge_pages()
     {
         tracing::debug!(%error, "cannot map the program's code with huge pages");
@@ -83,6 +100,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         tokio::select! {
             () = signals.wait() => None,
             reason = node.wait_until_stopped() => Some(reason),
+            message = file_usage.wait_for_failed_start(&node) => Some(StopReason::Failed(message)),
         }
     };
     let reason = raftsearch_server::serve(listener, server_config, node.clone(), recorder, stop).await;

@@ -25,6 +25,10 @@ static HTTP: LazyLock<Client> = LazyLock::new(|| {
 });
 
 /// Returns the binary of the release of format `version`. Without one, it prints that the caller skips its checks.
+///
+/// # Panics
+///
+/// Panics instead if `RAFTSEARCH_FORBID_SKIPS` is set.
 pub fn find_release_binary(version: u8) -> Option<PathBuf> {
     if version == LATEST_VERSION {
         return Some(BINARY.into());
@@ -32,6 +36,10 @@ pub fn find_release_binary(version: u8) -> Option<PathBuf> {
     let variable = format!("RAFTSEARCH_VERSION_{version}_BINARY");
     let binary = std::env::var_os(&variable).map(PathBuf::from);
     if binary.is_none() {
+        assert!(
+            std::env::var_os("RAFTSEARCH_FORBID_SKIPS").is_none(),
+            "{variable} is not set, and skips are forbidden"
+        );
         eprintln!("skipping the checks that need {variable}");
     }
     binary

@@ -81,6 +81,14 @@ fn each_problem_has_a_gauge_and_an_alert() {
         "wal_growing",
         "raft_unrepaired_replicas",
         "disputed_replicas",
+        "unready_replicas",
+        "incomplete_shards",
+        "relayed_peers",
+        "blocked_snapshots",
+        "unfinished_drops",
+        "unfinished_recovery",
+        "unfinished_restores",
+        "upgrade_required",
     ] {
         assert!(alerts.contains(&format!("expr: raftsearch_{name} > 0\n")), "{name} has no alert");
         wait_for(&format!("the gauge {name} to be 0"), || {

@@ -32,6 +32,14 @@ fn a_history_with_reindexes_under_faults_has_no_violation() {
 }
 
 #[test]
+fn a_history_with_splits_chunks_and_tenant_routing_under_faults_has_no_violation() {
+    let counts = run_verify("--faults 8 --split --chunks --routing tenant --vector-type f16");
+    for name in ["splits during the faults", "writes during backups"] {
+        assert!(counts["checks"][name].is_number(), "{name} in {counts}");
+    }
+}
+
+#[test]
 fn a_history_of_two_replicas_under_faults_has_no_violation() {
     let counts = run_verify("--faults 8 --replicas 2 --fault-kinds kill,pause,isolate,wipe");
     assert!(counts["faults"]["wipe"].is_number() && counts["faults"]["kill"].is_number(), "{counts}");

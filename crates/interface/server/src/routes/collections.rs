@@ -67,6 +67,7 @@ pub(super) async fn create_collection(
         reindex_error: None,
         reindex_recommendation: None,
         restoring_backups: Vec::new(),
+        last_merge_index: None,
         restore: None,
     }))
 }
@@ -91,6 +92,7 @@ pub(super) async fn get_collection(
         reindex_recommendation,
         restore,
         restoring_backups,
+        last_merge_index,
     } = state.node.get_collection(&name).await?;
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
@@ -101,6 +103,7 @@ pub(super) async fn get_collection(
         reindex_error,
         reindex_recommendation,
         restoring_backups,
+        last_merge_index,
         restore,
     }))
 }

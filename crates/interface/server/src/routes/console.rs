@@ -4,12 +4,15 @@ use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::routing::get;
 
+const PAGE: &str = include_str!("../../console/index.html");
+const HTML: &str = "text/html; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 /// The path, content type and content of each file.
-const FILES: [(&str, &str, &str); 8] = [
-    ("/console", "text/html; charset=utf-8", include_str!("../../console/index.html")),
+const FILES: [(&str, &str, &str); 9] = [
+    ("/console", HTML, PAGE),
+    ("/console/", HTML, PAGE),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("../../console/style.css")),
     ("/console/main.js", SCRIPT, include_str!("../../console/main.js")),
     ("/console/common.js", SCRIPT, include_str!("../../console/common.js")),

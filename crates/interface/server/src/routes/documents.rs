@@ -76,7 +76,7 @@ pub(super) struct BulkQuery {
     timeout_ms: Option<u64>,
     /// Whether a put may have an id or tenant with the path segment `.` or `..`, as a restore needs; by default false.
     allow_dot_segments: Option<bool>,
-    /// A cursor of this collection's change feed, after which it was found empty. Lines with `source_version` ignore earlier copies.
+    /// A cursor of this collection's change feed, after which it was found empty. Lines with `source_version` ignore earlier copies. With the value `body`, the cursor is the first line of the body instead, without quotes.
     empty_at: Option<String>,
     /// A result of `begin_copy` from before the documents were read. Lines with `source_version` conflict with a later one, unless they delete an absent document.
     copy_generation: Option<u64>,
@@ -260,8 +260,12 @@ pub(super) async fn write_bulk(
     let mut body = RequestBody::receive(headers, body, &state).await?;
     caller.authorize_restore_request(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(options?, &state.node);
+    let empty_at: Option<FeedCursor> = match query.empty_at.as_deref() {
+        // The cursor of hundreds of shards exceeds a proxy's limit for a URL or a header.
+        Some("body") => Some(String::from_utf8_lossy(body.take_first_line().trim_ascii()).parse()?),
+        text => text.map(str::parse).transpose()?,
+    };
     let lines = body.parse_lines(&state.bodies, !client.is_current()).await?;
-    let empty_at: Option<FeedCursor> = query.empty_at.as_deref().map(str::parse).transpose()?;
     // The cursor of another collection says nothing about the copies in this one.
     let empty_positions = match empty_at {
         Some(cursor) => {
@@ -307,6 +311,7 @@ pub(super) async fn write_bulk(
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
     }
+    crate::monitoring::record_committed_lines(outcomes.iter().flatten().count());
     let mut outcomes = outcomes.into_iter();
     let items = line_errors.into_iter().filter_map(|error| error.map(|error| Err(*error)).or_else(|| outcomes.next()));
     let items =

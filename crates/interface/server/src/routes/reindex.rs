@@ -26,6 +26,7 @@ fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<R
         reindex_error: None,
         reindex_recommendation: None,
         restoring_backups: Vec::new(),
+        last_merge_index: None,
         restore: None,
     })
 }

@@ -14,7 +14,10 @@ const HEADER_NAME: &str = "Raftsearch-Resource";
 /// Describes the header of the `DELETE` of `template`. It is required, so that generated clients always send it.
 pub(super) fn describe_header(template: &str) -> Parameter {
     let kind = get_resource_kind(template);
-    let description = "Keeps a `..` in the path from deleting another kind of resource. It is optional for a document.";
+    let description = match kind {
+        "document" => "Generated clients must send it, but a node also accepts a document's deletion without it.",
+        _ => "Keeps a `..` in the path from deleting another kind of resource.",
+    };
     ParameterBuilder::new()
         .name(HEADER_NAME)
         .parameter_in(ParameterIn::Header)

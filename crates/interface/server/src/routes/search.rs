@@ -18,7 +18,7 @@ use crate::request_log::LogEntry;
 use crate::response::{ApiError, JsonBody};
 use crate::state::{ServerState, SharedState};
 
-/// Runs a keyword, vector or hybrid search over all shards.
+/// Runs a keyword, vector or hybrid search over all shards that can hold its tenants.
 #[utoipa::path(post, path = "/v1/collections/{collection}/search", tag = "search",
     params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The hits.", body = SearchResponseJson)))]

@@ -35,8 +35,11 @@ pub(super) async fn get_readiness(State(state): SharedState) -> ApiResult {
     responses((status = 200, description = "The metrics.", body = String, content_type = "text/plain")))]
 pub(super) async fn get_metrics(ClusterMonitor(state): ClusterMonitor) -> Result<impl IntoResponse, ApiError> {
     let runtime = state.node.get_runtime().clone();
-    let text =
-        runtime.run_blocking(Pool::Encoding, move || state.recorder.render(&state.node.get_runtime().memory)).await;
+    let render = move || {
+        state.node.record_health_metrics();
+        state.recorder.render(&state.node.get_runtime().memory)
+    };
+    let text = runtime.run_blocking(Pool::Encoding, render).await;
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 

@@ -82,6 +82,7 @@ pub(crate) enum Command {
         replica: ReplicaId,
         snapshot: Option<Snapshot>,
         log_proof: Option<crate::group::LogProof>,
+        is_parent_cold: bool,
         _sender: oneshot::Sender<()>,
     },
     DestroyGroup(GroupId),

@@ -61,7 +61,7 @@ impl Driver {
         let link = link_checkpoint(parent.handle.clone(), parent.get_checkpoint().clone(), child, CopySpace::Headroom);
         self.fetches.running.insert(child, Arc::default());
         let shared = self.context.shared.clone();
-        self.context.shared.runtime.spawn(async move {
+        self.spawn_in_directory(child, async move {
             let result = link.await;
             shared.send(Command::FinishDiscard(child));
             let _ = sender.send(result);
@@ -105,11 +105,11 @@ impl Driver {
             });
         }
         let Some(state) = source.state.clone().filter(derivation.is_usable) else { return };
-        let log_proof = parent.find_log_proof(index);
+        let (log_proof, is_parent_cold) = (parent.find_log_proof(index), handle.is_cold());
         self.fetches.running.insert(id, Arc::default());
         let Derivation { descriptor, configuration, .. } = derivation;
         let checkpoint = Arc::new(StoredCheckpoint { index, term: 1, configuration, state: Some(state) });
-        self.context.shared.runtime.spawn(async move {
+        self.spawn_in_directory(id, async move {
             let result = link_checkpoint(handle, source, id, CopySpace::Reserve).await;
             let snapshot = result.is_ok().then_some(Snapshot { descriptor, checkpoint });
             shared.send(Command::FinishDerivation {
@@ -117,6 +117,7 @@ impl Driver {
                 replica: own.replica,
                 snapshot,
                 log_proof,
+                is_parent_cold,
                 _sender: sender,
             });
         });
@@ -128,12 +129,17 @@ impl Driver {
         replica: ReplicaId,
         snapshot: Option<Snapshot>,
         log_proof: Option<crate::group::LogProof>,
+        is_parent_cold: bool,
     ) {
         let is_cancelled = self.fetches.running.remove(&id).is_none_or(|flag| flag.load(Relaxed));
         let is_vacant = !self.groups.contains_key(&id) && !self.tombstones.contains(id, replica);
         if let Some(snapshot) = snapshot.filter(|_| is_vacant && !is_cancelled) {
             self.start_new_replica(id, replica, snapshot);
             if let Some(group) = self.groups.get_mut(&id) {
+                // It reads its parent's cached blocks. As a cold follower, it would leave all searches to the leader.
+                if !is_parent_cold {
+                    group.handle.mark_warm();
+                }
                 if let Some(proof) = log_proof {
                     group.inherit_log_proof(proof);
                 }

@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::FutureExt;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_transport::Transport;
 use tokio::sync::oneshot;
@@ -13,7 +12,7 @@ use tokio::sync::oneshot;
 use super::lifecycle::remove_directories;
 use super::{Command, Driver};
 use crate::group::{Context, QUIESCENT_TICK_INTERVAL, is_superseded_by};
-use crate::shared::Shared;
+use crate::shared::{Registry, Shared};
 use crate::snapshot::{Fetch, Fetcher, LocalFiles, Snapshot};
 use crate::wire::SnapshotAdvice;
 use crate::{GroupId, ReplicaId};
@@ -63,9 +62,9 @@ impl Fetches {
         self.min_indexes.get(&id).copied().unwrap_or(0)
     }
 
-    pub fn new(shared: &Arc<Shared>, transport: Transport) -> Self {
+    pub fn new(shared: &Arc<Shared>, registry: Arc<Registry>, transport: Transport) -> Self {
         Self {
-            fetcher: Arc::new(Fetcher::new(shared.clone(), transport)),
+            fetcher: Arc::new(Fetcher::new(shared.clone(), registry, transport)),
             requests: BTreeMap::new(),
             running: BTreeMap::new(),
             discards: Vec::new(),
@@ -205,9 +204,18 @@ impl Driver {
         }
     }
 
+    /// Returns whether a transfer, a removal or an applier may still use the incoming directory of `id`. An applier takes its
+    /// checkpoint's files from there while it opens, even if its replica has been removed meanwhile.
+    fn is_incoming_directory_busy(&mut self, id: GroupId) -> bool {
+        let is_open = self.groups.get(&id).is_some_and(|group| group.handle.get_reader().is_some());
+        self.fetches.running.contains_key(&id)
+            || self.tombstones.is_removal_pending(id)
+            || (!is_open && self.has_directory_user(id))
+    }
+
     fn prepare_fetch(&mut self, id: GroupId, request: &Request) -> Option<Fetch> {
         let is_expired = self.context.tick > request.tick + REQUEST_LIFETIME_TICKS;
-        if is_expired || self.fetches.running.contains_key(&id) || self.tombstones.is_removal_pending(id) {
+        if is_expired || self.is_incoming_directory_busy(id) {
             return None;
         }
         let mut min_index = request.advice.min_index.max(self.fetches.get_min_index(id));
@@ -263,6 +271,7 @@ impl Driver {
     pub(super) fn finish_fetch(&mut self, fetch: Fetch, snapshot: Option<Snapshot>) {
         let (id, tick) = (fetch.group, self.context.tick);
         self.fetches.running.remove(&id);
+        self.fetches.fetcher.release_files(id);
         self.fetches.failure_ticks.retain(|_, failure| tick < *failure + RETRY_DELAY_TICKS);
         let snapshot = snapshot.filter(|_| !fetch.is_cancelled.load(Relaxed));
         let lacks_space = fetch.lacks_space.load(Relaxed);
@@ -291,9 +300,8 @@ impl Driver {
         }
         if self.tombstones.contains(id, fetch.replica) && !self.groups.contains_key(&id) {
             let shared = &self.context.shared;
-            shared
-                .runtime
-                .spawn(remove_directories(shared.runtime.clone(), vec![shared.get_incoming_directory(id)]).map(drop));
+            let removal = remove_directories(shared.runtime.clone(), vec![shared.get_incoming_directory(id)]);
+            self.spawn_in_directory(id, async move { drop(removal.await) });
         }
     }
 }

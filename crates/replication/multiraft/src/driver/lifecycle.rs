@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_wal::{RecordLocation, Sequence};
-use tokio::sync::oneshot;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::{Driver, queue_group};
 use crate::applier::run_applier;
@@ -222,6 +222,16 @@ impl Driver {
             task.await;
             drop(sender);
         });
+    }
+
+    /// Returns whether a task of [`Self::spawn_in_directory`] for `id` has not ended.
+    pub(super) fn has_directory_user(&mut self, id: GroupId) -> bool {
+        let is_running = self.directory_users.get_mut(&id).is_some_and(|it| it.try_recv() == Err(TryRecvError::Empty));
+        if !is_running {
+            // Awaiting a receiver that has returned its result would panic.
+            self.directory_users.remove(&id);
+        }
+        is_running
     }
 
     pub(super) fn start_applier(&mut self, id: GroupId) {

@@ -274,6 +274,7 @@ impl Driver {
         let own_node = declines_leadership.then_some(context.shared.node);
         *self.registry.degraded_nodes.lock() = context.peers.iter_degraded_peers().chain(own_node).collect();
         *self.registry.full_peers.lock() = context.peers.iter_full_peers().collect();
+        context.peers.packet_loss.clone_from(&self.registry.packet_loss.lock());
         let is_disk_hung =
             self.maintenance.disk.is_hung() && context.peers.get_identity().get_cluster_version() >= FormatVersion::V5;
         let own_node = is_disk_hung.then_some(context.shared.node);

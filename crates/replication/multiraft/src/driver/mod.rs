@@ -43,7 +43,7 @@ use crate::log_writer::{LogWriter, RecordOwner};
 use crate::peers::Peers;
 use crate::shared::{Registry, Shared};
 use crate::snapshot::Snapshot;
-use crate::wire::{Body, Envelope, FrameHeader, Position};
+use crate::wire::{Body, Envelope, FrameHeader};
 use crate::{GroupId, GroupMember, ProposeError};
 
 /// The commands of one iteration. The limit keeps a flood from delaying ticks and finished WAL batches.
@@ -110,6 +110,7 @@ impl Driver {
         };
         Self {
             context,
+            fetches: Fetches::new(&shared, registry.clone(), identity.get_transport().clone()),
             registry,
             groups: HashMap::default(),
             queued_groups: Vec::new(),
@@ -117,7 +118,6 @@ impl Driver {
             is_isolated: false,
             tombstones: Tombstones::default(),
             directory_users: HashMap::default(),
-            fetches: Fetches::new(&shared, identity.get_transport().clone()),
             forced_recoveries: BTreeMap::new(),
             maintenance: Maintenance::new(&shared),
             pacing: Pacing::new(tuning.max_batch_interval),
@@ -265,8 +265,8 @@ impl Driver {
             }
             Command::PrepareDerivation { parent, child, sender } => self.prepare_derivation(parent, child, sender),
             Command::DeriveGroup(derivation, sender) => self.begin_derivation(*derivation, sender),
-            Command::FinishDerivation { group, replica, snapshot, log_proof, _sender } => {
-                self.finish_derivation(group, replica, snapshot, log_proof)
+            Command::FinishDerivation { group, replica, snapshot, log_proof, is_parent_cold, _sender } => {
+                self.finish_derivation(group, replica, snapshot, log_proof, is_parent_cold)
             }
             Command::DestroyGroup(id) => self.destroy_group(id),
             Command::DeleteReplica(id, replica) => {
@@ -336,12 +336,8 @@ impl Driver {
 
     fn report_log(&mut self, query: LogQuery) -> LogReport {
         self.update_group(query.group, |group, context| group.step_down_if_disk_hangs(context));
-        match self.groups.get(&query.group) {
-            // Its log went on to a split, a drop or a removal, which the candidate has missed or lost in a rollback.
-            _ if self.tombstones.contains(query.group, query.replica) => LogReport::Incomparable,
-            Some(group) if !is_superseded_by(group.get_replica_id(), query.replica) => group.report_log(query.replica),
-            _ => LogReport::LastEntry(Position::default()),
-        }
+        let log = self.groups.get(&query.group).map(|group| group.describe_log());
+        query.create_report(self.tombstones.get_highest_replicas().get(&query.group), log)
     }
 
     fn receive_frame(&mut self, node: NodeId, frame: &[u8]) -> anyhow::Result<()> {

@@ -33,6 +33,9 @@ pub struct NodeProblems {
     /// The groups whose snapshot does not fit on the disk. No peer receives them below version 5.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "Vec::is_empty")]
     pub blocked_snapshot_groups: Vec<GroupId>,
+    /// Whether the links of this node lose packets, unlike the other links of its peers. It needs version 5.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "std::ops::Not::not")]
+    pub has_packet_loss: bool,
 }
 
 impl Driver {
@@ -48,7 +51,9 @@ impl Driver {
         }
         let is_wal_growing = context.tick >= self.small_wal_tick + timeout_ticks;
         let blocked_snapshot_groups = context.shared.blocked_snapshots.list_blocked_groups(context.now);
-        let mut problems = NodeProblems { is_wal_growing, blocked_snapshot_groups, ..NodeProblems::default() };
+        let has_packet_loss = context.peers.packet_loss.is_local;
+        let mut problems =
+            NodeProblems { is_wal_growing, has_packet_loss, blocked_snapshot_groups, ..NodeProblems::default() };
         for (&id, group) in &mut self.groups {
             problems.stalled_groups.extend((group.count_stalled_ticks(context) >= timeout_ticks).then_some(id));
             problems.failing_checkpoint_groups.extend(group.is_checkpoint_failing(context).then_some(id));

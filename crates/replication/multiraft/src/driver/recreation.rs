@@ -60,7 +60,7 @@ impl Driver {
         };
         let shared = self.context.shared.clone();
         match next_stage {
-            Ok(next_stage) => self.context.shared.runtime.spawn(async move {
+            Ok(next_stage) => self.spawn_in_directory(id, async move {
                 shared.send(Command::RecreateGroup(recreation, next_stage.await));
             }),
             Err(error) => _ = recreation.sender.send(Err(error)),

@@ -140,6 +140,7 @@ impl Group {
         let vote = (self.raft.term, self.raft.vote);
         let has_vote_changed = std::mem::replace(&mut election.observed_vote, vote) != vote;
         if self.raft.state == StateRole::Leader && self.raft.commit_to_current_term() {
+            self.rollback_guard.committing_term = Some(self.raft.term);
             self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index(), &self.handle);
         }
         if self.raft.leader_id != INVALID_ID || has_vote_changed {

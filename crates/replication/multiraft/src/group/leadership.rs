@@ -175,7 +175,9 @@ impl Group {
         let must_leave = is_outgoing || self.declines_leadership(context);
         let preferred_leader = self.get_target().preferred_leader;
         let is_preferred = preferred_leader.is_none_or(|node| node == context.shared.node);
-        if !must_leave && (is_preferred || context.transfer_budget == 0 || self.raft.has_pending_conf()) {
+        let packet_loss = &context.peers.packet_loss;
+        let should_stay = is_preferred && packet_loss.successors.is_empty();
+        if !must_leave && (should_stay || context.transfer_budget == 0 || self.raft.has_pending_conf()) {
             return;
         }
         // An election that waits for this node's slow vote is an outage, and the next leader needs the same disk.
@@ -188,7 +190,8 @@ impl Group {
         let is_near = |node| context.peers.get_identity().get_transport().is_round_trip_within(node, max_round_trip);
         let successors = self.configuration.voters.iter().filter(|voter| {
             voter.replica != self.raft.id
-                && (must_leave || preferred_leader == Some(voter.node))
+                && (must_leave || preferred_leader == Some(voter.node) || packet_loss.successors.contains(&voter.node))
+                && (must_leave || !packet_loss.blamed_peers.contains(&voter.node))
                 && (must_leave || !context.peers.is_flapping(voter.node))
                 && self.is_caught_up(context, voter.replica)
                 && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)

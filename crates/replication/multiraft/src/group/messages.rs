@@ -96,7 +96,11 @@ impl Group {
             Body::ReplicaAbsent => self.record_absent_voter(context, sender.replica),
             Body::VoteResponse { is_granted: true, .. } => {
                 self.resume_campaign(envelope.term);
+                let was_leader = self.is_leader();
                 self.step(envelope);
+                if self.is_leader() && !was_leader {
+                    self.replace_withdrawn_entries();
+                }
             }
             Body::TimeoutNow if !self.is_log_durable() && self.configuration.iter_voters().count() == 1 => {}
             _ => self.step(envelope),

@@ -20,6 +20,7 @@ mod space;
 mod stalls;
 mod supersession;
 mod survivor;
+mod withdrawal;
 mod write_throttle;
 
 use std::collections::BTreeSet;
@@ -43,6 +44,7 @@ pub(crate) use self::rollback_guard::LogProof;
 use self::rollback_guard::RollbackGuard;
 use self::stalls::Stalls;
 pub(crate) use self::supersession::is_superseded_by;
+use self::withdrawal::Withdrawal;
 use self::write_throttle::WriteThrottle;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
@@ -179,6 +181,7 @@ pub(crate) struct Group {
     has_reloaded_entries: bool,
     /// The tick at which this follower refused entries for lack of space, unless it has stored any since.
     space_refusal_tick: Option<u64>,
+    withdrawal: Withdrawal,
 }
 
 impl Group {
@@ -231,6 +234,7 @@ impl Group {
             last_progress: (0, context.tick),
             has_reloaded_entries: false,
             space_refusal_tick: None,
+            withdrawal: Withdrawal::default(),
         };
         group.dispatch_committed(context);
         group.schedule_first_campaign(context);

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use raftsearch_model::{FormatVersion, LogIndex, NodeId};
 
-use super::{Context, Group, is_superseded_by};
-use crate::log_reports::{LogReport, has_log_reports};
+use super::{Context, Group};
+use crate::log_reports::{LocalLog, LogReport, has_log_reports};
 use crate::log_writer::BatchNumber;
 use crate::record::WalRecord;
 use crate::wire::{Body, Envelope, Position};
@@ -41,6 +41,8 @@ pub(super) struct RollbackGuard {
     log_reports: BTreeMap<ReplicaId, (u64, LogReport)>,
     /// The end of each candidate's log, according to its last request for a vote.
     candidate_logs: BTreeMap<ReplicaId, Position>,
+    /// The last term in which this replica has committed an entry as the leader, during this process.
+    pub committing_term: Option<u64>,
     /// See [`WalRecord::RefusedTerm`].
     refused_term: Option<u64>,
     /// The last batch that cleared `refused_term`.
@@ -102,10 +104,15 @@ impl Group {
 
     /// Returns the tick of the last report of `voter`, unless it may have had an entry then that a log which ends at `last`
     /// lacks. The report says nothing about a later restart of another voter, which may have lost later entries.
-    fn find_clearing_report(&self, voter: ReplicaId, last: Position) -> Option<u64> {
+    fn find_clearing_report(&self, voter: ReplicaId, last: Position, ignores_abandoned_entries: bool) -> Option<u64> {
         let &(tick, report) = self.rollback_guard.log_reports.get(&voter)?;
         let is_cleared = match report {
-            LogReport::LastEntry(reported) => (reported.term, reported.index) <= (last.term, last.index),
+            LogReport::AbandonedEntries { last: reported, count } if ignores_abandoned_entries => {
+                (reported.term, reported.index.saturating_sub(count.into())) <= (last.term, last.index)
+            }
+            LogReport::LastEntry(reported) | LogReport::AbandonedEntries { last: reported, .. } => {
+                (reported.term, reported.index) <= (last.term, last.index)
+            }
             // Term 0 precedes a group's first election, and a start-up that takes long must not stop creations.
             LogReport::Starting => self.raft.term == 0,
             LogReport::Incomparable => false,
@@ -129,9 +136,18 @@ impl Group {
         let reported_voters =
             BTreeSet::from_iter(reporting_voters.filter_map(|voter| granting_voters.get(&voter.replica)).flatten());
         let is_cleared = |voter: &GroupMember| {
-            self.find_clearing_report(voter.replica, self.get_last_position()).is_some_and(|tick| {
-                self.configuration.has_quorum(|other| has_granted(other) && self.has_run_since(context, other, tick))
-            })
+            // Only a later leader can have committed the entries that `voter` has abandoned, with a majority of the others. If
+            // each such majority has a granting voter that has not restarted, then the candidate has those entries.
+            let ignores_abandoned_entries = self.rollback_guard.complete_log_tick.is_some_and(|tick| {
+                let is_intact = |other: &GroupMember| has_granted(other) && self.has_run_since(context, other, tick);
+                !self.configuration.has_quorum(|other| other != voter && !is_intact(other))
+            });
+            self.find_clearing_report(voter.replica, self.get_last_position(), ignores_abandoned_entries).is_some_and(
+                |tick| {
+                    self.configuration
+                        .has_quorum(|other| has_granted(other) && self.has_run_since(context, other, tick))
+                },
+            )
         };
         let awaited_voters = self.configuration.iter_voters().filter(|voter| {
             !has_granted(voter)
@@ -157,12 +173,15 @@ impl Group {
         }
     }
 
-    /// Answers a query for the log of `replica`.
-    pub fn report_log(&self, replica: ReplicaId) -> LogReport {
-        if self.handle.is_halted() || is_superseded_by(replica, self.raft.id) {
-            return LogReport::Incomparable;
-        }
-        LogReport::LastEntry(self.get_last_position())
+    /// Returns what a query for this replica's log needs.
+    pub fn describe_log(&self) -> LocalLog {
+        let last = self.get_last_position();
+        let count = u16::try_from(last.index - self.raft.raft_log.committed).unwrap_or(u16::MAX);
+        let report = match self.rollback_guard.committing_term == Some(last.term) && !self.is_leader() && count > 0 {
+            true => LogReport::AbandonedEntries { last, count },
+            false => LogReport::LastEntry(last),
+        };
+        LocalLog { replica: self.raft.id, is_halted: self.handle.is_halted(), report }
     }
 
     /// Records the answer to a query of `tick`. If that ends the wait, the pre-vote is repeated at once.
@@ -187,7 +206,7 @@ impl Group {
     pub(super) fn create_pre_vote_grant(&self, context: &Context, candidate: &GroupMember, commit: Position) -> Body {
         let candidate_log = self.rollback_guard.candidate_logs.get(&candidate.replica);
         let is_cleared = |voter: &GroupMember| {
-            let tick = candidate_log.and_then(|&last| self.find_clearing_report(voter.replica, last));
+            let tick = candidate_log.and_then(|&last| self.find_clearing_report(voter.replica, last, false));
             tick.is_some_and(|tick| {
                 let mut live_voters =
                     self.configuration.iter_voters().filter(|other| context.peers.get_live_member(other).is_some());

@@ -91,12 +91,23 @@ impl Context {
 
     /// Returns whether the rate limit admits the single write `data` to the group of `descriptor`, and if so charges it.
     fn admit_throttled_write(&mut self, descriptor: &Bytes, data: &[u8]) -> bool {
+        // A full leader hands over instead, and a rate alone would use up any reserve in time.
+        if self.space.lacks_checkpoint_space && !self.peers.own_health.is_disk_full {
+            return false;
+        }
         // A tenant's small writes have their own share, so that its large ones do not stop them.
         let tenant = self.shared.factory.hash_tenant(descriptor, data) ^ u64::from(data.len() < MIN_LOAD_BYTES);
         self.write_throttle.admit_write(tenant, data.len() as f64 / self.space.margin_bytes as f64, self.now)
     }
 
-    fn is_write(&self, entry: &LogEntry) -> bool {
+    /// Returns whether the reserve file must cover the command `data`. On a full disk, [`Self::exhausts_log`] decides on
+    /// deletions instead.
+    fn needs_reserve_file(&self, data: &[u8]) -> bool {
+        (data.len() as u64 > MAX_UNRESERVED_BYTES && !self.peers.own_health.is_disk_full)
+            || self.shared.factory.classify_entry(data) != EntryClass::Maintenance
+    }
+
+    pub(super) fn is_write(&self, entry: &LogEntry) -> bool {
         entry.is_command() && self.shared.factory.classify_entry(&entry.data) != EntryClass::Maintenance
     }
 }
@@ -134,6 +145,8 @@ impl Group {
         let refuses_loads = list_healths().any(|health| health.is_disk_full);
         let refuses_writes = self.lacks_majority_with_space(context);
         let has_backlog = list_healths().any(|health| health.delays_bulk_writes && !health.is_disk_full);
+        self.withdrawal.max_deletion_bytes.take_if(|_| !refuses_writes);
+        let max_deletion_bytes = self.withdrawal.max_deletion_bytes.unwrap_or(usize::MAX);
         let max_in_flight_bytes =
             (context.space.headroom_bytes.max(0) as u64 + context.space.margin_bytes) / IN_FLIGHT_DIVISOR;
         let mut in_flight_bytes = context.shared.unapplied_bytes.load(Relaxed);
@@ -154,6 +167,7 @@ impl Group {
                 Some(EntryClass::Maintenance) if refuses_writes && context.exceeds_peer_reserve(&proposal.data) => {
                     ProposeError::DiskFull
                 }
+                Some(EntryClass::Maintenance) if proposal.data.len() > max_deletion_bytes => ProposeError::DiskFull,
                 Some(EntryClass::BulkWrite) if delays_bulk_writes => ProposeError::Overloaded,
                 _ if exhausts_log && !context.shared.factory.is_drop_entry(&proposal.data) => {
                     // The leadership moves to a replica with space, if there is one.
@@ -179,10 +193,10 @@ impl Group {
     /// Returns whether the queued proposals wait for the reserve file to grow.
     pub(super) fn awaits_log_space(&mut self, context: &mut Context) -> bool {
         let entry_bytes = self.proposals.iter().map(|proposal| proposal.data.len() as u64).sum();
-        let adds_data =
-            |proposal: &Proposal| context.shared.factory.classify_entry(&proposal.data) != EntryClass::Maintenance;
-        let log_space = context
-            .request_log_space(entry_bytes, || self.id != GroupId::METADATA && self.proposals.iter().any(adds_data));
+        let needs_reserve = |proposal: &Proposal| context.needs_reserve_file(&proposal.data);
+        let log_space = context.request_log_space(entry_bytes, || {
+            self.id != GroupId::METADATA && self.proposals.iter().any(needs_reserve)
+        });
         if log_space == LogSpace::Requested {
             self.probe_idle_log(context);
             return true;
@@ -192,7 +206,7 @@ impl Group {
         }
         let error =
             if context.peers.own_health.is_disk_full { ProposeError::DiskFull } else { ProposeError::Overloaded };
-        refuse_proposals(context, self.proposals.extract_if(.., |proposal| adds_data(proposal)), error);
+        refuse_proposals(context, self.proposals.extract_if(.., |proposal| needs_reserve(proposal)), error);
         false
     }
 
@@ -207,7 +221,8 @@ impl Group {
     /// Returns whether the reserve file does not cover the writes in `envelope` yet. The leader then sends them again.
     pub(super) fn lacks_log_space(&mut self, context: &mut Context, envelope: &Envelope) -> bool {
         let Body::Append { entries, .. } = &envelope.body else { return false };
-        let has_writes = || self.id != GroupId::METADATA && entries.iter().any(|entry| context.is_write(entry));
+        let needs_reserve = |entry: &LogEntry| entry.is_command() && context.needs_reserve_file(&entry.data);
+        let has_writes = || self.id != GroupId::METADATA && entries.iter().any(needs_reserve);
         let entry_bytes: u64 = entries.iter().map(LogEntry::get_size).sum();
         let log_space = context.request_log_space(entry_bytes, has_writes);
         if log_space == LogSpace::Requested {
@@ -221,7 +236,7 @@ impl Group {
     }
 
     /// Resigns in favor of a majority of full followers that refuse this leader's entries, so that the next leader
-    /// overwrites them. Returns whether it did.
+    /// overwrites them. Otherwise it may [withdraw](super::withdrawal) them. Returns whether it has stopped leading.
     ///
     /// The election takes some of their vote reserve. Refused deletions alone do not justify it, because their retries
     /// would cause one after the other.
@@ -236,7 +251,11 @@ impl Group {
                 && self.find_member_health(context, voter).is_some_and(|health| health.is_disk_full)
         };
         if !self.configuration.has_quorum(is_refusing) {
-            return false;
+            let can_store =
+                |voter: &GroupMember| leadership.is_in_contact(context, voter.replica) && !is_refusing(voter);
+            return self.configuration.iter_voters().any(is_refusing)
+                && !self.configuration.has_quorum(can_store)
+                && self.withdraw_refused_entries(context, false);
         }
         let successors = Vec::from_iter(self.configuration.voters.iter().copied().filter(is_refusing));
         self.record_refusal(context);
@@ -251,7 +270,7 @@ impl Group {
             tracing::warn!(group = %self.id, "resigning, because a majority has no space for the uncommitted entries");
             self.resign_to(context, &successors);
         }
-        must_resign
+        must_resign || self.withdraw_refused_entries(context, true)
     }
 
     /// Returns whether the append in `envelope` would leave this follower no space to vote.

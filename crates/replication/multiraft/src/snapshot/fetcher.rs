@@ -1,5 +1,6 @@
 //! The receiving side of snapshot transfers.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,9 +18,10 @@ use super::files::{
     PARTIAL_SUFFIX, discard_files, is_plain_file_name, open_partial_file, prepare_incoming_directory, sum_file_lengths,
     sum_unshared_lengths,
 };
+use super::links::link_shared_files;
 use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_message, encode_message};
 use crate::record::StoredCheckpoint;
-use crate::shared::Shared;
+use crate::shared::{Registry, Shared};
 use crate::wire::{Position, SNAPSHOT_SERVICE};
 use crate::{GroupId, ReplicaHandle, ReplicaId};
 
@@ -81,18 +83,29 @@ fn has_lost_voter(shared: &Shared, checkpoint: &StoredCheckpoint) -> bool {
 
 pub(crate) struct Fetcher {
     shared: Arc<Shared>,
+    registry: Arc<Registry>,
     transport: Transport,
     limiter: RateLimiter,
     /// Since when snapshots that would free space have not fitted.
     blocked_time: Mutex<Option<Instant>>,
+    /// The shareable files that are being received, each with the group of its fetch.
+    claimed_files: Mutex<BTreeMap<String, GroupId>>,
     received_bytes: metrics::Counter,
 }
 
 impl Fetcher {
-    pub fn new(shared: Arc<Shared>, transport: Transport) -> Self {
+    pub fn new(shared: Arc<Shared>, registry: Arc<Registry>, transport: Transport) -> Self {
         let limiter = RateLimiter::new(shared.tuning.snapshot_bytes_per_second);
         let received_bytes = metrics::counter!("raftsearch_raft_snapshot_received_bytes_total");
-        Self { shared, transport, limiter, blocked_time: Mutex::default(), received_bytes }
+        Self {
+            shared,
+            registry,
+            transport,
+            limiter,
+            blocked_time: Mutex::default(),
+            claimed_files: Mutex::default(),
+            received_bytes,
+        }
     }
 
     /// Returns a snapshot whose files are all durable in the group's directory or in its incoming directory.
@@ -131,10 +144,23 @@ impl Fetcher {
                 LocalFiles::Unverified => self.adopt_file(group, name).await.is_ok(),
             };
             if !is_present {
-                missing_files.push(name.as_str());
+                missing_files.push(name.clone());
             }
         }
-        let _reservation = match self.reserve_space(fetch, source, &snapshot, &missing_files).await? {
+        let (shared, registry, names) = (self.shared.clone(), self.registry.clone(), missing_files.clone());
+        let linked_files = self.run_on_disk(move || link_shared_files(&shared, &registry, group, &names)).await;
+        let reservation = async {
+            self.claim_files(group, missing_files.iter().filter(|name| !linked_files.contains(name)))?;
+            self.reserve_space(fetch, source, &snapshot, &missing_files, &linked_files).await
+        };
+        let reservation = reservation.await;
+        if !matches!(reservation, Ok(Some(_))) {
+            // The next attempt would count them as received.
+            for name in &linked_files {
+                self.remove_file(directory.join(name)).await?;
+            }
+        }
+        let _reservation = match reservation? {
             Some(reservation) => reservation,
             None => {
                 // The files of an earlier attempt may hold the only space through which any snapshot can arrive.
@@ -146,12 +172,29 @@ impl Fetcher {
                 bail!("the disk has no space for {} files", missing_files.len());
             }
         };
-        for name in missing_files {
+        for name in &missing_files {
+            if linked_files.contains(name) && self.verify_file(group, directory.join(name)).await.is_ok() {
+                continue;
+            }
             self.fetch_file(fetch, source, &directory, name).await.with_context(|| format!("file {name}"))?;
         }
         let disk = self.shared.runtime.disk.clone();
         self.run_on_disk(move || disk.sync_directory(&directory)).await?;
         Ok(snapshot)
+    }
+
+    /// Fails if another group is receiving one of the shareable files in `names`, which the next attempt can link instead.
+    fn claim_files<'a>(&self, group: GroupId, names: impl Iterator<Item = &'a String>) -> anyhow::Result<()> {
+        let mut claimed_files = self.claimed_files.lock();
+        let names = Vec::from_iter(names.filter(|name| self.shared.factory.is_shareable_file(name)));
+        ensure!(names.iter().all(|&name| !claimed_files.contains_key(name)), "another group is receiving a file");
+        claimed_files.extend(names.into_iter().map(|name| (name.clone(), group)));
+        Ok(())
+    }
+
+    /// Lets other groups receive the files of the finished fetch of `group`.
+    pub fn release_files(&self, group: GroupId) {
+        self.claimed_files.lock().retain(|_, owner| *owner != group);
     }
 
     /// Records that the files of `snapshot` do not fit, and ends the lease that would keep them on the source's disk.
@@ -184,18 +227,22 @@ impl Fetcher {
     }
 
     /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space. Only a
-    /// repair, which restores what the node had, may take its reserve.
+    /// repair, which restores what the node had, may take its reserve. Those in `linked_files` take no space now, but any
+    /// other snapshot needs the room to replace them, since they hold the rows of other groups too.
     async fn reserve_space(
         &self,
         fetch: &Fetch,
         source: NodeId,
         snapshot: &Snapshot,
-        missing_files: &[&str],
+        missing_files: &[String],
+        linked_files: &[String],
     ) -> anyhow::Result<Option<SpaceReservation>> {
-        let mut missing_bytes = 0;
-        for &name in missing_files {
-            let operation = Operation::Read { file: name.to_owned(), offset: u64::MAX };
-            missing_bytes += self.call::<Chunk>(fetch, source, operation).await?.file_length;
+        let (mut missing_bytes, mut linked_bytes) = (0, 0);
+        for name in missing_files {
+            let operation = Operation::Read { file: name.clone(), offset: u64::MAX };
+            let file_length = self.call::<Chunk>(fetch, source, operation).await?.file_length;
+            missing_bytes += file_length;
+            linked_bytes += if linked_files.contains(name) { file_length } else { 0 };
         }
         let (shared, group, checkpoint) = (self.shared.clone(), fetch.group, snapshot.checkpoint.clone());
         let is_damaged = matches!(fetch.local_files, LocalFiles::Unverified);
@@ -222,7 +269,7 @@ impl Fetcher {
                 true => sum_file_lengths(disk, &directory, |_| true)? > 0 || is_discarded,
                 false => is_vote_requested || has_lost_voter(&shared, &checkpoint),
             };
-            let byte_count = missing_bytes.saturating_sub(received_bytes);
+            let byte_count = missing_bytes.saturating_sub(received_bytes + if is_repair { linked_bytes } else { 0 });
             let growth_bytes = byte_count.saturating_sub(sum_unshared_lengths(disk, &directory, is_replaced)?);
             let reservation = match is_repair || growth_bytes == 0 || group == GroupId::METADATA {
                 true => budget.reserve_space(byte_count, space),
@@ -307,7 +354,7 @@ impl Fetcher {
         }
         if let Err(error) = self.verify_file(fetch.group, path.clone()).await {
             // Either a crash damaged the resumed part, or the source's file is damaged.
-            self.run_on_disk(move || disk.remove_file(&path)).await?;
+            self.remove_file(path).await?;
             let _ = self.call::<()>(fetch, source, Operation::Verify { file: name.to_owned() }).await;
             return Err(error);
         }
@@ -327,6 +374,11 @@ impl Fetcher {
     async fn verify_file(&self, group: GroupId, path: PathBuf) -> anyhow::Result<()> {
         let factory = self.shared.factory.clone();
         self.run_on_disk(move || factory.verify_file(group, &path)).await
+    }
+
+    async fn remove_file(&self, path: PathBuf) -> std::io::Result<()> {
+        let disk = self.shared.runtime.disk.clone();
+        self.run_on_disk(move || disk.remove_file(&path)).await
     }
 
     async fn run_on_disk<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {

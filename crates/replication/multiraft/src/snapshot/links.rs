@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use raftsearch_runtime::File;
 
 use super::files::{PARTIAL_SUFFIX, list_directory_if_present, prepare_incoming_directory};
 use crate::GroupId;
-use crate::shared::Shared;
+use crate::shared::{Registry, Shared};
 
 const COPY_CHUNK_BYTES: u64 = 1 << 20;
 
@@ -55,6 +55,33 @@ pub(crate) fn link_files(
         }
     }
     disk.sync_directory(&target_directory)
+}
+
+/// Links into the incoming directory of `target` those of `files` that another group's checkpoint has, as the relatives of a
+/// split shard do. Returns their names. The files are not verified.
+pub(super) fn link_shared_files(
+    shared: &Shared,
+    registry: &Registry,
+    target: GroupId,
+    files: &[String],
+) -> Vec<String> {
+    let mut missing_names = BTreeSet::from_iter(files.iter().filter(|name| shared.factory.is_shareable_file(name)));
+    let (mut linked_names, target_directory) = (Vec::new(), shared.get_incoming_directory(target));
+    for (&group, handle) in registry.replicas.load().iter().filter(|&(&group, _)| group != target) {
+        for name in handle.checkpoint_files.load().iter() {
+            let link_file = |directory: PathBuf| {
+                shared.runtime.disk.link_file(&directory.join(name), &target_directory.join(name)).is_ok()
+            };
+            // A received file stays in the incoming directory until its replica opens.
+            if missing_names.contains(name)
+                && (link_file(shared.get_incoming_directory(group)) || link_file(shared.get_group_directory(group)))
+            {
+                missing_names.remove(name);
+                linked_names.push(name.clone());
+            }
+        }
+    }
+    linked_names
 }
 
 /// Creates `target_path` only with the complete, synced content of `source`.

@@ -67,18 +67,112 @@ fn restarted_voters_do_not_wait_for_an_older_log_behind_links_that_drop_large_fr
 }
 
 #[test]
-#[should_panic(expected = "timeout until a write")]
-fn known_issue_restarted_voters_do_not_wait_for_a_voter_whose_start_hangs() {
+fn restarted_voters_do_not_wait_for_a_voter_whose_start_hangs() {
+    for pool in [Pool::Disk, Pool::Log] {
+        run_group(Tuning::default(), async |cluster| {
+            cluster.get_host(1).kill();
+            cluster.write_through(&[2, 3], GROUP, 8).await;
+            cluster.get_host(2).kill();
+            start_and_hang(cluster, pool).await;
+            // Node 3 steps down, if it leads.
+            cluster.sleep(3_000).await;
+            cluster.start(2);
+            cluster.write_through(&[2, 3], GROUP, 8).await;
+        });
+    }
+}
+
+/// Starts node 1, and hangs its `pool` once it listens. With a peer down, its start-up has not finished by then.
+async fn start_and_hang(cluster: &Cluster, pool: Pool) {
+    cluster.start(1);
+    if pool == Pool::Log {
+        cluster.sleep(100).await;
+    }
+    cluster.get_host(1).set_pool_latency(pool, 10 * TIMEOUT..=10 * TIMEOUT);
+}
+
+#[test]
+fn a_newer_or_deleted_log_of_a_voter_whose_start_hangs_is_awaited() {
+    for is_deleted in [false, true] {
+        run_group(Tuning::default(), async |cluster| {
+            cluster.get_host(3).kill();
+            cluster.sleep(2_000).await;
+            let image = cluster.get_host(2).get_disk().create_image();
+            cluster.write_many(GROUP, 1).await;
+            if is_deleted {
+                cluster.find_node(1).unwrap().destroy_group(GROUP);
+                cluster.sleep(100).await;
+            }
+            [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
+            start_and_hang(cluster, Pool::Log).await;
+            assert_wait_for_hung_disk(cluster, &image).await;
+        });
+    }
+}
+
+/// Leaves node 1 with a write that it could not replicate while node 2 was down, and then restarts `restarted_nodes`.
+fn check_restart_beside_abandoned_write(restarted_nodes: &[u64]) {
     run_group(Tuning::default(), async |cluster| {
-        cluster.get_host(1).kill();
-        cluster.write_through(&[2, 3], GROUP, 8).await;
         cluster.get_host(2).kill();
-        cluster.get_host(1).set_pool_latency(Pool::Disk, 10 * TIMEOUT..=10 * TIMEOUT);
-        cluster.start(1);
-        // Node 3 steps down, if it leads.
+        cluster.write_through(&[1], GROUP, 8).await;
+        [2, 3].into_iter().for_each(|peer| limit_frames(cluster, peer, 536));
+        drop(cluster.propose(1, GROUP, 3_000));
+        cluster.sleep(1_000).await;
+        cluster.get_host(1).reset_connections();
         cluster.sleep(3_000).await;
-        cluster.start(2);
+        restarted_nodes.iter().for_each(|&node| cluster.start(node));
         cluster.write_through(&[2, 3], GROUP, 8).await;
+    });
+}
+
+#[test]
+fn a_restarted_voter_does_not_wait_for_a_write_that_its_leader_has_abandoned() {
+    check_restart_beside_abandoned_write(&[2]);
+}
+
+#[test]
+#[should_panic(expected = "timeout until a write")]
+fn known_issue_a_restarted_majority_does_not_wait_for_an_uncommitted_write() {
+    check_restart_beside_abandoned_write(&[2, 3]);
+}
+
+#[test]
+fn a_committed_write_before_an_abandoned_one_is_awaited() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.sleep(2_000).await;
+        let image = cluster.get_host(2).get_disk().create_image();
+        limit_frames(cluster, 3, 536);
+        cluster.write_through(&[1], GROUP, 3_000).await;
+        cluster.get_host(2).kill();
+        drop(cluster.propose(1, GROUP, 3_000));
+        cluster.get_host(2).get_disk().restore_image(&image);
+        cluster.get_host(1).reset_connections();
+        cluster.sleep(3_000).await;
+        // A handshake with node 1 would expose the rollback.
+        limit_frames(cluster, 2, 0);
+        cluster.start(2);
+        cluster.sleep(20_000).await;
+        assert_node_1_is_awaited(cluster);
+    });
+}
+
+#[test]
+fn an_abandoned_write_that_a_later_leader_has_committed_on_rolled_back_disks_is_awaited() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.sleep(2_000).await;
+        let images = [2, 3].map(|node| cluster.get_host(node).get_disk().create_image());
+        let network = cluster.simulation.get_network();
+        // The followers store the write, but node 1 gets no acknowledgement.
+        [2, 3].into_iter().for_each(|node| network.block_link(cluster.get_host(node), cluster.get_host(1)));
+        drop(cluster.propose(1, GROUP, 8));
+        cluster.sleep(20).await;
+        cluster.isolate(1);
+        cluster.write_through(&[2, 3], GROUP, 8).await;
+        [2, 3].into_iter().for_each(|node| cluster.get_host(node).kill());
+        cluster.sleep(5_000).await;
+        cluster.heal();
+        cluster.get_host(3).get_disk().restore_image(&images[1]);
+        assert_wait_for_hung_disk(cluster, &images[0]).await;
     });
 }
 
@@ -125,6 +219,10 @@ async fn assert_wait_for_hung_disk(cluster: &Cluster, image: &DiskImage) {
     cluster.sleep(1_000).await;
     cluster.start(2);
     cluster.sleep(20_000).await;
+    assert_node_1_is_awaited(cluster);
+}
+
+fn assert_node_1_is_awaited(cluster: &Cluster) {
     assert_eq!(cluster.list_leaders(GROUP), [0; 0]);
     let is_awaited = |node| cluster.find_node(node).unwrap().get_problems().awaited_nodes.contains_key(&1);
     assert!(is_awaited(2) || is_awaited(3));

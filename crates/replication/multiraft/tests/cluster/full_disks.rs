@@ -1,5 +1,8 @@
 //! Entries and votes on disks that another program has filled.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use raftsearch_multiraft::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
@@ -172,9 +175,86 @@ fn a_deletion_is_accepted_while_a_write_takes_the_reserve_file() {
 }
 
 #[test]
-#[should_panic(expected = "the deletion is blocked")]
-fn known_issue_a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion() {
+fn a_write_that_one_of_two_replicas_cannot_store_blocks_no_deletion() {
     assert_deletion_succeeds_behind_large_write(2, &[2]);
+}
+
+#[test]
+fn an_entry_that_the_only_live_follower_cannot_store_blocks_no_deletion_and_no_read() {
+    for entry in [vec![0; 4 << 20], create_deletion(4 << 20)] {
+        run_group(Tuning::default(), async |cluster| {
+            cluster.get_host(3).kill();
+            fill_disks(cluster, &[2], 10).await;
+            // The retries cause no further election.
+            for _ in 0..10 {
+                assert!(!try_commit(cluster, 1, &entry).await);
+                cluster.sleep(1000).await;
+            }
+            assert_eq!(cluster.get_replica(1, GROUP).get_durable_vote().0, 2);
+            assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
+            [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
+            [1, 2].into_iter().for_each(|node| cluster.start(node));
+            cluster.sleep(5000).await;
+            assert!(serves_reads(cluster).await);
+            cluster.start(3);
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the read is blocked")]
+fn known_issue_a_restart_before_the_withdrawal_blocks_no_read() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(3).kill();
+        fill_disks(cluster, &[2], 10).await;
+        try_commit(cluster, 1, &vec![0; 4 << 20]).await;
+        cluster.get_host(1).kill();
+        cluster.start(1);
+        cluster.sleep(10_000).await;
+        assert!(serves_reads(cluster).await, "the read is blocked");
+    });
+}
+
+#[test]
+fn a_leader_keeps_its_term_and_its_reads_if_its_full_follower_lacks_committed_entries() {
+    run_group(Tuning::default(), async |cluster| {
+        fill_disks(cluster, &[2], 1000).await;
+        cluster.write_through(&[1], GROUP, 4 << 20).await;
+        cluster.get_host(3).kill();
+        assert!(!try_commit(cluster, 1, &create_deletion(8 << 10)).await);
+        cluster.sleep(5000).await;
+        assert!(serves_reads(cluster).await);
+    });
+}
+
+#[test]
+fn a_crash_during_a_withdrawal_loses_no_committed_entry() {
+    let last_terms = RefCell::new(BTreeSet::new());
+    for delay_ms in (0..120).step_by(6) {
+        run_cluster(delay_ms, 3, Tuning::default(), async |cluster| {
+            cluster.create_group(GROUP, &[1, 2, 3], 1);
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+            cluster.write_through(&[1], GROUP, 100).await;
+            fill_disks(cluster, &[2], 10).await;
+            // Node 3 may store the entry, but the leader does not learn that.
+            let conditions = LinkConditions { latency: milliseconds(5000)..=milliseconds(5000), ..Default::default() };
+            cluster.simulation.get_network().set_link_conditions(cluster.get_host(3), cluster.get_host(1), conditions);
+            cluster.get_host(1).set_pool_latency(Pool::Log, milliseconds(20)..=milliseconds(20));
+            let _write = cluster.propose(1, GROUP, 2 << 20);
+            cluster.wait_until("node 1 campaigns", || !cluster.get_replica(1, GROUP).is_leader()).await;
+            cluster.sleep(delay_ms).await;
+            let (term, _) = cluster.get_replica(1, GROUP).get_last_term_and_index();
+            last_terms.borrow_mut().insert(term);
+            cluster.get_host(1).kill();
+            cluster.get_host(2).get_disk().set_available_bytes(None);
+            cluster.heal();
+            cluster.start(1);
+            cluster.write_through(&[1, 2, 3], GROUP, 100).await;
+            cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        });
+    }
+    assert_eq!(last_terms.into_inner(), BTreeSet::from([1, 2]), "the crashes must precede and follow the withdrawal");
 }
 
 #[test]
@@ -188,8 +268,7 @@ fn a_deletion_above_the_reserve_of_full_followers_blocks_no_smaller_deletion() {
 }
 
 #[test]
-#[should_panic(expected = "the deletion is blocked")]
-fn known_issue_a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion() {
+fn a_deletion_above_the_rest_of_the_reserve_blocks_no_smaller_deletion() {
     run_group(Tuning::default(), async |cluster| {
         fill_disks(cluster, &[2, 3], 1000).await;
         while try_commit(cluster, 1, &create_deletion(600 << 10)).await {}

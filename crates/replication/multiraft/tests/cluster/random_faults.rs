@@ -108,13 +108,17 @@ async fn inject_fault(cluster: &Cluster, generator: &mut Generator, placements: 
     }
 }
 
-#[test]
-fn no_acknowledged_entry_is_lost_and_every_group_converges() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+/// Calls `inject_faults` for each seed, while clients write to every group.
+fn run_faults_under_load(
+    default_seeds: &str,
+    tuning: &Tuning,
+    inject_faults: impl AsyncFn(&Cluster, &mut Generator, &mut Placements),
+) {
+    let seeds = std::env::var("SEEDS").unwrap_or(default_seeds.into());
     let (start, end) = seeds.split_once("..").expect("SEEDS must have the form start..end");
     for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        run_cluster(seed, NODE_COUNT, Tuning::create_for_small_logs(), async |cluster| {
+        run_cluster(seed, NODE_COUNT, tuning.clone(), async |cluster| {
             let mut placements = Placements::new();
             for group in GROUPS {
                 let voters = [group.0, group.0 + 1, group.0 + 2];
@@ -124,15 +128,43 @@ fn no_acknowledged_entry_is_lost_and_every_group_converges() {
             let is_stopped = Cell::new(false);
             let clients = join_all(GROUPS.repeat(2).into_iter().map(|group| run_client(cluster, group, &is_stopped)));
             let faults = async {
-                let mut generator = cluster.simulation.create_generator();
-                for _ in 0..FAULT_COUNT {
-                    cluster.sleep(generator.random_range(0..800)).await;
-                    inject_fault(cluster, &mut generator, &mut placements).await;
-                }
+                inject_faults(cluster, &mut cluster.simulation.create_generator(), &mut placements).await;
                 is_stopped.set(true);
             };
             join(clients, faults).await;
             wait_until_settled(cluster, &placements).await;
         });
     }
+}
+
+#[test]
+fn no_acknowledged_entry_is_lost_and_every_group_converges() {
+    run_faults_under_load("0..12", &Tuning::create_for_small_logs(), async |cluster, generator, placements| {
+        for _ in 0..FAULT_COUNT {
+            cluster.sleep(generator.random_range(0..800)).await;
+            inject_fault(cluster, generator, placements).await;
+        }
+    });
+}
+
+/// A leader withdraws its entries about 2 s after its only reachable follower has begun to refuse them.
+#[test]
+fn faults_around_withdrawals_lose_no_acknowledged_entry() {
+    let tuning = Tuning { max_reserve_file_bytes: 24 << 10, ..Tuning::create_for_small_logs() };
+    run_faults_under_load("0..4", &tuning, async |cluster, generator, placements| {
+        for _ in 0..6 {
+            wait_until_settled(cluster, placements).await;
+            let leaders = cluster.list_leaders(GROUPS[0]);
+            let mut followers = placements[&GROUPS[0]].0.clone();
+            followers.retain(|node| !leaders.contains(node));
+            followers.shuffle(generator);
+            followers[1..].iter().for_each(|&node| cluster.isolate(node));
+            for _ in 0..generator.random_range(170..260) {
+                cluster.get_host(followers[0]).get_disk().set_available_bytes(Some(0));
+                cluster.sleep(10).await;
+            }
+            inject_fault(cluster, generator, placements).await;
+            cluster.sleep(generator.random_range(0..800)).await;
+        }
+    });
 }

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use compact_str::CompactString;
 
 use super::terms::{MAX_STEMMED_BYTES, needs_written_form};
+use crate::cache_size::{create_cache, select_slot};
 use crate::folding::fold_spelling;
 use crate::language::Language;
 use crate::{STEM_SEPARATOR, TokenKind};
@@ -15,7 +16,7 @@ const SLOT_BITS: u32 = 16;
 
 thread_local! {
     /// A direct-mapped cache, allocated at a thread's first use of a stemmer.
-    static CACHE: RefCell<Vec<Slot>> = RefCell::new(vec![Slot::default(); 1 << SLOT_BITS]);
+    static CACHE: RefCell<Vec<Slot>> = RefCell::new(create_cache(1 << SLOT_BITS));
 }
 
 #[derive(Clone, Default)]
@@ -54,7 +55,7 @@ pub(super) fn visit_terms(language: Language, word: &str, mut visit: impl FnMut(
         return false;
     }
     CACHE.with_borrow_mut(|cache| {
-        let slot = &mut cache[(hash_word(word.as_bytes()) >> (u64::BITS - SLOT_BITS)) as usize];
+        let slot = select_slot(cache, hash_word(word.as_bytes()) >> (u64::BITS - SLOT_BITS));
         if slot.language != Some(language)
             || slot.written_form.as_bytes()[..slot.word_length.into()] != *word.as_bytes()
         {

@@ -8,6 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::spans::{Span, SpanRole, count_digits, is_code};
 use super::{compounds, plain_words};
+use crate::cache_size::{create_cache, select_slot};
 use crate::folding::{fold_case, fold_spelling, is_optional_vowel_mark};
 use crate::language::Language;
 use crate::unicode::is_letter_or_number;
@@ -21,7 +22,7 @@ const CACHE_SLOTS: usize = 1 << 15;
 
 thread_local! {
     /// A direct-mapped cache of the terms of words, allocated at a thread's first use of a stemmer.
-    static WORD_CACHE: RefCell<Vec<CachedWord>> = RefCell::new(vec![CachedWord::default(); CACHE_SLOTS]);
+    static WORD_CACHE: RefCell<Vec<CachedWord>> = RefCell::new(create_cache(CACHE_SLOTS));
 }
 
 #[derive(Clone, Default)]
@@ -185,7 +186,7 @@ impl WordTerms {
             return self.compute_terms(None, word);
         }
         WORD_CACHE.with_borrow_mut(|cache| {
-            let slot = &mut cache[xxh3_64(word.as_bytes()) as usize % CACHE_SLOTS];
+            let slot = select_slot(cache, xxh3_64(word.as_bytes()));
             if slot.language != language || slot.terms.text[..slot.terms.word_length] != *word {
                 slot.language = language;
                 // A stemmer would make different codes equal.

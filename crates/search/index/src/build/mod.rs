@@ -43,6 +43,8 @@ const STEP_ROWS: u32 = 32;
 /// What all builds of an index share.
 #[derive(Clone)]
 pub(crate) struct Builder {
+    /// Whether files with parity get a copy of their directory. It follows the shard's version, also for an older segment.
+    pub has_directory_copy: bool,
     pub directory: Arc<Directory>,
     pub space: VectorSpace,
     pub analyzer: Analyzer,
@@ -81,7 +83,7 @@ impl Builder {
     }
 
     pub fn get_segment_layout(&self) -> FileLayout {
-        FileLayout { has_parity: self.needs_parity(), has_padding: true }
+        FileLayout { has_parity: self.needs_parity(), has_directory_copy: self.has_directory_copy, has_padding: true }
     }
 
     /// Writes and opens a segment of the live rows of `inputs`, which are ordered by age. It calls `is_cancelled`

@@ -1,4 +1,4 @@
-//! Rewrites a segment that is too large for one build as several, by indexing its documents again.
+//! Rewrites a segment or a memtable that is too large for one build as several, by indexing its documents again.
 
 use raftsearch_model::Document;
 
@@ -11,12 +11,13 @@ use crate::source::Snapshot;
 
 impl Builder {
     /// Like [`Self::build_segment`], with one segment for each run of the live rows of `input` that fits `max_bytes` of
-    /// memory. The rows keep their order, so a later merge of the segments writes what one build would have.
+    /// memory and about `max_file_bytes` of the disk. The rows keep their order, so a later merge of the segments writes what one build would have.
     pub fn split_segment(
         &self,
         input: &Snapshot,
         compresses_text: bool,
         max_bytes: u64,
+        max_file_bytes: u64,
         is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Option<BuiltSegments>> {
         let (mut segments, mut row_map) = (Vec::new(), vec![NO_ROW; input.counts.rows as usize]);
@@ -31,7 +32,9 @@ impl Builder {
                 let Document { key, version, content } = input.read_document(row, true)?;
                 memtable.insert_row((&key).into(), content, version, self.analyzer, &mut buffers);
                 rows.push(row);
-                if memtable.as_memtable().is_some_and(|memtable| estimate_split_bytes(memtable) >= max_bytes) {
+                if memtable.as_memtable().is_some_and(|memtable| estimate_split_bytes(memtable) >= max_bytes)
+                    || memtable.estimate_live_bytes() >= max_file_bytes
+                {
                     break;
                 }
             }

@@ -177,14 +177,19 @@ impl CombinedIndex {
             return;
         }
         let View { space, analyzer, directory, .. } = view;
-        let directory =
-            Directory::open_shared(directory.runtime.clone(), directory.cache.clone(), &self.directory_path);
+        let directory = Directory::open_shared(
+            directory.runtime.clone(),
+            directory.cache.clone(),
+            directory.open_files.clone(),
+            &self.directory_path,
+        );
         let directory = match directory {
             Ok(directory) => directory,
             Err(error) => return self.discard_after_error(&mut slot, &error.into()),
         };
         let builder = Builder {
             is_only_replica: false,
+            has_directory_copy: false,
             format_version: raftsearch_model::FormatVersion::LATEST,
             directory,
             space: *space,

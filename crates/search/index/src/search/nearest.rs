@@ -157,6 +157,9 @@ fn add_scopes<'a>(
                     }
                     _ => mask,
                 };
+                if segment.vectors.avoids_byte_rows() {
+                    metrics::counter!("raftsearch_index_code_searches_total").increment(1);
+                }
                 search.add_segment(tag, &segment.vectors, slots, mask)?;
             }
             TenantRows::Memtable(memtable, _) => search.add_memtable(tag, &memtable.vectors, mask.unwrap_or(&[]))?,

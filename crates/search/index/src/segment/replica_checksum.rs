@@ -24,7 +24,8 @@ impl Segment {
             let hash = self.chunk_vectors.as_ref().map_or(Ok(hash), |chunks| chunks.vectors.hash_vectors(hash))?;
             let hash = self.get_sparse_slots().map_or(Ok(hash), |table| table.rows.compute_hash(hash))?;
             Ok(ReplicaChecksum {
-                input_hash: self.vectors.hash_vectors(hash)?,
+                // Around the rise to version 5, replicas may build the same rows with and without the copy.
+                input_hash: self.vectors.hash_vectors(hash)? ^ u64::from(self.blocks.has_directory_copy()),
                 output_hash: self.blocks.get_content_hash() as u64,
             })
         };

@@ -28,9 +28,17 @@ const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
 const COLUMN_SLACK_BYTES: u64 = 8 << 20;
 /// The sealed memtables from which the builds of a combined index have the priority of costly searches.
 const MIN_URGENT_MEMTABLES: usize = 3;
+/// A file is oversized above this multiple of the largest one that a merge writes on this disk.
+const OVERSIZED_FILE_FACTOR: u64 = 2;
+/// A replica with only smaller files does not measure the disk when it opens.
+const MIN_OVERSIZED_FILE_BYTES: u64 = 2 << 20;
 
 impl State {
     pub(super) fn start_build(&self, build: &PendingBuild) {
+        self.start_job(build, Vec::new());
+    }
+
+    fn start_job(&self, build: &PendingBuild, oversized_inputs: Vec<usize>) {
         BuildJob {
             state: self.this.clone(),
             is_cancelled: build.is_cancelled.clone(),
@@ -38,25 +46,59 @@ impl State {
             sample_factor: 2,
             waiting_step: None,
             required_inputs: None,
+            oversized_inputs,
             deferral: Deferral::default(),
             pool: if self.is_delaying_searches() { Pool::Search } else { Pool::Background },
         }
         .spawn(&self.builder.directory.runtime);
     }
 
-    /// Rewrites the finished files that lack the parity which an only replica needs. They keep their deleted rows, because
-    /// the log has not called for these builds, and so the sizes in the layout must not change.
+    /// Rewrites the finished files that lack the parity which an only replica needs.
     pub(super) fn add_missing_parity(&mut self) {
-        if !self.builder.needs_parity() {
-            return;
+        if self.builder.needs_parity() {
+            self.start_local_builds(|inputs| inputs.iter().any(lacks_parity).then(Vec::new));
         }
+    }
+
+    /// Restarts the builds of a restored checkpoint. They first divide the files that were written for a much larger disk,
+    /// because this disk would otherwise have to keep the space for their rewrite free.
+    pub(super) fn restart_builds(&mut self) {
+        let budget = &self.options.disk_budget;
+        // A starting node may open its replicas before its first measurement.
+        if budget.get_max_file_bytes() == u64::MAX
+            && self.snapshots.iter().any(|snapshot| snapshot.get_byte_count() > MIN_OVERSIZED_FILE_BYTES)
+            && let Ok(space) = self.builder.directory.get_space()
+        {
+            budget.record_capacity(space);
+        }
+        let max_bytes = match self.builder.combined_shard_map {
+            None => budget.get_max_file_bytes().saturating_mul(OVERSIZED_FILE_FACTOR),
+            Some(_) => u64::MAX,
+        };
+        let is_oversized =
+            |input: &Snapshot| input.as_segment().is_some() && input.get_byte_count() > max_bytes && !is_shared(input);
+        let list_oversized =
+            |inputs: &[Snapshot]| Vec::from_iter((0..inputs.len()).filter(|&index| is_oversized(&inputs[index])));
+        for (index, segment) in self.layout.segments.iter().enumerate() {
+            let Some(build) = &segment.build else { continue };
+            let inputs = &self.snapshots[self.get_snapshot_range(index..index + 1)];
+            let is_divisible = segment.format_version >= FormatVersion::V2;
+            self.start_job(build, if is_divisible { list_oversized(inputs) } else { Vec::new() });
+        }
+        self.start_local_builds(|inputs| Some(list_oversized(inputs)).filter(|indexes| !indexes.is_empty()));
+    }
+
+    /// Builds each finished segment again for whose files `select_inputs` returns a [`BuildJob::oversized_inputs`]. They keep
+    /// their deleted rows, because the log has not called for these builds, and so the sizes in the layout must not change.
+    fn start_local_builds(&mut self, select_inputs: impl Fn(&[Snapshot]) -> Option<Vec<usize>>) {
         for index in 0..self.layout.segments.len() {
             let (segment, inputs) =
                 (&self.layout.segments[index], &self.snapshots[self.get_snapshot_range(index..index + 1)]);
             let is_finished = segment.build.as_ref().is_none_or(|build| build.is_settled);
-            if !is_finished || segment.format_version < FormatVersion::V2 || !inputs.iter().any(lacks_parity) {
+            if !is_finished || segment.format_version < FormatVersion::V2 {
                 continue;
             }
+            let Some(oversized_inputs) = select_inputs(inputs) else { continue };
             let build = PendingBuild {
                 input_counts: inputs
                     .iter()
@@ -68,7 +110,7 @@ impl State {
                 is_bulk: false,
                 is_deferrable: false,
             };
-            self.start_build(&build);
+            self.start_job(&build, oversized_inputs);
             self.layout.segments[index].build = Some(build);
         }
     }
@@ -183,6 +225,9 @@ struct BuildJob {
     waiting_step: Option<Step>,
     /// The inputs of the next step, because the planned one does not fit on a full disk.
     required_inputs: Option<Range<usize>>,
+    /// The inputs that are yet to be divided if the disk has the space, in ascending order. The last one goes first, so the
+    /// other indexes stay valid.
+    oversized_inputs: Vec<usize>,
     deferral: Deferral,
     pool: Pool,
 }
@@ -230,7 +275,8 @@ impl BuildJob {
         let share_bytes = runtime.memory.get_share_bytes(MemoryUse::Builds);
         let sample_factor = self.sample_factor;
         let estimate_memory = |input: &Snapshot| builder.estimate_memory(input, sample_factor);
-        let planned_step = self.waiting_step.take().map(|step| Ok(Some(step))).unwrap_or_else(|| {
+        let split_step = self.oversized_inputs.last().map(|&index| Step::create_split(index, share_bytes / 3 * 2));
+        let planned_step = split_step.or(self.waiting_step.take()).map(|step| Ok(Some(step))).unwrap_or_else(|| {
             let plan =
                 |candidates| plan_step(&inputs, candidates, &builder, &options, share_bytes / 3 * 2, estimate_memory);
             let smallest_step = self.required_inputs.take().map(plan).transpose()?.flatten();
@@ -265,6 +311,13 @@ impl BuildJob {
         let reservation =
             space.map(|space| may_start(space).then(|| options.disk_budget.reserve_build(cost, space))?);
         if matches!(reservation, Some(None)) {
+            if !self.oversized_inputs.is_empty() {
+                // No entry has called for this step, so it waits only for space that is about to return.
+                if !options.disk_budget.is_freeing_space() {
+                    self.oversized_inputs.pop();
+                }
+                return self.spawn_after(runtime, ADMISSION_INTERVAL);
+            }
             let lacks_space = space.is_some_and(|space| space.available_bytes < output_bytes);
             // While other jobs free space, the budget's rate limit divides it among the tenants.
             state.lock().is_disk_full |= !is_large && lacks_space && !options.disk_budget.is_freeing_space();
@@ -293,7 +346,8 @@ impl BuildJob {
                 return Ok(state.lock().install_segment(&self, step.inputs, BuiltSegments::default())?);
             }
             let built = if step.is_split {
-                builder.split_segment(&inputs[0], compresses_text, step.memory.total_bytes, &is_cancelled)?
+                let (max_bytes, max_file_bytes) = (step.memory.total_bytes, options.disk_budget.get_max_file_bytes());
+                builder.split_segment(&inputs[0], compresses_text, max_bytes, max_file_bytes, &is_cancelled)?
             } else {
                 let max_column_bytes = step.memory.column_bytes + COLUMN_SLACK_BYTES;
                 builder.build_segment(inputs, compresses_text, max_column_bytes, &is_cancelled)?.map(Into::into)
@@ -308,6 +362,10 @@ impl BuildJob {
         };
         let result = build_step();
         drop(memory);
+        // Only a checkpoint removes the divided file, and an idle shard has no other reason for one.
+        if self.oversized_inputs.pop().is_some() {
+            state.lock().checkpoint_request.store(true, Ordering::Relaxed);
+        }
         match result {
             Ok(false) => {}
             Ok(true) => self.spawn(runtime),

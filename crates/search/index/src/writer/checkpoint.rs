@@ -10,12 +10,11 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use raftsearch_blockfile::{Corruption, FileLayout};
-use raftsearch_model::{Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
+use raftsearch_model::{Content, Document, FormatVersion, LogIndex, Metadata, decode_extended, encode_extended};
 use raftsearch_runtime::DiskBudget;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::check_content;
-use super::space::sum_memtable_bytes;
 use super::state::{Layout, State};
 use crate::Result;
 use crate::files::{Directory, SegmentFile};
@@ -72,11 +71,19 @@ enum SavedRows<Documents> {
 }
 
 /// The rows of a memtable without their patches. They serialize as a `Vec<Document>` does, without a copy of them all.
-struct MemtableDocuments(Snapshot);
+struct MemtableDocuments {
+    snapshot: Snapshot,
+    /// The rows of this many deletions lose their content.
+    omitted_count: u32,
+}
 
 impl MemtableDocuments {
     fn iterate_documents(&self) -> impl Iterator<Item = Document> {
-        (0..self.0.counts.rows).map(|row| self.0.read_document(row, true).expect("a memtable reads no file"))
+        let counts = Counts { deletions: self.omitted_count, ..self.snapshot.counts };
+        (0..).zip(Snapshot { counts, ..self.snapshot.clone() }.list_live_flags()).map(|(row, has_content)| {
+            let document = self.snapshot.read_document(row, true).expect("a memtable reads no file");
+            if has_content { document } else { Document { content: Content::default(), ..document } }
+        })
     }
 }
 
@@ -98,6 +105,10 @@ pub struct CheckpointJob {
     log_index: LogIndex,
     layout: Layout,
     snapshots: Vec<Snapshot>,
+    /// The result of [`State::count_omitted_rows`] for each snapshot.
+    omitted_counts: Vec<u32>,
+    /// About the bytes of the memtables' rows in the state.
+    memtable_bytes: u64,
     corruption: Option<Corruption>,
     /// The request that the job answers. A failure repeats it.
     request: Option<Arc<AtomicBool>>,
@@ -125,11 +136,12 @@ impl CheckpointJob {
         }
         let heap_bytes: u64 = self.snapshots.iter().map(Snapshot::count_heap_bytes).sum();
         let _memory = self.directory.runtime.memory.charge(raftsearch_runtime::MemoryUse::Builds, heap_bytes);
-        let sources = self.snapshots.iter().map(|snapshot| save_source(snapshot, |documents| documents)).collect();
+        let sources = self.snapshots.iter().zip(self.omitted_counts);
+        let sources = sources.map(|(snapshot, count)| save_source(snapshot, count, |documents| documents)).collect();
         let segment_versions = self.layout.segments.iter().map(|segment| segment.format_version).collect();
         let extension = ManifestExtension { segment_versions };
         let state = SavedState { log_index: self.log_index, layout: self.layout, sources };
-        let buffer = Vec::with_capacity(sum_memtable_bytes(&self.snapshots) as usize / 8 * 9);
+        let buffer = Vec::with_capacity(self.memtable_bytes as usize / 8 * 9);
         let state = postcard::to_io(&state, buffer).map_err(io::Error::other)?;
         let manifest = if state.len() <= MAX_INLINE_STATE_BYTES {
             Manifest::Inline(state)
@@ -154,6 +166,7 @@ impl CheckpointJob {
 
 fn save_source<Documents>(
     snapshot: &Snapshot,
+    omitted_count: u32,
     convert_documents: impl FnOnce(MemtableDocuments) -> Documents,
 ) -> SavedSource<'_, Documents> {
     let rows = match &snapshot.source {
@@ -162,7 +175,7 @@ fn save_source<Documents>(
             let unpatched = Snapshot { counts: Counts { patches: 0, ..snapshot.counts }, ..snapshot.clone() };
             SavedRows::Memtable {
                 capacity: memtable.rows.get_capacity(),
-                documents: convert_documents(MemtableDocuments(unpatched)),
+                documents: convert_documents(MemtableDocuments { snapshot: unpatched, omitted_count }),
             }
         }
     };
@@ -179,15 +192,31 @@ impl State {
     /// A state file is read only once, so padding gains nothing. Files of equal names must be equal on all replicas, so
     /// the versions before 5 keep it.
     pub(super) fn get_state_file_layout(&self) -> FileLayout {
-        let has_padding = self.format_version < FormatVersion::V5;
-        FileLayout { has_parity: self.builder.needs_parity(), has_padding }
+        let is_version_5 = self.format_version >= FormatVersion::V5;
+        FileLayout {
+            has_parity: self.builder.needs_parity(),
+            has_directory_copy: is_version_5,
+            has_padding: !is_version_5,
+        }
+    }
+
+    /// Returns how many of the first deletions of `snapshot` have rows that a state file stores without their content.
+    /// `input_counts` are those of its pending build, which reads none of these rows. The active memtable keeps all of its
+    /// rows, because their bytes decide when it is sealed.
+    pub(super) fn count_omitted_rows(&self, snapshot: &Snapshot, input_counts: Option<Counts>) -> u32 {
+        let may_omit = snapshot.as_memtable().is_some() && self.format_version >= FormatVersion::V5;
+        input_counts.filter(|_| may_omit).map_or(0, |counts| counts.deletions)
     }
 
     pub(super) fn begin_checkpoint(&mut self) -> CheckpointJob {
-        self.snapshots.iter().for_each(Snapshot::mark_checkpointed);
         self.expiring_bytes += std::mem::take(&mut self.obsolete_bytes);
-        let freed_bytes = self.expiring_bytes + self.saved_memtable_bytes;
-        self.saved_memtable_bytes = sum_memtable_bytes(&self.snapshots);
+        let freed_bytes = self.expiring_bytes + self.sum_saved_memtable_bytes();
+        let omitted_counts = Vec::from_iter(
+            self.iterate_input_counts().map(|(snapshot, counts)| self.count_omitted_rows(snapshot, counts)),
+        );
+        for (snapshot, &omitted_count) in self.snapshots.iter().zip(&omitted_counts) {
+            snapshot.mark_checkpointed(snapshot.estimate_remaining_bytes(omitted_count));
+        }
         self.report_space_usage();
         CheckpointJob {
             format_version: self.format_version,
@@ -200,6 +229,8 @@ impl State {
             file_layout: self.get_state_file_layout(),
             layout: self.layout.clone(),
             snapshots: self.snapshots.clone(),
+            omitted_counts,
+            memtable_bytes: self.sum_saved_memtable_bytes(),
             corruption: self.corruption.clone(),
         }
     }
@@ -219,7 +250,7 @@ impl State {
 
         for source in state.sources {
             let snapshot = self.restore_source(source, SMALL_TABLE_ROWS)?;
-            snapshot.mark_checkpointed();
+            snapshot.mark_checkpointed(snapshot.get_byte_count());
             self.snapshots.push(snapshot);
         }
         (self.log_index, self.layout) = (state.log_index, state.layout);
@@ -232,11 +263,7 @@ impl State {
         for index in 0..self.snapshots.len() {
             self.get_size(index).live_slots += self.snapshots[index].get_live_sizes().chunk_vector_count;
         }
-        self.layout
-            .segments
-            .iter()
-            .filter_map(|segment| segment.build.as_ref())
-            .for_each(|build| self.start_build(build));
+        self.restart_builds();
         Ok(())
     }
 
@@ -244,8 +271,11 @@ impl State {
     pub(super) fn enlarge_memtable(&mut self) -> Result<()> {
         let index = self.snapshots.len() - 1;
         let snapshot = self.snapshots[index].clone();
-        let source = save_source(&snapshot, |documents| documents.iterate_documents().collect());
+        let source = save_source(&snapshot, 0, |documents| documents.iterate_documents().collect());
         self.snapshots[index] = self.restore_source(source, u32::MAX)?;
+        if snapshot.is_checkpointed() {
+            self.snapshots[index].mark_checkpointed(snapshot.get_saved_bytes());
+        }
         Ok(())
     }
 

@@ -32,12 +32,16 @@ impl Deferral {
     /// Returns whether `build` should wait until the next check. Once the result is false, it stays so.
     pub fn should_wait(&mut self, state: &State, build: &PendingBuild) -> bool {
         let runtime = &state.builder.directory.runtime;
-        let is_index_idle = self.log_index.replace(state.log_index) == Some(state.log_index);
+        let previous_index = self.log_index.replace(state.log_index);
+        let is_index_idle = previous_index == Some(state.log_index);
         self.has_ended = self.has_ended
             || is_index_idle
             || !build.is_deferrable
             || !runtime.tasks.is_busy_without_searches()
             || runtime.now() >= *self.start_time.get_or_insert_with(|| runtime.now()) + DEFERRAL_TIMEOUT;
+        if !self.has_ended && previous_index.is_none() {
+            metrics::counter!("raftsearch_index_deferred_builds_total").increment(1);
+        }
         !self.has_ended
     }
 }

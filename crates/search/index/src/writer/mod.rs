@@ -81,10 +81,11 @@ impl Index {
         }
         let builder = Builder {
             format_version: options.initial_version,
+            has_directory_copy: options.initial_version >= FormatVersion::V5,
             analyzer: Analyzer::new(&settings.analyzer, settings.analyzer_version)
                 .map_err(|error| IndexError::InvalidArgument(error.message))?,
             space: VectorSpace::new(dimensions, settings.metric).with_vector_type(settings.vector_type),
-            directory: Directory::open(runtime, options.block_cache.clone(), directory)?,
+            directory: Directory::open(runtime, options.block_cache.clone(), options.open_files.clone(), directory)?,
             combined_shard_map: None,
             is_only_replica: settings.replicas == 1,
         };
@@ -120,7 +121,6 @@ impl Index {
                 last_bulk_index: 0,
                 has_unpublished_changes: false,
                 space_account: options.disk_budget.open_account(checkpoint_request.clone()),
-                saved_memtable_bytes: 0,
                 options,
                 is_disk_full: false,
                 obsolete_bytes: 0,
@@ -148,6 +148,9 @@ impl Index {
         let mut state = self.lock_intact_state()?;
         for index in 0..state.snapshots.len() {
             let rows = state.snapshots[index].list_rows_outside(layout, range, &state.options.routing_key_cache)?;
+            if let Some(segment) = state.snapshots[index].as_segment().filter(|_| !rows.is_empty()) {
+                segment.file.is_inherited.store(true, std::sync::atomic::Ordering::Relaxed);
+            }
             for rows in rows.chunks(SCOPE_ROW_COUNT) {
                 let _scope = ReadScope::enter();
                 rows.iter().try_for_each(|&row| state.delete_row(index, row))?;

@@ -53,6 +53,9 @@ pub struct IndexOptions {
     pub initial_version: FormatVersion,
     /// A memtable is sealed at this many rows at the latest. It must be equal on all replicas.
     pub max_memtable_rows: u32,
+    /// The shards that splits have added to the collection's settings. They share the budget of the memtables. It must be
+    /// equal on all replicas.
+    pub added_shard_count: u32,
     /// A segment with at least this many tokens is compressed. A smaller one is soon merged, and rather saves the time.
     /// It must be equal on all replicas.
     pub min_compressed_tokens: u64,
@@ -69,6 +72,8 @@ pub struct IndexOptions {
     pub build_limiter: BuildLimiter,
     /// Holds the blocks of segments.
     pub block_cache: BlockCache,
+    /// Lets the shards of a split share their files in `block_cache`.
+    pub open_files: crate::OpenFiles,
     /// Holds the routing keys of the shards that are about to split.
     pub routing_key_cache: crate::RoutingKeyCache,
     /// The budget of the node's disk.
@@ -82,6 +87,7 @@ impl Default for IndexOptions {
         Self {
             initial_version: FormatVersion::LATEST,
             max_memtable_rows: 8192,
+            added_shard_count: 0,
             min_compressed_tokens: 1 << 20,
             large_build_bytes: 64 << 20,
             max_posting_bytes: 1 << 30,
@@ -89,6 +95,7 @@ impl Default for IndexOptions {
             min_copied_segment_rows: MAX_SMALL_SHARD_ROWS as u32,
             build_limiter: BuildLimiter::default(),
             block_cache: BlockCache::default(),
+            open_files: Default::default(),
             routing_key_cache: Default::default(),
             disk_budget: DiskBudget::default(),
             cpu_meter: Default::default(),
@@ -185,14 +192,15 @@ pub(crate) struct Policy {
 impl Policy {
     pub fn new(settings: &CollectionSettings, options: &IndexOptions) -> Self {
         let shard_count = settings.shards.max(1);
+        let total_shard_count = shard_count + options.added_shard_count;
         let max_memtable_rows = options.max_memtable_rows.clamp(1, CHUNK_ROWS);
         Self {
             base_memtable_rows: (COLLECTION_MEMTABLE_ROWS / shard_count)
                 .clamp(MIN_MEMTABLE_ROWS, MAX_BASE_MEMTABLE_ROWS)
                 .min(max_memtable_rows),
             max_memtable_rows,
-            bulk_memtable_rows: (COLLECTION_BULK_MEMTABLE_ROWS / shard_count).max(MIN_MEMTABLE_ROWS),
-            memtable_bytes: (COLLECTION_MEMTABLE_BYTES / u64::from(shard_count))
+            bulk_memtable_rows: (COLLECTION_BULK_MEMTABLE_ROWS / total_shard_count).max(MIN_MEMTABLE_ROWS),
+            memtable_bytes: (COLLECTION_MEMTABLE_BYTES / u64::from(total_shard_count))
                 .clamp(*MEMTABLE_BYTES.start(), *MEMTABLE_BYTES.end()),
             max_segment_rows: (MAX_SEGMENT_VECTOR_BYTES / 4 / settings.dimensions.max(1)).min(MAX_SEGMENT_ROWS),
             incremental_ratio: shard_count.isqrt().clamp(2, 24).into(),

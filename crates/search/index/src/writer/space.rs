@@ -1,6 +1,7 @@
 //! Estimates an index's use of the disk for the node's budget.
 
 use std::ops::Add;
+use std::sync::atomic::Ordering::Relaxed;
 
 use raftsearch_runtime::{BuildCost, SpaceUsage};
 
@@ -9,7 +10,7 @@ use crate::View;
 use crate::build::Builder;
 use crate::row_sizes::RowSizes;
 use crate::segment::vector_slots::has_dense_layout;
-use crate::source::Snapshot;
+use crate::source::{Counts, Snapshot};
 
 /// Usage is reported in multiples of this, so that most writes do not change it.
 const USAGE_GRANULARITY_BYTES: u64 = 8 << 10;
@@ -48,9 +49,18 @@ pub(super) fn is_shared(snapshot: &Snapshot) -> bool {
 }
 
 impl View {
-    /// Returns about how many bytes of the shared files are garbage here. Those are mostly the documents of a split's other child.
+    /// Returns about how many bytes of the memtables and of the shared or inherited files are garbage here. After a split,
+    /// those are mostly the documents of the other child.
     pub fn estimate_shared_garbage_bytes(&self) -> u64 {
-        self.snapshots.iter().filter(|snapshot| is_shared(snapshot)).map(estimate_garbage_bytes).sum()
+        let estimate_bytes = |snapshot: &Snapshot| match snapshot.as_segment() {
+            None => {
+                snapshot.count_heap_bytes() * u64::from(snapshot.counts.deletions)
+                    / u64::from(snapshot.counts.rows.max(1))
+            }
+            Some(it) if it.file.is_inherited.load(Relaxed) || is_shared(snapshot) => estimate_garbage_bytes(snapshot),
+            Some(_) => 0,
+        };
+        self.snapshots.iter().map(estimate_bytes).sum()
     }
 
     /// Returns about how many bytes a rewrite of all documents takes.
@@ -88,8 +98,8 @@ impl State {
 
     /// `builder` is that of the build's format version.
     pub(super) fn estimate_build_cost(&self, builder: &Builder, inputs: &[Snapshot]) -> BuildCost {
-        let memtable_bytes = sum_state_bytes(inputs);
-        let state_bytes = sum_state_bytes(&self.snapshots).saturating_sub(memtable_bytes);
+        let memtable_bytes = inputs.iter().map(|input| self.estimate_state_bytes(input, Some(input.counts))).sum();
+        let state_bytes = self.sum_state_bytes().saturating_sub(memtable_bytes);
         let has_saved_input = inputs.iter().any(Snapshot::is_checkpointed);
         let checkpoint_bytes =
             has_saved_input.then(|| self.get_state_file_layout().compute_max_file_bytes(state_bytes));
@@ -106,12 +116,16 @@ impl State {
             return;
         }
         let (mut stored_bytes, mut pending_bytes, mut garbage_bytes, mut live_bytes) = (0, 0, 0, 0);
-        for snapshot in &self.snapshots {
-            let output_bytes = estimate_output_bytes(snapshot);
+        let mut max_output_bytes = 0;
+        for (snapshot, counts) in self.iterate_input_counts() {
+            // A pending build also writes the rows that were deleted after the log had called for it.
+            let pending_input = counts.map(|counts| Snapshot { counts, ..snapshot.clone() });
+            let input = pending_input.as_ref().unwrap_or(snapshot);
+            let output_bytes = estimate_output_bytes(input);
             live_bytes += output_bytes;
+            max_output_bytes = output_bytes.max(max_output_bytes);
             if snapshot.as_memtable().is_some() {
-                pending_bytes +=
-                    output_bytes + self.builder.estimate_absent_vector_bytes(std::slice::from_ref(snapshot));
+                pending_bytes += output_bytes + self.builder.estimate_absent_vector_bytes(std::slice::from_ref(input));
             } else {
                 stored_bytes += snapshot.get_byte_count();
                 garbage_bytes += if is_shared(snapshot) { 0 } else { estimate_garbage_bytes(snapshot) };
@@ -121,13 +135,13 @@ impl State {
         let sizes = self.layout.segments.iter().map(|segment| segment.size);
         let merge_bytes = (live_bytes as f64 * self.policy.compute_max_build_share(sizes)) as u64;
         let step_bytes = merge_bytes.min(self.options.disk_budget.get_max_file_bytes());
-        let rewrite_bytes = self.snapshots.iter().map(estimate_output_bytes).fold(step_bytes, u64::max);
-        let rewrite_bytes = self.builder.get_segment_layout().compute_max_file_bytes(rewrite_bytes);
-        let checkpoint_bytes = self.get_state_file_layout().compute_max_file_bytes(sum_state_bytes(&self.snapshots));
+        let rewrite_bytes = self.builder.get_segment_layout().compute_max_file_bytes(step_bytes.max(max_output_bytes));
+        let checkpoint_bytes = self.get_state_file_layout().compute_max_file_bytes(self.sum_state_bytes());
+        let saved_bytes = self.sum_saved_memtable_bytes();
         let round_down = |byte_count: u64| byte_count - byte_count % USAGE_GRANULARITY_BYTES;
         self.space_account.set_usage(SpaceUsage {
-            stored_bytes: round_down(stored_bytes + self.saved_memtable_bytes),
-            pending_bytes: round_down(pending_bytes.saturating_sub(self.saved_memtable_bytes)),
+            stored_bytes: round_down(stored_bytes + saved_bytes),
+            pending_bytes: round_down(pending_bytes.saturating_sub(saved_bytes)),
             committed_bytes: round_down(committed_bytes),
             garbage_bytes: round_down(garbage_bytes),
             obsolete_bytes: self.obsolete_bytes,
@@ -136,15 +150,21 @@ impl State {
             checkpoint_bytes: round_down(checkpoint_bytes),
         });
     }
-}
 
-/// Returns what `snapshots` add to a state file: their patches, and all rows of memtables, including replaced ones.
-fn sum_state_bytes(snapshots: &[Snapshot]) -> u64 {
-    let patch_bytes = snapshots.iter().map(|snapshot| snapshot.get_changes().get_patched_metadata_bytes().0);
-    sum_memtable_bytes(snapshots) + patch_bytes.sum::<u64>()
-}
+    /// Returns what `snapshot` adds to a state file: its patches, and the rows of a memtable. See
+    /// [`Self::count_omitted_rows`] for `input_counts`.
+    fn estimate_state_bytes(&self, snapshot: &Snapshot, input_counts: Option<Counts>) -> u64 {
+        let omitted_count = self.count_omitted_rows(snapshot, input_counts);
+        let row_bytes = snapshot.as_memtable().map_or(0, |_| snapshot.estimate_remaining_bytes(omitted_count));
+        row_bytes + snapshot.get_changes().get_patched_metadata_bytes().0
+    }
 
-/// Returns the bytes of the documents in the memtables among `snapshots`.
-pub(super) fn sum_memtable_bytes<'a>(snapshots: impl IntoIterator<Item = &'a Snapshot>) -> u64 {
-    snapshots.into_iter().filter(|snapshot| snapshot.as_memtable().is_some()).map(Snapshot::get_byte_count).sum()
+    fn sum_state_bytes(&self) -> u64 {
+        self.iterate_input_counts().map(|(snapshot, counts)| self.estimate_state_bytes(snapshot, counts)).sum()
+    }
+
+    /// Returns the bytes of the present memtables that the last checkpoint has stored.
+    pub(super) fn sum_saved_memtable_bytes(&self) -> u64 {
+        self.snapshots.iter().filter(|snapshot| snapshot.as_memtable().is_some()).map(Snapshot::get_saved_bytes).sum()
+    }
 }

@@ -15,7 +15,6 @@ use raftsearch_runtime::SpaceAccount;
 use serde::{Deserialize, Serialize};
 
 use super::policy::{MemtableUsage, MergeMode, Policy, Size};
-use super::space::sum_memtable_bytes;
 use super::steps::lacks_parity;
 use crate::build::Builder;
 use crate::hashing::HashedKey;
@@ -106,8 +105,6 @@ pub(super) struct State {
     pub obsolete_bytes: u64,
     /// The obsolete bytes at the start of a checkpoint, until their files are removed.
     pub expiring_bytes: u64,
-    /// The bytes of the present memtables that the last checkpoint has stored.
-    pub saved_memtable_bytes: u64,
     pub space_account: SpaceAccount,
     /// See [`crate::Index::get_checkpoint_request`].
     pub checkpoint_request: Arc<AtomicBool>,
@@ -289,6 +286,7 @@ impl State {
     pub fn set_format_version(&mut self, version: FormatVersion) {
         self.format_version = version;
         self.builder.format_version = version;
+        self.builder.has_directory_copy = version >= FormatVersion::V5;
     }
 
     fn is_outdated(&self, segment: &LogicalSegment) -> bool {
@@ -341,14 +339,16 @@ impl State {
     }
 
     pub(super) fn iterate_pending_inputs(&self) -> impl Iterator<Item = &Snapshot> {
-        let is_pending = |segment: &LogicalSegment| {
-            std::iter::repeat_n(
-                segment.build.as_ref().is_some_and(|build| !build.is_settled),
-                segment.get_snapshot_count(),
-            )
-        };
-        let snapshots = self.snapshots.iter().zip(self.layout.segments.iter().flat_map(is_pending));
-        snapshots.filter(|&(_, is_pending)| is_pending).map(|(snapshot, _)| snapshot)
+        self.iterate_input_counts().filter_map(|(snapshot, counts)| counts.map(|_| snapshot))
+    }
+
+    /// Returns each snapshot with its state when the log called for the pending build that reads it, if there is one.
+    pub(super) fn iterate_input_counts(&self) -> impl Iterator<Item = (&Snapshot, Option<Counts>)> {
+        let counts = self.layout.segments.iter().flat_map(|segment| {
+            let build = segment.build.as_ref().filter(|build| !build.is_settled);
+            (0..segment.get_snapshot_count()).map(move |index| build.map(|build| build.input_counts[index]))
+        });
+        self.snapshots.iter().zip(counts.chain([None]))
     }
 
     pub fn has_pending_builds(&self) -> bool {
@@ -357,15 +357,13 @@ impl State {
 
     /// Replaces the snapshots at `indexes`, and asks for a checkpoint once that would free much disk space.
     pub fn replace_snapshots(&mut self, indexes: Range<usize>, replacement: impl IntoIterator<Item = Snapshot>) {
-        let saved_snapshots = self.snapshots[indexes.clone()].iter().filter(|snapshot| snapshot.is_checkpointed());
-        self.saved_memtable_bytes = self.saved_memtable_bytes.saturating_sub(sum_memtable_bytes(saved_snapshots));
         let budget = &self.builder.directory.runtime.memory;
         self.snapshots[indexes.clone()].iter().for_each(|snapshot| snapshot.charge_as_replaced(budget));
         for replaced in self.snapshots.splice(indexes, replacement).filter(Snapshot::is_checkpointed) {
             match replaced.as_segment().is_some_and(|segment| segment.file.check_links()) {
                 // This link frees nothing, but keeps the last one from freeing the file.
                 true => self.checkpoint_request.store(true, Ordering::Relaxed),
-                false => self.obsolete_bytes += replaced.get_byte_count(),
+                false => self.obsolete_bytes += replaced.get_saved_bytes(),
             }
         }
         let needed_bytes: u64 = self.snapshots.iter().map(Snapshot::get_byte_count).sum();

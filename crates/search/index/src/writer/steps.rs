@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
+use raftsearch_runtime::MemoryUse;
 
 use super::space::estimate_output_bytes;
 use crate::IndexOptions;
@@ -17,8 +18,16 @@ use crate::source::Snapshot;
 pub(super) struct Step {
     pub inputs: Range<usize>,
     pub memory: MemoryEstimate,
-    /// Whether the only input needs over half of the memory limit, and so becomes several files within `memory`.
+    /// Whether the only input is too large for the memory or the disk, and so becomes several files within `memory`.
     pub is_split: bool,
+}
+
+impl Step {
+    /// Returns the step that divides the input at `index` within `max_bytes` of memory.
+    pub fn create_split(index: usize, max_bytes: u64) -> Self {
+        let memory = MemoryEstimate { total_bytes: max_bytes, ..MemoryEstimate::default() };
+        Self { inputs: index..index + 1, memory, is_split: true }
+    }
 }
 
 /// Returns whether `input` is a file without parity blocks.
@@ -80,7 +89,8 @@ pub(super) fn plan_step(
     };
     let mut step = Step { inputs: candidates.start..candidates.start, ..Step::default() };
     let (mut file_bytes, max_file_bytes) = (0, options.disk_budget.get_max_file_bytes());
-    let limit_bytes = builder.directory.runtime.memory.get_limit_bytes();
+    let budget = &builder.directory.runtime.memory;
+    let (limit_bytes, max_memtable_bytes) = (budget.get_limit_bytes(), budget.get_share_bytes(MemoryUse::Builds));
     for (index, input) in candidates.clone().zip(&inputs[candidates]) {
         let memory = estimate_memory(input)?;
         file_bytes += estimate_output_bytes(input);
@@ -97,9 +107,13 @@ pub(super) fn plan_step(
             file_bytes = estimate_output_bytes(input);
             // One build of a segment from 0.1.0 or from a higher limit could abort the process at every start.
             let is_rewrite = input.as_segment().is_some() && input.count_live_rows() > 0 && !is_finished(&step);
-            if is_rewrite && builder.combined_shard_map.is_none() && memory.total_bytes > limit_bytes / 2 {
-                let memory = MemoryEstimate { total_bytes: max_bytes, ..MemoryEstimate::default() };
-                return Ok(Some(Step { memory, is_split: true, ..step }));
+            // So could that of a memtable of distinct words, whose memory is in use until the build has ended.
+            let is_too_large = match input.as_memtable() {
+                Some(_) => input.count_live_rows() > 1 && memory.total_bytes > max_memtable_bytes,
+                None => is_rewrite && memory.total_bytes > limit_bytes / 2,
+            };
+            if is_too_large && builder.combined_shard_map.is_none() {
+                return Ok(Some(Step::create_split(index, max_bytes)));
             }
             // A combined index has no text to index again, so its file keeps serving. `column_bytes` does not count,
             // because one large row in its sample inflates it.

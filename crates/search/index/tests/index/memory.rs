@@ -202,6 +202,24 @@ fn a_split_keeps_the_changes_that_arrive_meanwhile_and_merges_to_the_same_file()
 }
 
 #[test]
+fn a_memtable_whose_build_exceeds_the_share_of_builds_is_split() {
+    for (limit_bytes, is_split) in [(4 << 20, true), (4 << 30, false)] {
+        let mut subject = Subject::new(1, 64);
+        reopen_with_limit(&mut subject.replica, limit_bytes);
+        let create_put = |id: u32| {
+            let text = Vec::from_iter((0..1000).map(|index| (id * 1000 + index).to_string())).join(" ");
+            let content = Content { text: Some(Text::Plain(text)), ..Content::default() };
+            (DocumentKey::new(TENANTS[0], id.to_string()), Change::Put(content))
+        };
+        subject.apply_entry(&Entry::Write((0..16).map(create_put).collect()));
+        subject.apply_entry(&Entry::Compact);
+        subject.replica.finish_builds();
+        subject.check_view();
+        assert_eq!(reopen_with_limit(&mut subject.replica, 4 << 30) > 1, is_split);
+    }
+}
+
+#[test]
 fn a_segment_whose_metadata_exceeds_the_memory_limit_is_split() {
     let mut subject = Subject::new(1, 64);
     for id in 0..256 {

@@ -105,7 +105,33 @@ async fn closing_the_files_of_one_index_leaves_them_readable_for_another() {
     let [parent_view, child_view] = [&parent, &child].map(|index| index.get_reader().get_view());
     parent_view.close_files();
     source.close().unwrap();
-    assert!(parent_view.scrub().is_err() && child_view.scrub().is_ok());
+    parent_view.close_files();
+    child_view.scrub().unwrap();
+    drop((child, child_view));
+    let wait_until_closed = async {
+        while parent_view.scrub().is_ok() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), wait_until_closed)
+        .await
+        .expect("the parent's view keeps the file open");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn children_load_no_block_that_their_parent_has_cached() {
+    let (runtime, options) = (raftsearch_runtime::system::create_runtime(), IndexOptions::default());
+    let [source, first, second] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let (_parent, checkpoint) = create_parent(&runtime, source.path(), &options).await;
+    let _blocker = block_shared_rewrites(&options);
+    let fill_cache = || {
+        options.block_cache.preload_files(usize::MAX >> 1);
+        options.block_cache.get_statistics().loaded_bytes
+    };
+    let parent_bytes = fill_cache();
+    let _children = [&first, &second].map(|it| derive_child(&runtime, source.path(), it.path(), &options, &checkpoint));
+    assert!(parent_bytes > 0);
+    assert_eq!(fill_cache(), parent_bytes);
 }
 
 /// An open bug: a vector search scans whole blocks, so both children pay for all rows of a tenant that the cut divides.

@@ -1,16 +1,18 @@
 //! The disk space of segments, and its estimates.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use raftsearch_index::{Index, IndexOptions};
 use raftsearch_model::{Change, Chunk, CollectionSettings, Content, DocumentKey, FormatVersion, Metadata, Text};
+use raftsearch_runtime::{DiskSpace, Instant};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::generator::TENANTS;
 use crate::model::Entry;
-use crate::replica::{DIRECTORY, Replica, create_settings};
+use crate::replica::{DIRECTORY, Replica, Subject, create_settings};
 
 const DIMENSIONS: usize = 1024;
 const DOCUMENT_COUNT: usize = 1000;
@@ -164,4 +166,78 @@ fn estimate_of_a_memtable_covers_its_distinct_terms_and_columns() {
         println!("case {case}: estimated {estimated_bytes} bytes, and wrote {file_bytes}");
         assert!((file_bytes..2 * file_bytes).contains(&estimated_bytes), "case {case}");
     }
+}
+
+#[test]
+fn segment_from_a_much_larger_disk_is_divided_if_that_fits() {
+    for (fits, has_several_files) in [(true, false), (true, true), (false, false)] {
+        let mut subject = Subject::new(1, 64);
+        let (budget, runtime) = (subject.replica.options.disk_budget.clone(), subject.replica.runtime.clone());
+        // A merge writes files of up to a twelfth of this.
+        let total_bytes = if has_several_files { 120 << 20 } else { 1 << 40 };
+        budget.record_space(DiskSpace { available_bytes: total_bytes, total_bytes }, runtime.now());
+        for start in (0..300).step_by(30) {
+            let puts = (start..start + 30).map(|id| (create_key(id), Change::Put(create_attachment(id))));
+            subject.apply_entry(&Entry::Write(puts.collect()));
+        }
+        subject.apply_entry(&Entry::Compact);
+        subject.replica.finish_builds();
+        subject.apply_entry(&Entry::Write(vec![(create_key(7), Change::Delete)]));
+        let replica = &mut subject.replica;
+        let (checkpoint, file_bytes) = (replica.write_checkpoint(), replica.get_view().estimate_garbage().1);
+        replica.host.get_disk().set_capacity(if fits { 3 * file_bytes } else { file_bytes * 3 / 2 });
+        let segment_count = checkpoint.files.iter().filter(|name| name.ends_with(".segment")).count();
+        assert_eq!(segment_count > 1, has_several_files);
+        // The restarted node has not measured its disk yet.
+        replica.options.disk_budget = Default::default();
+        let budget = replica.options.disk_budget.clone();
+        let space = replica.runtime.disk.get_space(Path::new(DIRECTORY)).unwrap();
+        replica.restart(&checkpoint.manifest).unwrap();
+        replica.finish_builds();
+        let reserve_bytes =
+            space.available_bytes as i64 - budget.record_space(space, replica.runtime.now()).headroom_bytes;
+        assert_eq!(reserve_bytes < file_bytes as i64 / 2, fits, "{reserve_bytes} are reserved for {file_bytes} bytes");
+        assert!(!fits || replica.index.get_checkpoint_request().load(Ordering::Relaxed));
+        subject.check_view();
+    }
+}
+
+/// Returns a replica whose memtable has the documents `0..100`, of 20 KB each.
+fn create_replica_with_memtable() -> Replica {
+    let mut replica = Replica::new(0, &IndexOptions::default());
+    let puts = (0..100).map(|id| (create_key(id), Change::Put(create_attachment(id))));
+    apply_entries(&mut replica, [Entry::Write(puts.collect())]);
+    replica
+}
+
+fn create_deletions(ids: std::ops::Range<usize>) -> Entry {
+    Entry::Write(ids.map(|id| (create_key(id), Change::Delete)).collect())
+}
+
+#[test]
+fn checkpoint_needs_no_space_for_purged_rows_and_leads_to_the_same_segment() {
+    let [mut restarted, mut running] = [(); 2].map(|()| {
+        let mut replica = create_replica_with_memtable();
+        apply_entries(&mut replica, [create_deletions(0..75), Entry::Purge, create_deletions(75..80)]);
+        replica
+    });
+    restarted.host.get_disk().set_available_bytes(Some(800 << 10));
+    let checkpoint = restarted.write_checkpoint();
+    restarted.host.get_disk().set_available_bytes(None);
+    restarted.restart(&checkpoint.manifest).unwrap();
+    assert_eq!(restarted.get_view().get_document_count(), 20);
+    restarted.finish_builds();
+    running.finish_builds();
+    assert_eq!(restarted.write_checkpoint(), running.write_checkpoint());
+}
+
+#[test]
+fn headroom_counts_the_deleted_rows_that_a_pending_build_still_writes() {
+    let mut replica = create_replica_with_memtable();
+    let headrooms = [Entry::Compact, create_deletions(0..60)].map(|entry| {
+        apply_entries(&mut replica, [entry]);
+        let space = DiskSpace { available_bytes: 1 << 30, total_bytes: 1 << 30 };
+        replica.options.disk_budget.record_space(space, Instant::default()).headroom_bytes
+    });
+    assert_eq!(headrooms[0], headrooms[1]);
 }

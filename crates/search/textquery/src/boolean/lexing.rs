@@ -60,6 +60,11 @@ pub(super) fn strip_negation_sign(input: &str, is_value: bool) -> Option<&str> {
     (!is_number && !rest.starts_with('=')).then_some(rest)
 }
 
+/// Returns whether `input` starts with `NOT`, or with a sign that negates.
+pub(super) fn starts_negation(input: &str, is_value: bool) -> bool {
+    strip_operator(input, &NOT).or(strip_negation_sign(input, is_value)).is_some()
+}
+
 /// Returns whether `input` starts with what looks like a negation sign: a dash, or a sign after invisible characters.
 pub(super) fn starts_with_lookalike_sign(input: &str) -> bool {
     let is_invisible =
@@ -107,7 +112,7 @@ pub(super) fn find_value_problem(value: &str) -> Option<&str> {
     if is_url(&value) {
         None
     } else if value.contains("..") {
-        Some("a range; write `name:(>=1 <=3)`")
+        Some(RANGE)
     } else if value.contains([',', ';', '、']) {
         Some("a list; write `name:(a OR b)`")
     } else if value.starts_with(['\'', '‘', '`']) || value.ends_with('\\') {
@@ -120,6 +125,7 @@ pub(super) fn find_value_problem(value: &str) -> Option<&str> {
 }
 
 const COMPARISON: &str = "a comparison; write `name:value`, `name:>=3` or `NOT name:value`";
+pub(super) const RANGE: &str = "a range; write `name:(>=1 <=3)`";
 pub(super) const NEGATION: &str = "a sign that may negate; write `NOT` before the clause";
 
 /// Describes an operator that is refused in both words and values.

@@ -22,7 +22,7 @@ use raftsearch_model::{Error, FieldWeights, Filter, Fuzziness, Operator, Result,
 
 use self::lexing::{
     AND, CLOSING_PARENTHESES, NEGATION, NOT, OPENING_PARENTHESES, OR, ends_conjunction, find_word_problem, get_word,
-    split_field, split_spaced_field, starts_with_lookalike_sign, strip_negation_sign, strip_operator,
+    split_field, split_spaced_field, starts_negation, starts_with_lookalike_sign, strip_negation_sign, strip_operator,
 };
 use self::operands::{Operand, combine_filters};
 use crate::TextQuery;
@@ -120,7 +120,18 @@ impl<'a> Parser<'a> {
             return Err(self.create_error(start, &reason));
         }
         self.rest = rest;
+        if starts_negation(rest, true) {
+            let reason = format!("`{name:.64}:` is followed by {NEGATION}, or quote it if it is text");
+            return Err(self.create_error(start, &reason));
+        } else if starts_negation(rest, false) {
+            // The sign of `balance: -5` excludes nothing.
+            self.count_clause()?;
+            let value = self.parse_value(name, false)?;
+            let words = self.create_text(format!("\"{}\"", self.get_parsed_text(start)), !nesting.is_negated)?;
+            return Ok(Operand::from_words(combine_filters(words.into_iter().chain([value]).collect(), Filter::Or)));
+        }
         let (value, value_end) = (self.parse_value(name, false).ok(), self.rest.len());
+        self.refuse_range(self.get_parsed_text(rest))?;
         self.rest = start;
         let words = self.parse_items(nesting, 2)?.filter;
         let value = value.filter(|_| value_end == self.rest.len());
@@ -232,7 +243,8 @@ impl<'a> Parser<'a> {
 
     /// Returns the name and the input from the value on, if `input` starts with `name: value` or `name: (`.
     fn find_spaced_field<'b>(&self, input: &'b str) -> Option<(&'b str, &'b str)> {
-        let starts_value = |rest| self.starts_item(rest) && split_spaced_field(rest).is_none();
+        let starts_value =
+            |rest| starts_negation(rest, false) || self.starts_item(rest) && split_spaced_field(rest).is_none();
         split_spaced_field(input).filter(|&(_, rest)| self.starts_group(rest) || starts_value(rest))
     }
 
@@ -241,8 +253,8 @@ impl<'a> Parser<'a> {
     }
 
     fn starts_item(&self, input: &str) -> bool {
-        let operand = strip_operator(input, &AND).or(strip_operator(input, &NOT)).or(strip_negation_sign(input, false));
-        !ends_conjunction(input) && operand.is_none() && !self.starts_group(input) && split_field(input).is_none()
+        let starts_operator = strip_operator(input, &AND).is_some() || starts_negation(input, false);
+        !ends_conjunction(input) && !starts_operator && !self.starts_group(input) && split_field(input).is_none()
     }
 
     /// Skips whitespace, and fails unless a clause follows.

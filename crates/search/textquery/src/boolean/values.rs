@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use raftsearch_model::{Filter, Period, Predicate, Result, Scalar, Syntax, TextCondition, Timestamp};
 
 use super::Parser;
-use super::lexing::{ends_value, find_value_problem, get_word};
+use super::lexing::{
+    AND, CLOSING_PARENTHESES, NEGATION, NOT, RANGE, ends_conjunction, ends_value, find_value_problem, get_word,
+    strip_operator,
+};
 use super::operands::{combine_filters, negate_filter};
 use crate::syntax::{ends_with_wildcard, iterate_items, split_quotation, starts_operand, unescape_quotation};
 
@@ -52,12 +55,29 @@ impl Parser<'_> {
             return Err(self.create_error(start, &reason));
         }
         self.refuse_operand(start, value, find_value_problem)?;
+        let next = self.rest.trim_start();
+        if NOT.contains(&value) && !ends_conjunction(next) && strip_operator(next, &AND).is_none() {
+            return Err(self.create_error(start, &format!("the value is {NEGATION}, or quote it if it is text")));
+        }
+        self.refuse_range(value)?;
         let is_date = Timestamp::parse(value).is_some_and(Timestamp::is_date);
         let continues_date = || Timestamp::parse(&format!("{value} {}", get_word(self.rest.trim_start())));
         if !ends_value(self.rest) || (is_date && continues_date().is_some_and(|time| !time.is_date())) {
             let reason =
                 format!("the value of `{name:.64}` seems to continue; quote all of it, with `\\\"` for a `\"`");
             return Err(self.create_error(start, &reason));
+        }
+        Ok(())
+    }
+
+    /// Fails if `TO` follows `value`, which was parsed last, and that is a number or a time, or the range ends a group.
+    pub(super) fn refuse_range(&self, value: &str) -> Result<()> {
+        let next = self.rest.trim_start();
+        let Some(end) = strip_operator(next, &["TO"]).map(str::trim_start) else { return Ok(()) };
+        let after_end = &end[get_word(end).len()..];
+        let ends_group = after_end.len() < end.len() && after_end.trim_start().starts_with(CLOSING_PARENTHESES);
+        if ends_group || value == "*" || value.contains(|next: char| next.is_ascii_digit()) {
+            return Err(self.create_error(next, &format!("`TO` is {RANGE}, or quote it if it is text")));
         }
         Ok(())
     }
@@ -82,10 +102,7 @@ impl Parser<'_> {
             let is_null = test_key(Predicate::In(vec![Scalar::Null]));
             filters.push(Filter::And(vec![is_null, negate_filter(test_field_presence())]));
         }
-        // As in `sort`, a metadata key of that name precedes the document's id.
-        if matches!(name, "id" | "_id") {
-            filters.push(Filter::And(vec![negate_filter(test_key(Predicate::Exists)), Filter::Id(on_string)]));
-        }
+        filters.extend(create_id_condition(name, on_string));
         if starts_operand(value) {
             let text = format!("{name}:{value}");
             let names_field = iterate_items(self.analyzer, &text, Syntax::Query).all(|it| it.field.is_some());
@@ -93,6 +110,12 @@ impl Parser<'_> {
         }
         Ok(filters)
     }
+}
+
+/// Returns the test of the document's id if `name` means it. As in `sort`, a metadata key of that name precedes the id.
+fn create_id_condition(name: &str, predicate: Predicate) -> Option<Filter> {
+    let has_key = Filter::Condition { key: name.into(), predicate: Predicate::Exists };
+    matches!(name, "id" | "_id").then(|| Filter::And(vec![negate_filter(has_key), Filter::Id(predicate)]))
 }
 
 /// Returns `value` without its quotation marks and its wildcard, and whether it has a wildcard.
@@ -124,7 +147,13 @@ fn list_typed_values(value: &str) -> Vec<Scalar> {
 fn create_comparisons(key: &str, create_predicate: CreatePredicate, value: &str) -> Vec<Filter> {
     let create_condition = |bound| Filter::Condition { key: key.into(), predicate: create_predicate(bound) };
     let mut on_strings = create_condition(Scalar::String(read_string(value).0));
-    let Some(number) = parse_number(value) else { return vec![on_strings] };
+    let Some(number) = parse_number(value) else {
+        let on_id = create_id_condition(key, create_predicate(Scalar::String(read_string(value).0)));
+        return [on_strings]
+            .into_iter()
+            .chain(on_id.filter(|_| split_quotation(value, Syntax::Query).is_some()))
+            .collect();
+    };
     let mut year_keys = BTreeSet::new();
     on_strings.read_bounds_as_years(&mut year_keys);
     [create_condition(number)].into_iter().chain((!year_keys.is_empty()).then_some(on_strings)).collect()

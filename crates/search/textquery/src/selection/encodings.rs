@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hasher};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
-use encoding_rs::{Encoding, ISO_2022_JP, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+use encoding_rs::{BIG5, EUC_KR, Encoding, GBK, ISO_2022_JP, SHIFT_JIS, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
 use raftsearch_analyzer::list_readings;
 use raftsearch_runtime::should_stop;
 
@@ -41,7 +41,7 @@ type Decoder = (fn(&str, Charset) -> Option<String>, usize);
 /// From the outside in, as in a log of a forwarded e-mail with a link that has JSON.
 const DECODERS: [Decoder; 5] = [
     (decode_backslashes, 2),
-    (decode_mail, 1),
+    (decode_mail, 2),
     (decode_headers, 1),
     (decode_percent, MAX_PERCENT_DEPTH),
     (decode_unicode_escapes, 1),
@@ -56,26 +56,56 @@ pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -
         hasher.write(form.as_bytes());
         known_hashes.insert(hasher.finish()) && is_match(form)
     };
-    list_charsets(text).into_iter().any(|charset| has_decoding_in_charset(text, charset, &mut is_new_match))
+    let (mut charsets, mut index) = (vec![WINDOWS_1252], 0);
+    while let Some(&charset) = charsets.get(index) {
+        if has_decoding_in_charset(text, charset, &mut charsets, &mut is_new_match) {
+            return true;
+        }
+        index += 1;
+    }
+    false
 }
 
-/// Returns Latin-1, and the other charsets besides UTF-8 that `text` declares, as the parts of an e-mail do.
-fn list_charsets(text: &str) -> Vec<Charset> {
-    let mut charsets = vec![WINDOWS_1252];
-    let declarations = ["charset=", "Charset=", "CHARSET="].into_iter().flat_map(|name| text.split(name).skip(1));
+/// Adds the charsets besides UTF-8 that `text` declares, as the parts of an e-mail do.
+fn add_declared_charsets(text: &str, charsets: &mut Vec<Charset>) {
+    // A parameter such as `filename*=koi8-r''%F0` begins with its own charset.
+    let declarations = ["charset=", "Charset=", "CHARSET=", "*="].into_iter().flat_map(|name| text.split(name).skip(1));
     for rest in declarations.take_while(|_| !should_stop(100)) {
-        let rest = rest.strip_prefix("3D").unwrap_or(rest).trim_start_matches(['"', '\'', '\\']);
+        let rest = rest.trim_start_matches("3D").trim_start_matches(['"', '\'', '\\']);
+        let rest =
+            ["&quot;", "&#34;", "&#39;", "&#x27;"].iter().find_map(|mark| rest.strip_prefix(mark)).unwrap_or(rest);
         let label = rest.split(|next: char| !next.is_ascii_alphanumeric() && !matches!(next, '-' | '_')).next();
-        let charset = label.and_then(|label| Encoding::for_label_no_replacement(label.as_bytes()));
+        let charset = label.and_then(find_charset);
         charsets
             .extend(charset.filter(|it| *it != UTF_8 && !charsets.contains(it) && charsets.len() <= MAX_CHARSET_COUNT));
     }
-    charsets
 }
 
-fn has_decoding_in_charset(text: &str, charset: Charset, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
+/// Mail programs also use the numbers of the Windows code pages, which the WHATWG's labels lack.
+fn find_charset(label: &str) -> Option<Charset> {
+    match &*label.to_ascii_lowercase() {
+        "cp932" => Some(SHIFT_JIS),
+        "cp936" => Some(GBK),
+        "cp949" => Some(EUC_KR),
+        "cp950" => Some(BIG5),
+        _ => Encoding::for_label_no_replacement(label.as_bytes()),
+    }
+}
+
+/// Also extends `charsets` by those that `text` or its Base64 parts declare.
+fn has_decoding_in_charset(
+    text: &str,
+    charset: Charset,
+    charsets: &mut Vec<Charset>,
+    is_match: &mut dyn FnMut(&str) -> bool,
+) -> bool {
     let mut text = Cow::Borrowed(text);
     for _ in 0..MAX_BASE64_DEPTH {
+        add_declared_charsets(&text, charsets);
+        // This charset has only 7 bits, and so needs no further encoding.
+        if charset == ISO_2022_JP && is_match(&decode_bytes(text.as_bytes().to_vec(), charset)) {
+            return true;
+        }
         let short_text = shorten_base64_blocks(&text);
         if has_unescaped_form(&short_text, charset, &DECODERS, is_match) {
             return true;
@@ -151,13 +181,17 @@ fn decode_repeatedly(text: &str, charset: Charset, (decode, max_depth): Decoder)
     form
 }
 
-/// Returns whether `bytes` are UTF-8, and not the escape sequences of `charset`.
+/// Returns whether `bytes` are read as UTF-8 instead of in `charset`. The bytes of many double-byte characters are valid
+/// UTF-8 too, so a declared charset has all words that are no ASCII, and Latin-1 gives their other reading.
 fn is_utf8(bytes: &[u8], charset: Charset) -> bool {
-    str::from_utf8(bytes).is_ok() && !(charset == ISO_2022_JP && bytes.contains(&ESCAPE))
+    match charset == WINDOWS_1252 {
+        true => str::from_utf8(bytes).is_ok(),
+        false => bytes.is_ascii() && !(charset == ISO_2022_JP && bytes.contains(&ESCAPE)),
+    }
 }
 
-/// Reads the words of `bytes` that are no UTF-8 in `charset`. Latin-1 applies only to their invalid bytes, so that a link
-/// which is cut inside a character keeps its other ones.
+/// Reads the words of `bytes` in `charset`. Latin-1 applies only to the bytes that are no UTF-8, so that a link which is
+/// cut inside a character keeps its other ones.
 fn decode_bytes(bytes: Vec<u8>, charset: Charset) -> String {
     if is_utf8(&bytes, charset) {
         return String::from_utf8(bytes).expect("the bytes are UTF-8");
@@ -202,9 +236,20 @@ fn read_hexadecimal_byte(rest: &str, bytes: &mut Vec<u8>) -> Option<usize> {
     Some(2)
 }
 
-/// Decodes each `%40`.
+/// Decodes each `%40`, also in a mail header's parameter that is divided into sections.
 fn decode_percent(text: &str, charset: Charset) -> Option<String> {
-    replace_escapes(text, charset, '%', read_hexadecimal_byte)
+    let joined = replace_escapes(text, WINDOWS_1252, ';', read_section_start);
+    replace_escapes(joined.as_deref().unwrap_or(text), charset, '%', read_hexadecimal_byte).or(joined)
+}
+
+/// Reads the ` filename*1*=` of RFC 2231 that continues a parameter, and removes the quotation marks around it.
+fn read_section_start(rest: &str, bytes: &mut Vec<u8>) -> Option<usize> {
+    let number = rest.trim_start().trim_start_matches(|next: char| next.is_ascii_alphabetic()).strip_prefix('*')?;
+    let sign =
+        number.strip_prefix(|next| matches!(next, '1'..='9'))?.trim_start_matches(|next: char| next.is_ascii_digit());
+    let value = sign.trim_start_matches('*').strip_prefix('=')?;
+    bytes.pop_if(|last| *last == b'"');
+    Some(rest.len() - value.strip_prefix('"').unwrap_or(value).len())
 }
 
 /// Decodes the escapes of JSON and of string literals, such as `\u0040`, `\x40` and `\n`.
@@ -268,7 +313,7 @@ fn read_encoded_word(rest: &str, bytes: &mut Vec<u8>) -> Option<usize> {
         return None;
     };
     // A language may follow the charset. A character of UTF-8 may continue in the next word.
-    match Encoding::for_label_no_replacement(charset.split('*').next()?.as_bytes()).filter(|&it| it != UTF_8) {
+    match find_charset(charset.split('*').next()?).filter(|&it| it != UTF_8) {
         Some(charset) => bytes.extend(charset.decode_without_bom_handling(&word).0.bytes()),
         None => bytes.extend(word),
     }

@@ -256,12 +256,13 @@ impl TextSelection {
                 || conditions.iter().any(|it| !should_stop(50) && it.classify_field(name, &field) == Verdict::Selected)
         };
         fields.iter().any(|(name, text)| has_decoding(&text.source, &mut |text| is_sparing(name, text)))
-            || self.has_metadata_value(document, &mut |key, text| {
-                // `-status:open` may have been meant for the metadata.
-                conditions.iter().any(|it| it.field.as_ref().is_some_and(|name| is_same_field(name, key)))
-                    || is_sparing(key, text)
-                    || has_decoding(text, &mut |text| is_sparing(key, text))
-            })
+            || self.hidden_fields.is_empty()
+                && document.has_sparing_metadata(&mut |key, text| {
+                    // `-status:open` may have been meant for the metadata.
+                    conditions.iter().any(|it| it.field.as_ref().is_some_and(|name| is_same_field(name, key)))
+                        || is_sparing(key, text)
+                        || has_decoding(text, &mut |text| is_sparing(key, text))
+                })
     }
 
     fn classify_texts(&self, analyzer: Analyzer, document: &StoredDocument<'_>, fields: &Fields<'_>) -> Verdict {

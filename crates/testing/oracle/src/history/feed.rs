@@ -20,7 +20,7 @@ pub struct FeedReader {
     pub has_purges: bool,
     /// Whether a forced recovery may expire the cursor.
     pub has_forced_recovery: bool,
-    /// Whether shards may be split, so that an error may name one that the cursor lacks.
+    /// Whether shards may be split, so that an error may name one that the cursor lacks. The history must have it.
     pub has_splits: bool,
     cursor: Option<FeedCursor>,
     /// The cursor that has expired since the last page.
@@ -53,7 +53,7 @@ impl FeedReader {
                 self.changes.clear();
                 return Ok(Vec::new());
             }
-            Err(error) if is_read_outage(&error, has_shard) => return Ok(Vec::new()),
+            Err(error) if is_read_outage(&error, has_shard) => return Ok(vec![Call::FailedRead { error }]),
             Err(error) => return Err(format!("the change feed returned {error:?}")),
         };
         let get_identity = |cursor: &FeedCursor| (cursor.collection, cursor.first_group);

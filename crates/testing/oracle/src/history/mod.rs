@@ -8,6 +8,7 @@
 //! response reveals, may therefore take effect at any unused log index after its invocation. Such a write may explain
 //! more than one observation.
 
+mod causes;
 mod classes;
 mod feed;
 mod order;
@@ -24,10 +25,11 @@ use std::fmt;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionSettings, Document, DocumentKey, FeedCursor, LogIndex, Operation, Result, RoutingKey, SearchRequest,
-    SearchResponse, WriteResult, get_epoch,
+    CollectionSettings, Document, DocumentKey, Error, FeedCursor, LogIndex, Operation, Result, RoutingKey,
+    SearchRequest, SearchResponse, WriteResult, get_epoch,
 };
 
+pub use causes::{Condition, Period};
 pub use classes::compute_routing_key;
 pub use feed::FeedReader;
 pub use outages::is_read_outage;
@@ -37,6 +39,7 @@ const MAX_UNDECIDED_PERCENT: usize = 1;
 /// Every request that one collection received, from its creation on.
 ///
 /// Requests must be well-formed, and the metadata of every put and patch must hold a value that no other one has.
+/// An edit may have only metadata, chunks and removed chunks.
 /// Retries under one idempotency key must follow within the time for which keys are remembered.
 #[derive(Clone, Debug)]
 pub struct History {
@@ -48,6 +51,8 @@ pub struct History {
     pub boundaries: BTreeMap<usize, Vec<RoutingKey>>,
     /// By the number of earlier reindexes and the parent, the children of each split. See [`Self::record_split`].
     pub splits: BTreeMap<usize, BTreeMap<raftsearch_model::ShardId, splits::Children>>,
+    /// The times in which errors may name each cause. See [`Self::begin_period`].
+    pub periods: Vec<Period>,
     /// The requests, in any order. A [`Violation`] names them by their index here.
     pub events: Vec<Event>,
 }
@@ -60,6 +65,7 @@ impl History {
             reindexes: Vec::new(),
             boundaries: BTreeMap::new(),
             splits: BTreeMap::new(),
+            periods: Vec::new(),
             events: Vec::new(),
         }
     }
@@ -120,6 +126,11 @@ pub enum Call {
         /// The response.
         result: Option<Result<SearchResponse>>,
     },
+    /// A read of many documents, of a page of the feed or of an export that has failed.
+    FailedRead {
+        /// The response.
+        error: Error,
+    },
     /// A 410 of the change feed that only a purge can explain. The event may be later than that response.
     FeedExpiry {
         /// The cursor that was refused.
@@ -160,6 +171,8 @@ pub enum ViolationKind {
     WrongCursor,
     /// A well-formed request got a response that the interface does not allow for it.
     UnexpectedResponse,
+    /// An error names a cause that did not hold, or a shard that was not live.
+    FalseCause,
     /// So many events are undecided that the history proves too little.
     TooManyUndecided,
 }
@@ -207,6 +220,7 @@ pub fn check_history(history: &History) -> Verdict {
     let mut reads = reads::collect_reads(classes, &searches, &mut verdict);
     reads::locate_unknown_writes(&mut writes, &mut reads, &mut verdict);
     splits::join_writes(classes, &mut writes, &mut verdict);
+    causes::check_causes(history, &mut verdict);
     feed::check_expiries(history, &writes, &mut verdict);
     let orders = order::build_orders(classes, &writes, &reads, &searches, &mut verdict);
     let timelines = timeline::replay_documents(classes, &writes, &reads, &orders, &mut verdict);

@@ -21,16 +21,21 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
         (Some(expected), Some(document)) => expected.matches(document.version),
     };
     let (content, effect) = match (&operation.change, &state) {
-        (Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_), _) => {
-            unreachable!("a history has only changes of version 1")
+        (Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_), _) => {
+            unreachable!("a history has only puts, patches and deletes")
         }
-        (Change::Patch(_), None) => return Err(ErrorCode::NotFound),
+        (Change::Patch(_) | Change::Edit(_), None) => return Err(ErrorCode::NotFound),
         _ if !is_expected_version => return Err(ErrorCode::VersionConflict),
         (Change::Delete, _) => return Ok(state.take().map_or(WriteEffect::NotFound, |_| WriteEffect::Deleted)),
         (Change::Put(content), None) => (content.clone(), WriteEffect::Created),
         (Change::Put(content), Some(_)) => (content.clone(), WriteEffect::Updated),
         (Change::Patch(patch), Some(document)) => {
             (merge_patch(&document.content, patch, operation)?, WriteEffect::Updated)
+        }
+        (Change::Edit(edit), Some(document)) => {
+            let mut content = merge_patch(&document.content, &edit.content, operation)?;
+            content.chunks.retain(|chunk| !edit.removed_chunks.contains(&chunk.id));
+            (content, WriteEffect::Updated)
         }
     };
     *state = Some(Rc::new(Document { key: operation.key.clone(), version, content }));

@@ -24,6 +24,10 @@ struct PipeState {
     /// Frames with their arrival times, in order of arrival. `None` is a part that completes no frame.
     frames: VecDeque<(Duration, Option<Bytes>)>,
     buffered_bytes: usize,
+    /// See [`crate::LinkConditions::stalls_after_large_frame`].
+    is_stalled: bool,
+    /// A frame counts as a packet, and a lost one as retransmitted.
+    statistics: raftsearch_runtime::LinkStatistics,
     /// When the last frame has left the sender, under the link's throughput limit.
     busy_until: Duration,
     /// The arrival time of the last frame that was not reordered.
@@ -74,6 +78,7 @@ impl Pipe {
         let latency = queue_delay + scheduler.sample_duration(&conditions.latency);
         self.network.state.lock().sent_frame_count += frames.len() as u64;
         let state = &mut *self.state.lock();
+        state.statistics.sent_count += frames.len() as u32;
         for frame in frames {
             scheduler.trace(frame);
             state.busy_until = state.busy_until.max(self.get_time());
@@ -84,7 +89,9 @@ impl Pipe {
             state.last_arrival = state.last_arrival.max(state.busy_until + latency);
             let arrival = state.last_arrival;
             let is_too_large = conditions.max_frame_bytes.is_some_and(|max_bytes| frame.len() > max_bytes);
-            if is_too_large || scheduler.sample_event(conditions.loss_probability) {
+            state.is_stalled |= is_too_large && conditions.stalls_after_large_frame;
+            if is_too_large || state.is_stalled || scheduler.sample_event(conditions.loss_probability) {
+                state.statistics.retransmitted_count += 1;
                 continue;
             }
             while part_arrival < state.busy_until + latency {
@@ -211,6 +218,10 @@ impl Drop for Sender {
 impl FrameSender for Sender {
     fn send<'a>(&'a mut self, frames: &'a [Bytes]) -> BoxFuture<'a, io::Result<()>> {
         Box::pin(self.0.send(frames))
+    }
+
+    fn read_statistics(&self) -> Option<raftsearch_runtime::LinkStatistics> {
+        Some(self.0.outgoing.state.lock().statistics)
     }
 }
 

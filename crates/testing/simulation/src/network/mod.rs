@@ -39,6 +39,8 @@ pub struct LinkConditions {
     pub bytes_per_second: Option<u64>,
     /// Larger frames are lost, as in an MTU black hole.
     pub max_frame_bytes: Option<usize>,
+    /// Whether all later frames of a connection are lost with one above `max_frame_bytes`, as on TCP.
+    pub stalls_after_large_frame: bool,
     /// The probability that a frame is lost.
     pub loss_probability: f64,
     /// The probability that a frame arrives a second time, up to `max_reorder_delay` later.
@@ -55,6 +57,7 @@ impl Default for LinkConditions {
             latency: Duration::from_micros(50)..=Duration::from_micros(500),
             bytes_per_second: None,
             max_frame_bytes: None,
+            stalls_after_large_frame: false,
             loss_probability: 0.0,
             duplication_probability: 0.0,
             reorder_probability: 0.0,

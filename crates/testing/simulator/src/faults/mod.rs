@@ -236,6 +236,8 @@ impl<'a> FaultInjector<'a> {
     fn note_state_loss(&self) {
         self.note_overlap();
         self.cluster.configurations_before_loss.borrow_mut().extend(self.cluster.find_newest_configurations());
+        let states = self.cluster.state_before_loss.take().into_iter().chain(self.cluster.find_newest_state());
+        self.cluster.state_before_loss.replace(states.max_by_key(|state| state.index));
         if self.cluster.check_redundancy().is_ok() {
             self.cluster.list_members().iter().for_each(|member| member.has_restarted.set(false));
         }
@@ -276,5 +278,32 @@ impl<'a> FaultInjector<'a> {
             || (self.scenario.has_overlapping_losses
                 && self.is_state_loss_enabled(member)
                 && self.cluster.list_members().iter().any(is_remaining_initial_member))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raftsearch_model::CollectionRequest;
+    use raftsearch_node::Tuning;
+    use raftsearch_simulation::Simulation;
+
+    use super::*;
+    use crate::Client;
+    use crate::convergence::PROGRESS_TIMEOUT;
+
+    #[test]
+    fn history_learns_of_a_split_that_only_lost_disks_had() {
+        let cluster = Cluster::new(Simulation::new(0), 1, 0, Tuning::create_for_simulation());
+        cluster.run(async {
+            let request = CollectionRequest { shards: Some(1), ..CollectionRequest::new(1) };
+            let client = Client::create_collection(&cluster, &request).await.unwrap();
+            client.split_shard(0, PROGRESS_TIMEOUT).await.unwrap();
+            client.history.borrow_mut().splits.clear();
+            let scenario = Scenario::sample(&mut cluster.simulation.create_generator());
+            FaultInjector::new(&cluster, &scenario).note_state_loss();
+            cluster.get_member(1).host.cut_power();
+            client.inspect_ranges();
+            assert_eq!(client.list_shards(), [1, 2]);
+        });
     }
 }

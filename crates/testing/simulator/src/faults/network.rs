@@ -51,10 +51,27 @@ impl FaultInjector<'_> {
         network.heal();
     }
 
+    /// Loses the frames of `member` that exceed `max_frame_bytes` for a while, unless the scenario allows only one fault at
+    /// a time.
+    pub async fn lose_large_frames(&self, member: &SimulatedNode, max_frame_bytes: usize) {
+        if self.scenario.expects_availability {
+            return;
+        }
+        let (network, _shared) = (self.cluster.simulation.get_network(), self.exclusion.read().await);
+        let conditions =
+            LinkConditions { max_frame_bytes: Some(max_frame_bytes), ..self.scenario.link_conditions.clone() };
+        for other in self.cluster.list_members().iter().filter(|other| other.id != member.id) {
+            network.set_link_conditions(&member.host, &other.host, conditions.clone());
+        }
+        member.faults.count_during(self.sleep_during_fault()).await;
+        network.heal();
+    }
+
     pub(super) async fn degrade_network(&self) {
         let conditions = {
             let generator = &mut *self.cluster.get_generator();
             LinkConditions {
+                stalls_after_large_frame: false,
                 max_frame_bytes: choose(generator, &[None, None, None, Some(300)]),
                 latency: Duration::ZERO..=Duration::from_millis(choose(generator, &[1, 1, 10, 100])),
                 bytes_per_second: choose(generator, &[None, None, Some(20_000)]),

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{Action, ApiKey, ErrorCode, Grant};
+use raftsearch_model::{Action, ApiKey, ErrorCode, Grant, RecoveryRequest};
 use raftsearch_node::{Node, Tuning};
+use raftsearch_runtime::Pool;
 use raftsearch_simulation::Simulation;
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
@@ -204,6 +205,60 @@ fn revocation_waits_for_a_lease_that_a_node_renewed_after_its_removal() {
         assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
         harness.cluster.drain_member(&removed).await.ok();
         network.heal();
+    });
+}
+
+#[test]
+fn revocation_waits_until_a_drained_majority_is_heard_or_named_as_lost() {
+    for is_lost in [false, true] {
+        run_scenario(0..1, (1, 3), async |harness| {
+            let removed_nodes = [(); 4].map(|()| harness.cluster.join_node());
+            harness.converge().await;
+            let (member, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
+            create_api_key(&member, "a").await;
+            harness.sleep_millis(7000).await;
+            let hosts = harness.cluster.list_hosts();
+            network.partition(&hosts[..3], &hosts[3..]);
+            for removed in &removed_nodes {
+                remove_node(harness, &member, removed).await;
+            }
+            harness.sleep_millis(7000).await;
+            let result = member.call(TIMEOUT, async |node| node.revoke_key("a").await).await.unwrap();
+            assert!(result.unwrap_err().message.contains("the nodes [4, 5, 6, 7] have not confirmed it"));
+            if is_lost {
+                removed_nodes.iter().for_each(|removed| harness.cluster.isolate_member(removed));
+                let request =
+                    RecoveryRequest { lost_nodes: vec![4, 5, 6, 7], accept_data_loss: true, ..Default::default() };
+                member.call(TIMEOUT, async move |node| node.force_recovery(&request).await).await.unwrap().unwrap();
+            } else {
+                network.heal();
+            }
+            for removed in &removed_nodes {
+                harness.cluster.drain_member(removed).await.ok();
+            }
+            let result = member.call(TIMEOUT, async |node| node.revoke_key("a").await).await.unwrap();
+            assert_eq!(result.unwrap_err().code, ErrorCode::NotFound);
+            network.heal();
+        });
+    }
+}
+
+#[test]
+fn removed_node_that_keeps_running_renews_no_lease() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let (initial_member, removed) = (harness.cluster.get_member(1), harness.cluster.join_node());
+        harness.converge().await;
+        create_api_key(&initial_member, "a").await;
+        harness.sleep_millis(7000).await;
+        // The node exits only after it has stored its removal marker.
+        let latency = Duration::from_secs(15);
+        removed.host.set_pool_latency(Pool::Disk, latency..=latency);
+        remove_node(harness, &initial_member, &removed).await;
+        harness.sleep_millis(10_000).await;
+        revoke_api_key(&initial_member, "a").await;
+        assert_eq!(is_key_accepted(&removed, "a").await, Err(ErrorCode::NoQuorum));
+        removed.host.set_pool_latency(Pool::Disk, Duration::ZERO..=Duration::ZERO);
+        harness.cluster.drain_member(&removed).await.ok();
     });
 }
 

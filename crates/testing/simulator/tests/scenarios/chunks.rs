@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use raftsearch_model::{
-    Change, Chunk, Content, FormatVersion, HiddenFields, IncludedChunks, Operation, SearchRequest, Token, WriteOptions,
+    Change, Chunk, Content, FormatVersion, HiddenFields, IncludedChunks, Operation, SearchRequest, Syntax, Token,
+    WriteOptions,
 };
 use raftsearch_node::{Node, Tuning};
 use raftsearch_simulator::Cluster;
@@ -15,6 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(40);
 /// More entries than an upgrade adds to the log of a shard.
 const WRITE_COUNT: u64 = 20;
 
+/// Only from version 5 on does `note:*` match the field of a chunk.
 #[test]
 fn a_search_that_began_before_the_upgrade_ranks_the_visible_chunks() {
     let create_cluster = |simulation| {
@@ -53,7 +55,10 @@ fn a_search_that_began_before_the_upgrade_ranks_the_visible_chunks() {
             }
         };
         let by_vector = SearchRequest { vector: Some(vec![1.0, 0.0].into()), ..SearchRequest::default() };
-        let (hit, limited_hit, keyword_hit, ()) = futures::join!(
+        let mut by_presence = SearchRequest { text: Some("note:*".into()), ..SearchRequest::default() };
+        by_presence.text_options.syntax = Syntax::Query;
+        let (_, hit, limited_hit, keyword_hit, ()) = futures::join!(
+            search(by_presence),
             search(by_vector.clone()),
             search(SearchRequest { hidden_fields: HiddenFields(vec!["text.note".into()]), ..by_vector }),
             search(SearchRequest {

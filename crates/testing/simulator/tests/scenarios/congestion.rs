@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Change, Consistency, Content, ErrorCode, Operation, SearchRequest, Text, WriteOptions};
-use raftsearch_node::Tuning;
+use raftsearch_model::{Change, Consistency, Content, Error, ErrorCode, Operation, SearchRequest, Text, WriteOptions};
+use raftsearch_node::{Node, Tuning};
 use raftsearch_simulation::{NetworkCapacity, Simulation};
-use raftsearch_simulator::Cluster;
+use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
 use crate::split_support;
@@ -132,6 +132,45 @@ fn isolated_node_reports_no_overload_under_ordinary_load() {
     });
 }
 
+/// Sends 1,500 requests/s to a node that is in a minority of two for `outage_ms`, and for 1 s afterward.
+fn check_minority_reports_no_overload(outage_ms: u64, send_request: impl AsyncFn(&SimulatedNode) -> Option<Error>) {
+    let create_cluster = |simulation| Cluster::new(simulation, 5, 0, Tuning::create_for_simulation());
+    run_scenario_on(0..1, create_cluster, (3, 5), async |harness| {
+        let (member, hosts) = (harness.cluster.get_member(1), harness.cluster.list_hosts());
+        harness.commit(&member, [create_put(0, "open")]).await;
+        harness.cluster.simulation.get_network().partition(&hosts[..2], &hosts[2..]);
+        let send_at = async |index: u64| {
+            harness.sleep_millis(index * 2 / 3).await;
+            send_request(&member).await.filter(|error| error.code == ErrorCode::Overloaded).map(|error| (index, error))
+        };
+        let heal = async {
+            harness.sleep_millis(outage_ms).await;
+            harness.cluster.simulation.get_network().heal();
+        };
+        let (refusals, ()) = futures::join!(join_all((0..(outage_ms + 1000) * 3 / 2).map(send_at)), heal);
+        let refusals = Vec::from_iter(refusals.into_iter().flatten());
+        assert!(refusals.is_empty(), "{} refusals, the first {:?}", refusals.len(), refusals[0]);
+    });
+}
+
+#[test]
+fn searches_that_time_out_after_a_reconnection_are_no_overload() {
+    for consistency in [Consistency::Validated, Consistency::Linearizable] {
+        check_minority_reports_no_overload(2_500, async |member| {
+            let search = async move |node: Node| node.search("main", create_search(consistency)).await;
+            split_support::call_node(member, search).await.err()
+        });
+    }
+}
+
+#[test]
+fn writes_that_wait_for_a_majority_get_no_other_write_refused() {
+    check_minority_reports_no_overload(2_500, async |member| {
+        let write = async |node: Node| node.write("main", create_delete(1), WriteOptions::default()).await;
+        split_support::call_node(member, write).await.err()
+    });
+}
+
 #[test]
 fn reads_of_a_lost_shard_get_no_request_of_another_shard_refused() {
     run_scenario(0..1, (1, 3), async |harness| {
@@ -147,7 +186,7 @@ fn reads_of_a_lost_shard_get_no_request_of_another_shard_refused() {
             harness.sleep_millis(index as u64).await;
             let id = index % tokens.len();
             let (key, timeout) = (split_support::create_tenant_key(id), Duration::from_secs(10));
-            let read = async move |node: raftsearch_node::Node| match index % 3 {
+            let read = async move |node: Node| match index % 3 {
                 0 => node.get_document(split_support::NAME, key, timeout).await.map(drop),
                 _ => {
                     let request =

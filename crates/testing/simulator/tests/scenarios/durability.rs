@@ -128,8 +128,10 @@ fn follower_recovers_from_a_crash_at_every_file_operation_of_a_snapshot_a_merge_
             follower.host.get_disk().schedule_crash(operation_count, "/groups", exit);
             harness.converge().await;
             write_bulk(TRUNCATING_WRITE_COUNT).await;
-            harness.assert_tickets(0..20).await;
+            harness.converge().await;
+            // A crash during the searches would end one without a response.
             has_crashed.set(!follower.host.get_disk().cancel_crash());
+            harness.assert_tickets(0..20).await;
             assert!(harness.get_counter(SNAPSHOT_COUNTER) > 0);
         });
         operation_count += 1;

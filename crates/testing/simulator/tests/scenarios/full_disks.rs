@@ -10,7 +10,7 @@ use raftsearch_model::{
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
-use raftsearch_runtime::Pool;
+use raftsearch_runtime::{Pool, SpaceUsage};
 use raftsearch_shard::ShardReader;
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::Cluster;
@@ -118,6 +118,28 @@ fn fast_overwrites_of_one_document_do_not_fill_small_disks() {
 }
 
 #[test]
+fn single_writes_without_headroom_leave_the_space_of_the_next_checkpoint() {
+    let rewrite = SpaceUsage { rewrite_bytes: CAPACITY_BYTES, ..SpaceUsage::default() };
+    let checkpoint = SpaceUsage { checkpoint_bytes: CAPACITY_BYTES, ..SpaceUsage::default() };
+    for (usage, expected_result) in [(rewrite, Ok(())), (checkpoint, Err(ErrorCode::Overloaded))] {
+        run_scenario(0..1, (1, 3), async |harness| {
+            create_collection_on_small_disks(harness, 1..4).await;
+            let accounts = [1, 2, 3].map(|node| {
+                let budget = harness.cluster.get_member(node).get_node().unwrap().get_disk_budget().unwrap();
+                let mut account = budget.open_account(Default::default());
+                account.set_usage(usage);
+                account
+            });
+            harness.sleep_millis(500).await;
+            assert_eq!(put_document(harness, 0).await, expected_result);
+            drop(accounts);
+            harness.sleep_millis(500).await;
+            assert_eq!(put_document(harness, 0).await, Ok(()));
+        });
+    }
+}
+
+#[test]
 fn deletions_and_a_purge_free_full_disks() {
     for nodes in [1..4, 3..4] {
         run_scenario(0..2, (1, 3), async |harness| {
@@ -192,6 +214,17 @@ fn full_follower_deletes_the_parent_of_a_split_and_catches_up() {
 
 #[test]
 fn deletions_shrink_a_snapshot_that_does_not_fit() {
+    check_shrinking_snapshot((7, 4), 650_000);
+}
+
+#[test]
+fn deletions_shrink_a_padded_snapshot_that_does_not_fit() {
+    // The segment is padded to 4 MiB before the deletions, and to 2 MiB after them.
+    check_shrinking_snapshot((25, 10), 3_500_000);
+}
+
+/// Adds a replica on a disk with `free_bytes`, and deletes `deleted_count` of `large_count` documents of 100 kB.
+fn check_shrinking_snapshot((large_count, deleted_count): (usize, usize), free_bytes: u64) {
     run_scenario(0..2, (1, 3), async |harness| {
         create_load_collection(harness, 1).await;
         let set_replica_count = async |count| {
@@ -205,18 +238,18 @@ fn deletions_shrink_a_snapshot_that_does_not_fit() {
                 .await
                 .unwrap();
         };
-        // The merge policy counts rows, so it rewrites no segment for the deletion of four large documents.
+        // The merge policy counts rows, so it rewrites no segment for the deletion of a few large documents.
         for id in 0..200 {
-            let text = Some(Text::Plain("!".repeat(if id < 7 { 100_000 } else { 1 })));
+            let text = Some(Text::Plain("!".repeat(if id < large_count { 100_000 } else { 1 })));
             write_document(id, Change::Put(Content { text, ..Content::default() })).await;
         }
         harness.sleep_millis(10_000).await;
         let hosts = harness.cluster.list_hosts();
         let empty_disk = hosts.iter().map(|host| host.get_disk()).min_by_key(|disk| disk.count_used_bytes()).unwrap();
-        empty_disk.set_capacity(empty_disk.count_used_bytes() + 650_000);
+        empty_disk.set_capacity(empty_disk.count_used_bytes() + free_bytes);
         set_replica_count(3).await;
         harness.wait_for_health(&[HealthCode::ReducedRedundancy, HealthCode::DiskFull]).await;
-        for id in 0..4 {
+        for id in 0..deleted_count {
             write_document(id, Change::Delete).await;
         }
         let check_redundancy = async || {

@@ -65,7 +65,6 @@ fn health_is_green_beside_a_metadata_leader_with_a_round_trip_of_300_ms() {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(Red)")]
 fn health_is_green_beside_a_metadata_leader_with_a_round_trip_of_600_ms() {
     check_health_beside_distant_leader(600);
 }

@@ -163,3 +163,17 @@ fn drained_initial_members_that_join_at_once_on_empty_directories_reach_each_oth
         harness.assert_tickets(0..1).await;
     });
 }
+
+#[test]
+fn move_leaves_a_destination_whose_disk_hangs() {
+    run_scenario(0..2, (1, 1), async |harness| {
+        let [owner, receiver, other] = harness.list_roles().await;
+        harness.commit(&owner, (0..10).map(|id| create_put(id, "open"))).await;
+        harness.cluster.drain_member(&owner).await.unwrap();
+        let hang_duration = Duration::from_secs(30);
+        receiver.host.set_pool_latency(Pool::Log, hang_duration..=hang_duration);
+        assert!(harness.cluster.simulation.wait_until(hang_duration, || count_replicas(&owner) < 2).await);
+        assert_eq!(count_replicas(&other), 2);
+        receiver.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
+    });
+}

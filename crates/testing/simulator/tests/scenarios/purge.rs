@@ -130,6 +130,16 @@ fn purge_waits_for_the_rewrites_of_a_node_that_restarts_between_its_rounds() {
 }
 
 #[test]
+fn purge_waits_for_a_node_that_is_restarting() {
+    run_scenario(0..3, (2, 3), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open"), create_delete(0)]).await;
+        follower.host.kill();
+        harness.cluster.purge_collection(&leader).await.unwrap();
+    });
+}
+
+#[test]
 fn purge_covers_a_node_that_joins_during_it() {
     run_scenario(0..2, (4, 3), async |harness| {
         harness.write_secret(50).await;

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use raftsearch_model::ErrorCode;
 use raftsearch_node::Node;
 use raftsearch_routing::ShardMap;
+use raftsearch_runtime::MemoryUse;
 use raftsearch_simulation::LinkConditions;
 
 use crate::harness::*;
@@ -58,6 +59,22 @@ fn reads_with_tokens_that_time_out_in_a_flood_are_overloaded() {
         let mut codes = Vec::from_iter(results.into_iter().filter_map(|result| Some(result.unwrap().err()?.code)));
         codes.dedup();
         assert_eq!(codes, [ErrorCode::Overloaded]);
+    });
+}
+
+#[test]
+fn large_result_waits_for_its_token_only_with_a_reservation() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [leader, follower, _] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, &"x".repeat(200 << 10))]).await;
+        let read = async |node: Node| {
+            let memory = &node.get_runtime().memory;
+            let other_searches = memory.charge(MemoryUse::Searches, 2 * memory.get_share_bytes(MemoryUse::Searches));
+            let error = node.get_document_and_token("main", create_key(0), SECOND).await.err();
+            drop(other_searches);
+            (error.map(|it| it.code), node.get_document_and_token("main", create_key(0), SECOND).await.is_ok())
+        };
+        assert_eq!(follower.call(READ_TIMEOUT, read).await.unwrap(), (Some(ErrorCode::Overloaded), true));
     });
 }
 

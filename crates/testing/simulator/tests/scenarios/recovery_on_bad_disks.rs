@@ -84,13 +84,20 @@ fn step_names_a_disk_that_is_too_full_for_its_checkpoint() {
         create_load_collection(harness, 1).await;
         survivor.host.get_disk().set_capacity(32 << 20);
         harness.sleep_millis(500).await;
+        // A checkpoint that ends before the disk fills would leave the recovery nothing to write.
+        let set_disk_latency = |latency| survivor.host.set_pool_latency(Pool::Disk, latency..=latency);
+        set_disk_latency(Duration::from_secs(1));
         for batch in 0..30 {
             load_batch(harness, batch).await.unwrap();
         }
         let recover = async {
             lost.iter().for_each(|member| member.host.get_disk().wipe());
-            survivor.host.get_disk().set_available_bytes(Some(0));
-            harness.sleep_millis(5_000).await;
+            set_disk_latency(Duration::ZERO);
+            // Another program also takes the space that the node frees.
+            for _ in 0..5_000 {
+                survivor.host.get_disk().set_available_bytes(Some(0));
+                harness.sleep_millis(1).await;
+            }
             let error = recover_groups(&survivor, &LOST_NODES, true).await.unwrap_err();
             assert!(error.message.contains("node 1: its disk is too full"), "{error:?}");
             survivor.host.get_disk().set_available_bytes(None);

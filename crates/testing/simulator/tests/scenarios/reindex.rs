@@ -1,9 +1,10 @@
 //! Reindexes and changes of the replica count.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use raftsearch_model::{Consistency, ErrorCode, Operation, ReindexRequest, SearchRequest, WriteOptions};
+use raftsearch_model::{Consistency, Error, ErrorCode, Operation, ReindexRequest, SearchRequest, WriteOptions};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::Pool;
@@ -69,15 +70,28 @@ fn no_request_fails_and_writes_pause_for_less_than_a_second_during_a_reindex() {
 /// Reindexes under continuous writes, with syncs of `sync_ms` and a one-way latency of `latency_ms`.
 fn reindex_on_slow_cluster(sync_ms: u64, latency_ms: u64) {
     run_scenario(0..2, (2, 3), async |harness| {
-        let (cluster, is_running) = (harness.cluster, Cell::new(true));
+        harness.slow_down_nodes(&harness.cluster.list_members(), sync_ms, latency_ms);
+        assert_eq!(harness.reindex_under_writes(TIMEOUT).await, [], "writes failed in a switch");
+    });
+}
+
+impl Harness<'_> {
+    fn slow_down_nodes(&self, members: &[Rc<SimulatedNode>], sync_ms: u64, latency_ms: u64) {
         let [sync_latency, latency] = [sync_ms, latency_ms].map(Duration::from_millis);
-        for host in cluster.list_hosts() {
+        for SimulatedNode { host, .. } in members.iter().map(Rc::as_ref) {
             host.set_pool_latency(Pool::Log, sync_latency..=sync_latency);
-            for peer in cluster.list_hosts() {
-                let conditions = LinkConditions { latency: latency..=latency, ..Default::default() };
-                cluster.simulation.get_network().set_link_conditions(&host, &peer, conditions);
+            for peer in &self.cluster.list_hosts() {
+                for (source, target) in [(host, peer), (peer, host)] {
+                    let conditions = LinkConditions { latency: latency..=latency, ..Default::default() };
+                    self.cluster.simulation.get_network().set_link_conditions(source, target, conditions);
+                }
             }
         }
+    }
+
+    /// Asserts that a reindex ends within `timeout`, and returns the errors of the writes meanwhile.
+    async fn reindex_under_writes(&self, timeout: Duration) -> Vec<Error> {
+        let (harness, cluster, is_running) = (self, self.cluster, Cell::new(true));
         let collect_write_errors = async {
             let (member, mut errors) = (cluster.get_member(1), Vec::new());
             while is_running.get() {
@@ -90,7 +104,7 @@ fn reindex_on_slow_cluster(sync_ms: u64, latency_ms: u64) {
         };
         let reindex = async {
             harness.begin_reindex(&request_shards(3)).await.unwrap();
-            let result = harness.finish_reindex(&request_shards(3), TIMEOUT).await;
+            let result = harness.finish_reindex(&request_shards(3), timeout).await;
             // The timeout may elapse between two attempts to switch, or during one.
             let collection = call_node(harness, async |node| node.get_collection("main").await).await.unwrap();
             let status = collection.reindex.filter(|_| result.is_err());
@@ -98,8 +112,8 @@ fn reindex_on_slow_cluster(sync_ms: u64, latency_ms: u64) {
             result.unwrap();
             is_running.set(false);
         };
-        assert_eq!(futures::join!(collect_write_errors, reindex).0, []);
-    });
+        futures::join!(collect_write_errors, reindex).0
+    }
 }
 
 #[test]
@@ -110,9 +124,61 @@ fn reindex_ends_under_writes_on_slow_disks_and_links() {
 }
 
 #[test]
-#[should_panic(expected = "every switch was aborted")]
+#[should_panic(expected = "writes failed in a switch")]
 fn reindex_ends_under_writes_with_syncs_of_500_ms() {
     reindex_on_slow_cluster(500, 0);
+}
+
+#[test]
+fn reindex_ends_under_writes_although_its_switch_outlasts_their_timeout() {
+    run_scenario(0..2, (2, 3), async |harness| {
+        harness.slow_down_nodes(&harness.cluster.list_members(), 500, 0);
+        harness.reindex_under_writes(4 * TIMEOUT).await;
+        harness.slow_down_nodes(&harness.cluster.list_members(), 0, 0);
+    });
+}
+
+#[test]
+fn reindex_ends_under_writes_if_only_its_shards_have_slow_disks() {
+    run_scenario(0..2, (6, 1), async |harness| {
+        let [_, slow, _] = harness.list_metadata_roles();
+        harness.slow_down_nodes(&[slow], 650, 0);
+        // With such syncs, a write can reach its deadline during the switch.
+        harness.reindex_under_writes(TIMEOUT).await;
+    });
+}
+
+#[test]
+fn reindex_ends_under_writes_beside_a_distant_leader() {
+    run_scenario(0..2, (6, 3), async |harness| {
+        harness.sleep_millis(5000).await;
+        let [_, distant, _] = harness.list_metadata_roles();
+        harness.slow_down_nodes(&[distant], 0, 125);
+        assert_eq!(harness.reindex_under_writes(TIMEOUT).await, []);
+    });
+}
+
+#[test]
+fn reindex_ends_under_bulk_writes_that_outpace_its_copy() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let (member, is_running) = (harness.cluster.get_member(1), Cell::new(true));
+        harness.slow_down_nodes(&harness.cluster.list_members(), 20, 0);
+        let write_continuously = async {
+            let mut count = 0;
+            while is_running.get() {
+                let lines = Vec::from_iter((count..count + 40).map(|id| create_put(id, "open")));
+                let results = harness.write_bulk(&member, lines, WriteOptions::default()).await.unwrap().unwrap();
+                count += results.iter().take_while(|result| result.is_ok()).count();
+                harness.sleep_millis(100).await;
+            }
+        };
+        let reindex = async {
+            harness.begin_reindex(&request_shards(2)).await.unwrap();
+            harness.finish_reindex(&request_shards(2), 3 * TIMEOUT).await.unwrap();
+            is_running.set(false);
+        };
+        futures::join!(write_continuously, reindex);
+    });
 }
 
 #[test]

@@ -334,6 +334,7 @@ fn recover_with_replaced_node(survivor_count: usize) {
                     let mut nodes = cluster.list_members();
                     // From version 5, no running node has the parent.
                     let is_deleted = nodes.iter().all(|node| find_replica(node).is_none());
+                    assert_eq!(is_deleted, member.get_node().unwrap().get_cluster_version() >= Some(FormatVersion::V5));
                     let is_leader = |node: &SimulatedNode| is_deleted || find_replica(node).unwrap().is_leader();
                     nodes.retain(|node| node.id != replaced.id && (is_deleted || find_replica(node).is_some()));
                     nodes.retain(|node| !has_shard(std::slice::from_ref(node), child));

@@ -103,11 +103,38 @@ fn reads_of_a_shard_whose_hung_logs_prevent_an_election_are_no_overload() {
                     .await
                     .map(drop),
             };
+            let start = harness.cluster.simulation.get_elapsed();
             let error = healthy.call(TIMEOUT, read).await.unwrap().unwrap_err();
             assert_eq!(error.code, ErrorCode::ShardsUnreachable, "{error}");
+            // A read by id needs the leader, so it does not wait for an election that cannot end.
+            let latency = harness.cluster.simulation.get_elapsed() - start;
+            assert!(index % 2 == 1 || latency < Duration::from_secs(2), "read {index} took {latency:?}");
         };
         harness.cluster.keep_stopped(&leader, join_all((0..4000).map(read))).await;
         leader.start();
+        set_log_latency(Duration::ZERO);
+    });
+}
+
+#[test]
+fn searches_that_wait_for_a_majority_with_hung_logs_are_no_overload() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let [leader, first, second] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open")]).await;
+        let set_log_latency =
+            |latency| [&leader, &first].map(|member| member.host.set_pool_latency(Pool::Log, latency..=latency));
+        set_log_latency(Duration::from_secs(20));
+        let write = harness.write(&leader, create_put(0, "closed"), WriteOptions::default());
+        let search = async |index: u64| {
+            harness.sleep_millis(3_000 + index).await;
+            let request = SearchRequest { timeout: Duration::from_secs(5), ..create_search(Consistency::Validated) };
+            let search = async move |node: Node| node.search("main", request).await;
+            second.call(TIMEOUT, search).await.unwrap().err().map(|error| error.code)
+        };
+        let (_, codes) = join(write, join_all((0..2000).map(search))).await;
+        let count_errors = |code| codes.iter().filter(|&&actual| actual == Some(code)).count();
+        assert!(count_errors(ErrorCode::ShardsUnreachable) > 1000, "the searches have not waited");
+        assert_eq!(count_errors(ErrorCode::Overloaded), 0);
         set_log_latency(Duration::ZERO);
     });
 }
@@ -196,6 +223,66 @@ fn backlog_behind_hung_logs_is_no_overload() {
 #[test]
 fn followers_that_hang_before_a_large_append_hold_no_write() {
     check_refusals_with_hung_logs(false, 900 << 10);
+}
+
+/// Stalls the link between the only two running voters with a large write through one of them. Then each of `members`, which
+/// indexes the leader and the follower, must refuse a write within `max_latency`, before the connection has closed.
+fn check_refusals_behind_stalled_link(sender: usize, members: &[usize], max_latency: Duration) {
+    run_scenario(0..3, (1, 3), async |harness| {
+        let (roles, simulation) = (harness.list_roles().await, &harness.cluster.simulation);
+        harness.cluster.isolate_member(&roles[2]);
+        harness.sleep_millis(5_000).await;
+        for (from, to) in [(0, 1), (1, 0)] {
+            let conditions =
+                LinkConditions { max_frame_bytes: Some(1_400), stalls_after_large_frame: true, ..Default::default() };
+            simulation.get_network().set_link_conditions(&roles[from].host, &roles[to].host, conditions);
+        }
+        let content = Content { text: Some(Text::Plain("refund ".repeat(300))), ..Content::default() };
+        let large_write = Operation { change: Change::Put(content), ..create_delete(0) };
+        let check_refusal = async |&index: &usize| {
+            harness.sleep_millis(1_950).await;
+            let start = simulation.get_elapsed();
+            let result = harness.write(&roles[index], create_put(1, "open"), WriteOptions::default()).await;
+            let latency = simulation.get_elapsed() - start;
+            assert_eq!(result.unwrap().map(drop).map_err(|error| error.code), Err(ErrorCode::NoQuorum), "role {index}");
+            assert!(latency < max_latency, "role {index} took {latency:?}");
+        };
+        let write = harness.write(&roles[sender], large_write, WriteOptions::default());
+        join(write, join_all(members.iter().map(check_refusal))).await;
+        simulation.get_network().heal();
+    });
+}
+
+#[test]
+fn majority_behind_a_stalled_link_refuses_writes_before_it_is_disconnected() {
+    check_refusals_behind_stalled_link(0, &[0, 1], Duration::from_millis(50));
+}
+
+#[test]
+fn follower_forwards_no_write_over_a_stalled_lane() {
+    check_refusals_behind_stalled_link(1, &[1], Duration::from_secs(2));
+}
+
+#[test]
+fn unresolved_write_outlasts_only_a_short_loss_of_the_majority() {
+    for (outage_ms, expected_result) in [(3_000, Ok(())), (20_000, Err(ErrorCode::OutcomeUnknown))] {
+        run_scenario(0..2, (1, 3), async |harness| {
+            let ([_, follower, _], simulation) = (harness.list_roles().await, &harness.cluster.simulation);
+            harness.isolate_node(follower.id as usize);
+            let (start, options) = (simulation.get_elapsed(), WriteOptions { timeout: TIMEOUT, ..Default::default() });
+            let write = async {
+                let result = harness.write(&follower, create_put(0, "open"), options).await.unwrap();
+                (result.map(drop).map_err(|error| error.code), simulation.get_elapsed() - start)
+            };
+            let heal = async {
+                harness.sleep_millis(outage_ms).await;
+                simulation.get_network().heal();
+            };
+            let ((result, latency), ()) = join(write, heal).await;
+            assert_eq!(result, expected_result);
+            assert!(latency < Duration::from_secs(7), "{latency:?}");
+        });
+    }
 }
 
 #[test]
@@ -431,12 +518,15 @@ fn node_with_a_hung_disk_changes_synonyms() {
     });
 }
 
-#[test]
-fn failover_beside_a_slow_disk_refuses_no_write() {
+/// Gives a follower's log `latency`, and kills the leader after `earlier_write_count` writes, one each second.
+fn check_failover_beside_slow_disk(latency: Duration, earlier_write_count: usize) {
     run_scenario(0..8, (1, 3), async |harness| {
         let [leader, slow, follower] = harness.list_roles().await;
-        let latency = Duration::from_secs(1);
         slow.host.set_pool_latency(Pool::Log, latency..=latency);
+        for _ in 0..earlier_write_count {
+            harness.commit(&leader, [create_put(0, "open")]).await;
+            harness.sleep_millis(1_000).await;
+        }
         let write = async |index: usize| {
             harness.sleep_millis(100 * index as u64).await;
             let options = WriteOptions { timeout: TIMEOUT / 2, ..WriteOptions::default() };
@@ -448,6 +538,17 @@ fn failover_beside_a_slow_disk_refuses_no_write() {
         leader.start();
         slow.host.set_pool_latency(Pool::Log, Duration::ZERO..=Duration::ZERO);
     });
+}
+
+#[test]
+fn failover_beside_a_slow_disk_refuses_no_write() {
+    check_failover_beside_slow_disk(Duration::from_secs(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "a write was refused: Err(Error { code: NoQuorum")]
+fn known_issue_failover_beside_a_disk_with_earlier_syncs_of_3_s_refuses_no_write() {
+    check_failover_beside_slow_disk(Duration::from_secs(3), 4);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use raftsearch_model::{
 };
 use raftsearch_node::{Node, SlotMode, Tuning};
 use raftsearch_runtime::Pool;
-use raftsearch_simulation::Simulation;
+use raftsearch_simulation::{LinkConditions, Simulation};
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::bulk::{COLLECTION, create_collection};
@@ -128,6 +128,37 @@ fn a_node_that_missed_the_upgrade_accepts_a_conditional_write() {
             result.unwrap().unwrap();
             harness.cluster.simulation.get_network().heal();
         });
+    }
+}
+
+#[test]
+fn a_node_that_lags_behind_the_rise_from_version_3_refuses_no_request_for_its_version() {
+    for seed in 0..3 {
+        let tuning = Tuning::create_for_simulation();
+        let cluster = Cluster::with_held_version(Simulation::new(seed), 3, 0, tuning, Some(FormatVersion::V3));
+        cluster.run(async {
+            cluster.simulation.sleep(Duration::from_secs(3)).await;
+            let leader = get_metadata_replica(&cluster.get_member(1)).get_leader().unwrap();
+            let [leader, lagging] = [leader, leader % 3 + 1].map(|id| cluster.get_member(id));
+            let list_collections = async |node: Node| node.list_collections().await;
+            let error = lagging.call(TIMEOUT, list_collections).await.unwrap().unwrap_err();
+            assert!(error.message.contains("version"), "{error:?}");
+
+            let latency = Duration::from_millis(50);
+            let conditions = LinkConditions { latency: latency..=latency, ..LinkConditions::default() };
+            cluster.simulation.get_network().set_link_conditions(&leader.host, &lagging.host, conditions);
+            let get_version = |member: &SimulatedNode| member.get_node().unwrap().get_cluster_version().unwrap();
+            let list_after_rise = async {
+                while get_version(&leader) == FormatVersion::V3 {
+                    cluster.simulation.sleep(Duration::from_millis(1)).await;
+                }
+                assert_eq!(get_version(&lagging), FormatVersion::V3);
+                lagging.call(TIMEOUT, list_collections).await.unwrap()
+            };
+            let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
+            assert_eq!(futures::join!(list_after_rise, upgrade).0, Ok(Vec::new()));
+        });
+        assert_eq!(cluster.list_violations(), []);
     }
 }
 

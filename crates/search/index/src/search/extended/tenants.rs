@@ -16,7 +16,10 @@ pub(in crate::search) fn list_tenants(
 ) -> Result<BTreeMap<String, u64>, Corruption> {
     let mut counts = BTreeMap::<&str, u64>::new();
     let mut add_documents = |tenant, count: usize| {
-        if count > 0 && tenant > query.after.as_str() {
+        // Most tenants follow a full page, and need no lookup.
+        let follows_page =
+            counts.len() == query.limit && counts.last_key_value().is_none_or(|(&last, _)| tenant > last);
+        if count > 0 && !follows_page && tenant > query.after.as_str() {
             *counts.entry(tenant).or_default() += count as u64;
             if counts.len() > query.limit {
                 counts.pop_last();

@@ -1,17 +1,18 @@
 //! Turns term frequencies into sums of field weights. Rows count from the start of their scope.
 
+use std::collections::BTreeMap;
+
 use raftsearch_blockfile::Corruption;
 use raftsearch_model::PLAIN_TEXT_FIELD;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
-use super::occurrences::{Frequencies, unpack_position};
+use super::occurrences::{Frequencies, pack_position, unpack_position};
 use super::patterns::PatternReader;
 use crate::bitmap::{create_mask, iterate_bits};
 use crate::search::bm25::EXACT_MATCH_FREQUENCY;
 use crate::search::bounds::WeightRange;
 use crate::search::scope::Scope;
-use crate::text::TextLayout;
 
 /// Returns bounds of what one matching occurrence adds to a frequency of `text`.
 pub(super) fn compute_weight_range(text: &TextQuery) -> WeightRange {
@@ -19,22 +20,55 @@ pub(super) fn compute_weight_range(text: &TextQuery) -> WeightRange {
     WeightRange { min: ((min_weight * f64::from(text.get_frequency_unit())) as u32).max(1), max: text.get_max_weight() }
 }
 
-/// The text fields of some rows, in ascending order of row.
-pub(super) struct RowLayouts<'a>(Vec<(u32, std::borrow::Cow<'a, TextLayout>)>);
+/// The rows between the prefetch of a record and its use. Its location is prefetched twice as early.
+const PREFETCH_DISTANCE: usize = 8;
 
-impl<'a> RowLayouts<'a> {
-    pub fn read(scope: &Scope<'a>, mask: &[u64]) -> Result<Self, Corruption> {
-        let read_layout = |row: u32| Ok((row, scope.snapshot.read_layout(scope.rows.start + row)?));
-        iterate_bits(mask).take_while(|_| !should_stop(1000)).map(read_layout).collect::<Result<_, _>>().map(Self)
+/// The text fields of some rows.
+#[derive(Default)]
+pub(super) struct RowLayouts {
+    /// The packed first position of each run of fields with one name, in ascending order, and the index of that name.
+    runs: Vec<(u64, u32)>,
+    name_indexes: BTreeMap<String, u32>,
+}
+
+impl RowLayouts {
+    pub fn read(scope: &Scope<'_>, mask: &[u64]) -> Result<Self, Corruption> {
+        let (snapshot, mut layouts) = (scope.snapshot, Self::default());
+        let iterate_rows = |offset| iterate_bits(mask).skip(offset).map(|row| scope.rows.start + row);
+        let (mut next_rows, mut later_rows) = (iterate_rows(PREFETCH_DISTANCE), iterate_rows(2 * PREFETCH_DISTANCE));
+        for row in iterate_bits(mask).take_while(|_| !should_stop(1000)) {
+            later_rows.next().into_iter().for_each(|row| snapshot.prefetch_id(row));
+            next_rows.next().into_iter().for_each(|row| snapshot.prefetch_content(row));
+            let layout = snapshot.read_layout(scope.rows.start + row)?;
+            let fields = layout.get_fields().unwrap_or_default();
+            if fields.first().is_none_or(|field| field.first_position > 0) {
+                layouts.push_run(pack_position(row, 0), PLAIN_TEXT_FIELD);
+            }
+            for run in fields.chunk_by(|left, right| left.name == right.name) {
+                layouts.push_run(pack_position(row, run[0].first_position), &run[0].name);
+            }
+        }
+        Ok(layouts)
     }
 
-    /// Returns the weighted frequencies of `pattern` from its `positions`, and removes those that are no matches.
+    fn push_run(&mut self, start: u64, name: &str) {
+        let name_count = self.name_indexes.len() as u32;
+        let index = self.name_indexes.get(name).copied();
+        self.runs.push((start, index.unwrap_or_else(|| *self.name_indexes.entry(name.into()).or_insert(name_count))));
+    }
+
+    /// Returns the weighted frequencies of `pattern` from its ascending `positions`, and removes those that are no matches.
     pub fn weigh_positions(&self, text: &TextQuery, pattern: usize, positions: &mut Vec<u64>) -> Frequencies {
-        let (mut frequencies, mut layouts, mut match_count) = (Frequencies::new(), self.0.as_slice(), 0);
+        let mut weights = vec![0; self.name_indexes.len()];
+        for (name, &index) in self.name_indexes.iter().take_while(|_| !positions.is_empty() && !should_stop(50)) {
+            weights[index as usize] = text.get_occurrence_weight(&text.patterns[pattern], name);
+        }
+        let (mut frequencies, mut run_index, mut match_count) = (Frequencies::new(), 0, 0);
         for index in (0..positions.len()).take_while(|_| !should_stop(40)) {
-            let (row, position) = unpack_position(positions[index]);
-            layouts = &layouts[layouts.partition_point(|(other, _)| *other < row)..];
-            let weight = text.get_occurrence_weight(&text.patterns[pattern], find_field(&layouts[0].1, position));
+            while self.runs.get(run_index + 1).is_some_and(|&(start, _)| start <= positions[index]) {
+                run_index += 1;
+            }
+            let (row, weight) = (unpack_position(positions[index]).0, weights[self.runs[run_index].1 as usize]);
             match frequencies.last_mut() {
                 _ if weight == 0 => continue,
                 Some((last_row, frequency)) if *last_row == row => *frequency = frequency.saturating_add(weight),
@@ -98,11 +132,4 @@ impl PatternReader<'_> {
         }
         Ok(())
     }
-}
-
-/// Returns the name of the field that holds `position`.
-fn find_field(layout: &TextLayout, position: u32) -> &str {
-    let Some(fields) = layout.get_fields() else { return PLAIN_TEXT_FIELD };
-    let end = fields.partition_point(|field| field.first_position <= position);
-    fields[..end].last().map_or(PLAIN_TEXT_FIELD, |field| &field.name)
 }

@@ -1,11 +1,9 @@
-"""Open bugs of moves that never end, and of removed replicas that report damage."""
+"""Moves whose destination dies, and replicas that are removed while they are in use."""
 
 import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
 
 from support.attachments import load_attachments
 from support.cluster import Cluster
@@ -26,7 +24,6 @@ def set_replica_count(cluster, collection, replica_count):
     wait_until(lambda: cluster.send(1, "PATCH", collection, {"replicas": replica_count}).status == 200)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the planner counts a dead learner as a dead voter")
 def test_drain_ends_for_a_node_that_died_while_it_received_a_second_replica():
     with Cluster(4) as cluster:
         collection = create_filled_collection(cluster, replicas=1)
@@ -44,7 +41,6 @@ def test_drain_ends_for_a_node_that_died_while_it_received_a_second_replica():
         assert poll_until(lambda: has_left_cluster(cluster, learner, leader), 15)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a removed replica races with its successor's snapshot")
 def test_removed_replica_leaves_the_snapshot_of_its_successor():
     require_root()
     require_programs("strace")
@@ -64,7 +60,6 @@ def test_removed_replica_leaves_the_snapshot_of_its_successor():
         assert count_damaged_replicas(cluster) == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the read races with the removal of its replica's files")
 def test_feed_read_reports_no_damage_of_a_removed_replica():
     with Cluster() as cluster, ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
         collection, ids = cluster.create_collection(), [f"{id}-{'x' * 100}" for id in range(5000)]

@@ -1,0 +1,15 @@
+# A hybrid search gave no bonus to `12.7`
+
+**Found by** a model that tested identifiers, and wrote none of the code.
+
+**How it showed.** A search for `where is my order 12.7` did not rank the only ticket with that key first, unlike one for `12-7`.
+
+**Cause.** Only a span of several words could be an identifier, and the analyzer reads a decimal number as one word.
+
+**Fix.** A word with a dot and a digit is an identifier if it is rare. Only the query changes, so no index needs a new analyzer version.
+
+**Open.** `주문-7` has no term of its own in the index. It would take a new analyzer version, and so a reindex of every collection. That was not built.
+
+**Tests.** `test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare`, whose case `12.{}` failed before. `test_rare_identifier_ranks_its_document_first` is the expected failure for `주문-7`.
+
+**Cost.** A rare price in a hybrid query now gets the bonus too. nDCG was not measured again.

@@ -1,0 +1,16 @@
+# The `query` syntax misread some values after `name:`
+
+**Found by** a model that tested the clients and deletions, and wrote none of the code.
+
+**How it showed.** `balance: -5` returned a ticket with 5 and the word "balance", and omitted the one with -5. `status:NOT closed` and `balance:(0 TO 5)` returned no hits. `id:>"h"` matched nothing, and its negation everything.
+
+**Cause.** After a space, the sign was a negation. `NOT` and `TO` were taken for values. Only equalities and prefixes tested the document's id.
+
+**Fix.** A negative number after `name: ` is a value, or those words as a phrase. Another negation there, a `NOT` before a further word, and a `TO` after a number or a time are a 400 that shows what to write. A quoted bound of `id` compares ids.
+
+**Tests.** `test_forms_have_their_usual_meaning` and `test_other_operators_are_refused`. Both failed before.
+
+**Cost.** None measured.
+
+**What its tester found.** `balance: 0 TO 5`, `sku:(a TO c)` and `status:NOT -closed` still matched nothing, and are a 400 now.
+`id:>5` stays open (`test_numeric_bound_of_ids_is_applied_or_refused`): it is right for a metadata key `id`, and no filter compares a document's id as a number.
