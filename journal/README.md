@@ -215,6 +215,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [`/console/` is a 404](bugs/console-path-with-slash.md)
 - [The console showed outdated hits, and ended fused pages early](bugs/console-shows-outdated-hits.md)
 - [The console takes a vector without brackets for an id](bugs/console-takes-vector-for-id.md)
+- [A test of the console compared two sizes that change in the background](bugs/console-test-compares-changing-sizes.md)
 - [A continued restore succeeded without a collection that its first attempt could not create](bugs/continued-restore-omits-refused-collection.md)
 - [Statements of release 0.4.0 that contradicted each other](bugs/contradictions-of-release-4.md)
 - [Statements that contradicted each other](bugs/contradictions.md)

@@ -33,3 +33,6 @@ In two seeds each, the reindex ended after 49 and 57 s of simulated time with sy
 
 **Still open.** With syncs of 500 ms, one write takes about 2.5 s in the simulator, and a switch needs five commits in a row. Writes with the default timeout of 5 s fail during it.
 `reindex_ends_under_writes_with_syncs_of_500_ms`, which also allows only 40 s, remains an expected failure.
+
+**Why the longer pause stays.** Release 0.4.0 promised to abort a switch after at most 3 s, so this promise is weaker now. It differs only where a commit takes over 375 ms. There the old limit held the writes for 3 s in every attempt,
+and the reindex never ended, which is worse than one pause. No limit satisfies both promises on such disks, unless a switch needs fewer commits.

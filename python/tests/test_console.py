@@ -4,8 +4,10 @@ import os
 import re
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 
+import httpx
 import pytest
 from conftest import LocalCluster
 from playwright.sync_api import Page, Route, expect, sync_playwright
@@ -447,18 +449,28 @@ def test_map_shows_a_split_without_an_alarm_and_with_a_steady_total(page: Page) 
 
 
 def test_banner_and_total_follow_the_map_after_splits(page: Page, private_cluster: LocalCluster) -> None:
-    def read_total_mib() -> float:
-        return float(page.locator("#shard-loads", has_text="In total: ").inner_text().split()[2])
+    def has_total_of_shards(expected_shards: list[int]) -> bool:
+        shards = httpx.get(f"{private_cluster.urls[0]}/v1/collections/tickets/shards", timeout=60).json()["shards"]
+        if [shard["shard"] for shard in shards if "bytes" in shard] != expected_shards:
+            return False
+        total = page.locator("#shard-loads", has_text="In total: ").inner_text(timeout=60_000)
+        return float(total.split()[2]) == pytest.approx(sum(shard["bytes"] for shard in shards) / 2**20, abs=0.06)
+
+    def wait_for_total(expected_shards: list[int]) -> None:
+        """The sizes change in the background, while memtables grow in steps and free their replaced buffers."""
+        deadline = time.monotonic() + 60
+        while not has_total_of_shards(expected_shards):
+            assert time.monotonic() < deadline, page.locator("#shard-loads").inner_text()
+            page.wait_for_timeout(100)
 
     client = Client(private_cluster.urls, retry_timeout=60)
     client.create_collection("tickets", 512, shards=1)
     client.open_collection("tickets").write_bulk(BulkLine(id=str(id), vector=[id + 1] * 512) for id in range(2000))
-    client.open_collection("tickets").purge()
     open_console(page, "tickets", f"{private_cluster.urls[0]}/console")
-    initial_total = read_total_mib()
+    wait_for_total([0])
     client.split_shard("tickets", client.split_shard("tickets", 0)[0])
     expect(page.locator("#shards .healthy")).to_have_count(3)
-    assert read_total_mib() == pytest.approx(initial_total, rel=0.2)
+    wait_for_total([2, 3, 4])
     os.kill(private_cluster.process_ids[2], signal.SIGKILL)
     expect(page.locator("#shards .degraded")).to_have_count(3)
     expect(page.locator("#health.yellow")).to_contain_text('3 shards of collection "tickets", starting with [2, 3, 4]')
