@@ -17,3 +17,7 @@ Now the usual spellings of `true` count, and so do the words of the flag's whole
 
 **What its next tester found.** `"legal_hold": "active"`, `2` and a date were still deleted, and so was the tag `LegalHold`. No list of true values is complete, so for an exclusion the rule is reversed:
 a key counts unless its value is false, 0 or empty. `-status` now does leave every ticket with a status undecided, which loses nothing, and the response says so.
+
+**What a third tester found.** `spam -legalHold` deleted `"legalHold": {"active": true}`, `"isLegalHold": true` and `"legal_hold_since": "2024"`, and `-vip` the tag `VIPCustomer`. Only the key was split into words, and not the exclusion.
+Now a key or tag also has each run of up to four of its words as one word, and a flag has the keys above it as they are written. `an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling` failed before.
+An exclusion thus also leaves a document undecided if a short metadata value has its letters in two words, as `a part` for `-apart`. The CPU time was not measured.

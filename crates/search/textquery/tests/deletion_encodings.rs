@@ -169,6 +169,32 @@ fn an_excluded_flag_makes_a_document_undecided_if_it_is_set() {
 }
 
 #[test]
+fn an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling() {
+    let tags = format!("{}legalHold", "customer,".repeat(40));
+    let cases = [
+        ("legalHold", json!({"legalHold": {"active": true}})),
+        ("legalHold", json!({"fields": {"legalHold": {"value": true}}})),
+        ("legalHold", json!({"isLegalHold": true})),
+        ("legalHold", json!({"legal_hold_since": "2024"})),
+        ("legalHold", json!({"tags": ["legal-hold"]})),
+        ("doNotDeleteUntilReview", json!({"doNotDeleteUntilReview": {"since": "2024"}})),
+        ("eDiscovery", json!({"eDiscovery": {"case": 7}})),
+        ("isVIP", json!({"isVIP": {"since": "2024"}})),
+        ("2fa", json!({"has2FA": true})),
+        ("hold", json!({"tags": ["GDPRHold"]})),
+        ("vip", json!({"tags": ["VIPCustomer"]})),
+        ("hold", json!({"tags": tags})),
+    ];
+    for (word, metadata) in cases {
+        for selection in [parse_selection(&format!("spam -{word}")).unwrap(), parse_negation(word)] {
+            let verdicts = [metadata.clone(), json!({"legalHold": {"active": false}, "threshold": "VIPER"})]
+                .map(|it| classify_document(&selection, "1", "spam", it));
+            assert_eq!(verdicts, [Verdict::Undecided, Verdict::Selected], "{word}: {metadata}");
+        }
+    }
+}
+
+#[test]
 fn a_key_makes_a_document_undecided_for_a_selecting_word_only_as_a_flag() {
     let selection = parse_selection("order").unwrap();
     let verdicts = [json!({"order_id": "A7"}), json!({"hasOrder": "yes"})]
