@@ -166,6 +166,55 @@ def test_expired_batch_repeats_no_row_that_would_undo_a_later_versioned_one(impo
     assert result.returncode == 1 and "could undo a later row" in result.stderr
 
 
+@pytest.mark.parametrize("is_append", [False, True])
+def test_expired_batch_repeats_no_patch_that_would_undo_a_later_row(cluster, importer, is_append):
+    if is_append:
+        cluster.send_checked(1, "PUT", f"{importer.path}/documents/1?tenant=acme", {"text": "ticket"})
+    last_row = {"op": "patch", "append": "interrupt"} if is_append else {"text": "interrupt", "if_version": 0}
+    importer.write_rows(
+        {"op": "patch", "id": 1, "metadata": {"status": "open"}},
+        {"id": 1, "metadata": {"status": "closed"}, **last_row},
+    )
+    assert importer.run_import("--checkpoint", "checkpoint").returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    checkpoint = json.loads((importer.directory / "checkpoint").read_text())
+    checkpoint["append_times" if is_append else "send_times"]["0"]["secs_since_epoch"] -= 3600
+    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    result = importer.run_import("--checkpoint", "checkpoint")
+    document = cluster.send_checked(1, "GET", f"{importer.path}/documents/1?tenant=acme")
+    assert document["metadata"] == {"status": "closed"}
+    assert result.returncode == 1 and "could undo a later row" in result.stderr
+
+
+def test_batch_is_not_repeated_whole_if_its_key_expires_behind_an_earlier_batch(importer):
+    def delay_first_row(request, forward):
+        if b"first" in request.body:
+            time.sleep(max(0, expiry_time + 1 - time.time()))
+        return forward(request)
+
+    def resume_import():
+        return importer.run_import("--checkpoint", "checkpoint", "--batch-size", 2)
+
+    importer.write_rows(
+        *[{"id": 0, "text": "first"}] * 2,
+        {"id": 1, "text": "earlier"},
+        {"id": 1, "text": "interrupt", "external_version": 2},
+    )
+    assert resume_import().returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    checkpoint, expiry_time = json.loads((importer.directory / "checkpoint").read_text()), int(time.time()) + 5
+    checkpoint["counts"]["imported"] = 0
+    checkpoint["send_times"]["2"]["secs_since_epoch"] = expiry_time - 600
+    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    importer.proxy.handle = delay_first_row
+    result = resume_import()
+    assert importer.read_texts() == ["first", "interrupt"]
+    if "resumes it" in result.stderr:
+        result = resume_import()
+    assert importer.read_texts() == ["first", "interrupt"]
+    assert result.returncode == 1 and "could undo a later row" in result.stderr
+
+
 def test_last_duplicate_wins_without_overwriting(importer):
     importer.write_rows(*({"id": index % 2, "text": str(index)} for index in range(5)))
     assert importer.run_import("--no-overwrite", "--batch-size", 1).stdout.startswith("2 rows imported, 3 skipped")

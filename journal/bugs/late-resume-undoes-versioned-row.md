@@ -14,3 +14,10 @@
 A put before an expired `append` is also repeated, and removes that append if it had applied. That stays: the command tells the user to check this document, and rejecting the put too could leave it absent.
 
 **Cost.** Such a resumption reads the file once more.
+
+**What a second tester found.** It resumed 2,926 sequences of up to three rows late.
+
+- A batch whose key expired *during* the resumption got new keys, although it had been formed with all its rows, so 50 of 50 documents returned to an earlier row. The clock was read twice.
+  Now only a batch that was formed as expired gets new keys. Another one stops the import, whose next run forms it anew. `test_batch_is_not_repeated_whole_if_its_key_expires_behind_an_earlier_batch` failed before.
+- A repeated patch undid the metadata of a later row with `append`, or of a later put with `if_version` 0. Such a patch is now rejected as possibly applied.
+  `test_expired_batch_repeats_no_patch_that_would_undo_a_later_row` failed before.

@@ -18,7 +18,7 @@ const EXPIRED_APPEND: &str = "the interrupted import may have applied this `appe
                               expired; check the document";
 
 const EXPIRED_PREDECESSOR: &str = "the interrupted import may have applied this row, and its idempotency key has \
-                                   expired; repeating it could undo a later row with a version; check the document";
+                                   expired; repeating it could undo a later row of its id; check the document";
 
 /// Consecutive rows of the file. A resumed import forms the same batches.
 #[derive(Default)]
@@ -35,6 +35,8 @@ pub struct Batch {
     /// For each line, the hash of its document's key if it is a put.
     pub put_key_hashes: Vec<Option<u64>>,
     pub has_append: bool,
+    /// Whether its keys had expired when it was formed, so that it lacks the rows that must not apply twice.
+    pub is_expired: bool,
     /// The size of `rows`, or of their lines where those are longer.
     byte_count: usize,
 }
@@ -43,21 +45,23 @@ impl Batch {
     fn add_row(&mut self, mut row: Row, row_index: u64, mapping: &Mapping, omissions: &Omissions) {
         if self.byte_count == 0 {
             self.first_row_index = row_index;
+            self.is_expired = omissions.expired_batches.contains(&row_index);
         }
         let start = self.body.len();
         let line = mapping.append_line(&row, row_index, &mut self.body);
         self.byte_count += row.json.len().max(self.body.len() - start);
-        let is_expired = omissions.expired_batches.contains(&self.first_row_index);
-        let precedes_condition = |key_hash| omissions.last_conditions.get(&key_hash).is_some_and(|&it| it > row_index);
+        let undoes_later_row = |line: &LineSummary| {
+            let last_rows = omissions.last_unrepeatable_rows.get(&line.key_hash);
+            !line.is_conditional
+                && last_rows.is_some_and(|it| it.conditional > row_index || line.is_patch && it.partial > row_index)
+        };
         match line {
             Ok(line) if omissions.last_row_indexes.get(&line.key_hash).is_some_and(|&index| index > row_index) => {
                 self.body.truncate(start);
                 self.superseded_count += 1;
                 return;
             }
-            Ok(line)
-                if is_expired && (line.has_append || !line.is_conditional && precedes_condition(line.key_hash)) =>
-            {
+            Ok(line) if self.is_expired && (line.has_append || undoes_later_row(&line)) => {
                 self.body.truncate(start);
                 row.defect = Some(if line.has_append { EXPIRED_APPEND } else { EXPIRED_PREDECESSOR }.to_owned());
             }
@@ -77,8 +81,18 @@ struct Omissions {
     /// With `--no-overwrite`, the last row of each key that has several. An earlier one would block it.
     last_row_indexes: HashMap<u128, u64>,
     expired_batches: Vec<u64>,
-    /// If there are expired batches, the last conditional row of each of their keys.
-    last_conditions: HashMap<u128, u64>,
+    /// It has the keys of the expired batches.
+    last_unrepeatable_rows: HashMap<u128, UnrepeatableRows>,
+}
+
+/// The indexes of a key's last rows that do not apply a second time, or 0.
+#[derive(Default)]
+struct UnrepeatableRows {
+    /// A row with a version, which the repetition of any earlier row would undo.
+    conditional: u64,
+    /// A row with `append` or an `if_version` of 0. An earlier patch would undo a part of it. An earlier put or deletion
+    /// returns the document to a state that the file gave it.
+    partial: u64,
 }
 
 /// Calls `visit` with each valid row's line and index.
@@ -93,14 +107,21 @@ fn visit_lines(source: &mut Source, mapping: &Mapping, mut visit: impl FnMut(Lin
     })
 }
 
-/// Returns the last conditional row of each key that has an unconditional one in `rows`.
-fn find_last_conditions(source: &mut Source, mapping: &Mapping, rows: Range<u64>) -> Result<HashMap<u128, u64>> {
-    let mut last_rows = HashMap::new();
+/// Returns the last unrepeatable rows of each key that has an unconditional row in `rows`.
+fn find_unrepeatable_rows(
+    source: &mut Source,
+    mapping: &Mapping,
+    rows: Range<u64>,
+) -> Result<HashMap<u128, UnrepeatableRows>> {
+    let mut last_rows = HashMap::<_, UnrepeatableRows>::new();
     if !rows.is_empty() {
         visit_lines(source, mapping, |line, row_index| match last_rows.entry(line.key_hash) {
-            Entry::Occupied(mut entry) if line.is_conditional => *entry.get_mut() = row_index,
-            Entry::Vacant(entry) if !line.is_conditional && rows.contains(&row_index) => _ = entry.insert(0),
-            _ => {}
+            Entry::Occupied(mut entry) if line.is_conditional => entry.get_mut().conditional = row_index,
+            _ if line.is_conditional || !rows.contains(&row_index) => {}
+            Entry::Occupied(mut entry) if line.has_append || line.requires_absence => {
+                entry.get_mut().partial = row_index
+            }
+            entry => _ = entry.or_default(),
         })?;
     }
     Ok(last_rows)
@@ -127,8 +148,8 @@ pub fn read_batches(
     let last_row_indexes = find_last_duplicates(&mut source, &mapping)?;
     let expired_batches = checkpoint.list_expired_batches();
     let expired_end = expired_batches.iter().max().map_or(0, |index| index.saturating_add(max_rows as u64));
-    let last_conditions = find_last_conditions(&mut source, &mapping, skipped_count..expired_end)?;
-    let omissions = Omissions { last_row_indexes, expired_batches, last_conditions };
+    let last_unrepeatable_rows = find_unrepeatable_rows(&mut source, &mapping, skipped_count..expired_end)?;
+    let omissions = Omissions { last_row_indexes, expired_batches, last_unrepeatable_rows };
     std::thread::spawn(move || {
         let (mut batch, mut row_count) = (Batch::default(), 0);
         let result = source.read_rows(&mut |row| {

@@ -109,6 +109,9 @@ pub struct LineSummary {
     pub key_hash: u128,
     pub has_append: bool,
     pub is_put: bool,
+    pub is_patch: bool,
+    /// Whether the line has an `if_version` of 0.
+    pub requires_absence: bool,
     /// Whether the line has a version that keeps its repetition from applying. An `if_version` of 0 applies again after a deletion.
     pub is_conditional: bool,
 }
@@ -280,7 +283,14 @@ impl Mapping {
         }
         body.push(b'\n');
         let key_hash = xxh3_128_with_seed(id.as_bytes(), xxh3_64(tenant.unwrap_or_default().as_bytes()));
-        Ok(LineSummary { key_hash, has_append, is_put, is_conditional })
+        Ok(LineSummary {
+            key_hash,
+            has_append,
+            is_put,
+            is_patch,
+            requires_absence: if_version == Some(0),
+            is_conditional,
+        })
     }
 
     /// Parses a row, and applies `--ignore-column` and `--type`.

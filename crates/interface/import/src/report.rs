@@ -82,10 +82,10 @@ impl Report {
     }
 
     /// Records that `batch` is about to be sent. A node may commit a request in several entries, whose keys expire one by
-    /// one, so a batch without appends gets new keys after their retention.
+    /// one, so an expired batch without appends gets new keys. One that expires after it was formed keeps them, and fails.
     pub fn begin_batch(&mut self, batch: &Batch) -> Result<BatchOrigin> {
         let Checkpoint { append_times, send_times, resent_batches, .. } = &mut self.checkpoint;
-        if send_times.get(&batch.first_row_index).is_some_and(|&time| has_key_expired(time)) {
+        if batch.is_expired && send_times.get(&batch.first_row_index).is_some_and(|&time| has_key_expired(time)) {
             send_times.remove(&batch.first_row_index);
             resent_batches.insert(batch.first_row_index);
         }
