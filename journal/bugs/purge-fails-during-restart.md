@@ -14,3 +14,6 @@
 
 **Independent test.** A model that wrote none of the fix saw a purge still fail at once if the node got SIGTERM during it: the stopping node answered with an error, which was final.
 It now refuses the call instead, so the coordinator asks again. The test is `test_purge_waits_for_a_node_that_is_stopped_and_started_during_it`.
+
+**Second independent test.** Another model still saw 7 failures in 140 restarts by SIGTERM. The restarted node had the purge entry, but had missed a later one that its peers had truncated. A snapshot then replaced the replica that the purge
+was waiting for. The node now repeats its part with the new replica. `purge_continues_with_a_replica_that_a_snapshot_replaces_after_a_restart` failed before, for stops 32 to 44 ms after the purge began. Slow disks and SIGKILL did not reproduce it in the simulator.

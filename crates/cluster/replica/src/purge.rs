@@ -62,13 +62,13 @@ impl Service {
             *awaited = "the metadata, and the removal of dropped shards".into();
             self.purge_dropped_collections(name.as_deref().filter(|_| is_final), deadline).await?;
             let Some(routes) = &routes else {
-                return if is_final { self.finish_purge(first_group, Vec::new()).await } else { Ok(()) };
+                return if is_final { self.finish_purge(first_group, Vec::new()).await } else { Ok(true) };
             };
             let handles = self.wait_for_rewrites(routes, indexes, is_final, awaited).await?;
             if !is_final {
                 *awaited = "the removal of the combined index".into();
                 self.remove_combined_index(first_group).await;
-                return Ok(());
+                return Ok(true);
             }
             *awaited = "the checkpoints that truncate the log".into();
             self.finish_purge(first_group, handles).await
@@ -94,7 +94,8 @@ impl Service {
                     () = self.empty_replicas_without_space(&entries, &mut retry_times, deadline) => {}
                     result = purge(&mut awaited) => match result {
                         Err(_) if is_emptying => self.runtime.sleep(BUILD_POLL_INTERVAL).await,
-                        result => break result,
+                        Ok(false) => self.runtime.sleep(BUILD_POLL_INTERVAL).await,
+                        result => break result.map(drop),
                     },
                 }
             }
@@ -386,8 +387,9 @@ impl Service {
         wait_until_applied().await
     }
 
-    /// `handles` has the replicas of the generation `first_group` whose rewrites have finished.
-    async fn finish_purge(&self, first_group: u64, mut handles: Vec<Arc<ReplicaHandle>>) -> anyhow::Result<()> {
+    /// `handles` has the replicas of the generation `first_group` whose rewrites have finished. Returns false if a snapshot
+    /// has replaced one of them meanwhile, so that the caller has to wait for the rewrites of its successor.
+    async fn finish_purge(&self, first_group: u64, mut handles: Vec<Arc<ReplicaHandle>>) -> anyhow::Result<bool> {
         // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
         let routes = self.catalog.snapshot.load().entries.get(&first_group).map(|entry| entry.routes.clone());
         for retired in routes.iter().flat_map(|routes| &routes.generation.retired_routes) {
@@ -404,12 +406,14 @@ impl Service {
         self.multiraft.purge_log(GroupId(bounds.start)..GroupId(bounds.end)).await?;
         let state = self.catalog.get_state();
         for handle in handles {
-            let is_deleted = handle.is_closed() && state.is_unplaced_parent(handle.get_group());
-            ensure!(
-                is_deleted || (!handle.is_closed() && !handle.is_damaged()),
-                "the replica of group {} was replaced or is damaged",
-                handle.get_group()
-            );
+            if handle.is_closed() && state.is_unplaced_parent(handle.get_group()) {
+                continue;
+            }
+            ensure!(!handle.is_damaged(), "the replica of group {} is damaged", handle.get_group());
+            if handle.is_closed() {
+                ensure!(!self.multiraft.is_stopping(), "the node is stopping");
+                return Ok(false);
+            }
         }
         if let Some(routes) = routes.filter(|_| state.removes_parents()) {
             self.discard_files_of_splits(routes.id).await?;
@@ -417,7 +421,7 @@ impl Service {
         // It may be the last copy of other data, so the operator decides.
         let paths = self.multiraft.get_identity().list_quarantines().await?;
         ensure!(paths.is_empty(), "first delete its quarantined data, {paths:?}");
-        Ok(())
+        Ok(true)
     }
 
     /// Removes what the splits of the generation `id` have left during a purge: the files of parents that are being deleted, and

@@ -140,6 +140,25 @@ fn purge_waits_for_a_node_that_is_restarting() {
 }
 
 #[test]
+fn purge_continues_with_a_replica_that_a_snapshot_replaces_after_a_restart() {
+    for delay_millis in (0..80).step_by(4) {
+        run_scenario(0..1, (6, 3), async |harness| {
+            let [leader, follower, _] = harness.list_roles().await;
+            harness.write_secret(20).await;
+            for member in harness.cluster.list_members() {
+                member.host.set_pool_latency(Pool::Disk, Duration::ZERO..=Duration::ZERO);
+            }
+            let restart = async {
+                harness.sleep_millis(delay_millis).await;
+                follower.call(TIMEOUT, |node: Node| async move { node.shutdown().await }).await;
+                follower.host.kill();
+            };
+            assert_eq!(futures::join!(harness.purge_secret(&leader), restart).0, Ok(()), "after {delay_millis} ms");
+        });
+    }
+}
+
+#[test]
 fn purge_covers_a_node_that_joins_during_it() {
     run_scenario(0..2, (4, 3), async |harness| {
         harness.write_secret(50).await;
