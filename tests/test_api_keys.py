@@ -1,6 +1,7 @@
 """API keys across upgrades, retries and revocations."""
 
 import base64
+import shutil
 import signal
 import time
 import zlib
@@ -10,6 +11,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.requests import encode_lines
+from support.shard_operations import drain_node
 from support.system import BINARY, get_release_binary, run_checked_command, wait_until
 
 
@@ -246,6 +248,29 @@ def test_end_of_a_filtered_feed_page_does_not_depend_on_the_size_of_hidden_field
             return pages
 
         assert read_pages(3_500_000) == read_pages(0) == [[0, 2, 3], []]
+
+
+def test_recovery_frees_the_id_for_which_a_new_node_waits():
+    def list_members():
+        return [member["id"] for member in cluster.read_json("/v1/cluster").get("nodes", [])]
+
+    with Cluster(use_tls=True) as cluster:
+        key, lost_nodes = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"]}), [4, 5, 6, 7]
+        for node in lost_nodes:
+            cluster.join_node(node)
+        wait_until(lambda: len(list_members()) == 7)
+        cluster.wait_until_ready()
+        for node in lost_nodes:
+            cluster.stop_node(node)
+        for node in lost_nodes:
+            drain_node(cluster, node)
+        wait_until(lambda: list_members() == [1, 2, 3])
+        shutil.rmtree(cluster.get_data_directory(4))
+        cluster.join_node(4)
+        wait_until(lambda: "a drained node with this id may still run" in cluster.read_log(4))
+        cluster.force_recovery(1, lost_nodes)
+        wait_until(lambda: 4 in list_members(), 20)
+        assert cluster.send(1, "DELETE", f"/v1/keys/{key['id']}", timeout=40).status == 200
 
 
 def test_revocation_returns_after_a_recovery_and_joins():

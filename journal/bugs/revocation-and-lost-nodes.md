@@ -26,3 +26,6 @@ which `id_of_a_removed_node_is_reserved_while_revocations_wait_for_it` checks. C
 **Tests.** `test_revocation_returns_after_a_recovery_and_joins`, which was an expected failure, `revocation_waits_until_a_drained_majority_is_heard_or_named_as_lost` and `removed_node_that_keeps_running_renews_no_lease`.
 
 **Cost.** After the drain of a dead majority of all nodes, revocations need one `raftsearch recover`. Nodes that are named as lost but keep running together behind a partition accept the key, as they accept writes.
+
+**Second independent test.** Another model started a new node with a drained id before `recover --lost-nodes`. The recovery took it for the drained node, left the id out, and exited with 0, so every revocation still ended with 504.
+It now compares the disks. `test_recovery_frees_the_id_for_which_a_new_node_waits` failed before.

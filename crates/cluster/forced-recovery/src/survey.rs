@@ -82,9 +82,15 @@ impl<'a> Survey<'a> {
         Self { service, request, deadline, previous_round: Round::default() }
     }
 
-    /// Returns those of the request's `lost_nodes` that do not run, as far as this node knows.
+    /// Returns those of the request's `lost_nodes` that do not run, as far as this node knows. A new node that waits for
+    /// the id of a removed one is not that node.
     pub fn list_silent_lost_nodes(&self) -> Vec<NodeId> {
-        let is_silent = |node: &NodeId| !self.service.member.multiraft.is_node_alive(*node);
+        let (multiraft, state) = (&self.service.member.multiraft, self.service.member.catalog.get_state());
+        let has_other_disk = |node: &NodeId| {
+            let removed_disk = state.removed_nodes.get(node).filter(|_| !state.nodes.contains_key(node));
+            removed_disk.zip(multiraft.get_identity().get_peer_disk_id(*node)).is_some_and(|(&old, new)| old != new)
+        };
+        let is_silent = |node: &NodeId| !multiraft.is_node_alive(*node) || has_other_disk(node);
         self.request.lost_nodes.iter().copied().filter(is_silent).collect()
     }
 

@@ -52,8 +52,8 @@ pub(super) async fn maintain_registration(member: &Member) {
                     member.multiraft.get_identity().get_advertise_address()
                 ),
                 Some(Outcome::IdReserved) if !std::mem::replace(&mut has_warned, true) => tracing::warn!(
-                    "a drained node with this id may still run; if this node does not join soon, stop it, and give it an \
-                     unused id or name the drained nodes in `raftsearch recover --lost-nodes`"
+                    "a drained node with this id may still run; if this node does not join soon, give it an unused id, \
+                     or name the drained nodes in `raftsearch recover --lost-nodes`"
                 ),
                 Some(_) => {}
                 None => {
