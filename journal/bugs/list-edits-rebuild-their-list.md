@@ -14,3 +14,6 @@
 
 **Independent test.** A model that wrote none of the fix found that it had caused a bug. A refused `add` to a string of almost 1 MiB copied that string and counted as no work, so 1,000 such lines
 blocked their shard for 3 to 6 s. An edit of a single value now counts the metadata each time. The test is `each_refused_list_edit_of_a_large_string_counts_as_work`.
+
+**Second independent test.** Another model found that this counted too much: of 5,000 `remove` lines for a key that is `null`, beside 0.9 MB of other metadata, only 630 applied in 5 s. An edit now counts only the values that it copies or indexes.
+`list_edits_of_small_values_do_not_count_the_other_metadata_as_work` failed before, with 11 of 1,000 lines in an entry.

@@ -57,9 +57,14 @@ impl MetadataEditor {
         if let JsonTree::Scalar(scalar) = self.values.get(key)? { Some(scalar) } else { None }
     }
 
-    /// Returns whether [`Self::apply_edit`] has indexed the list of `key`, or there is none.
-    pub fn is_indexed(&self, key: &str) -> bool {
-        self.lists.contains_key(key) || !matches!(self.values.get(key), Some(JsonTree::Array(_)))
+    /// Returns the size of the value of `key` that [`Self::apply_edit`] would copy or index. It indexes a list only once,
+    /// but copies a single value for each edit, until one of them succeeds.
+    pub fn count_unindexed_bytes(&self, key: &str) -> usize {
+        match self.values.get(key) {
+            None | Some(JsonTree::Object(_)) => 0,
+            Some(_) if self.lists.contains_key(key) => 0,
+            Some(value) => count_entry_bytes(key, value),
+        }
     }
 
     /// Returns the keys.

@@ -156,14 +156,13 @@ impl Draft {
         let metadata_patch = parse_metadata(&patch.metadata)?;
         let result = if added_values != Metadata::default() || removed_values != Metadata::default() {
             let (added, removed) = (parse_metadata(&added_values)?, parse_metadata(&removed_values)?);
-            // A single value is copied into a new list for each edit, until one of them succeeds.
-            let is_incremental = |key| self.metadata.is_indexed(key) && self.metadata.find_scalar(key).is_none();
             // Earlier releases rebuilt the lists for each edit, and the work decides where their entries end.
-            if shard_version < FormatVersion::V5
-                || !added.iterate_keys().chain(removed.iterate_keys()).all(is_incremental)
-            {
-                self.loaded_bytes += self.metadata.get_byte_count();
-            }
+            self.loaded_bytes += if shard_version < FormatVersion::V5 {
+                self.metadata.get_byte_count()
+            } else {
+                let keys = added.iterate_keys().chain(removed.iterate_keys());
+                keys.map(|key| self.metadata.count_unindexed_bytes(key)).sum()
+            };
             self.metadata.apply_edit(metadata_patch, &added, &removed, MAX_METADATA_BYTES)
         } else {
             self.metadata.merge_patch(metadata_patch, MAX_METADATA_BYTES).map_err(EditRefusal::TooLarge)

@@ -59,6 +59,20 @@ fn list_edits_count_their_document_once_from_version_5_on() {
 }
 
 #[test]
+fn list_edits_of_small_values_do_not_count_the_other_metadata_as_work() {
+    let simulation = Simulation::new(1);
+    let mut replica = Replica::new(&simulation, "a");
+    let metadata = format!(r#"{{"large":"{}","null":null}}"#, "x".repeat(MAX_METADATA_BYTES * 3 / 4));
+    replica.write_one(None, create_operation("1", Change::Put(create_content(None, None, &metadata)), None)).unwrap();
+    let lines = Vec::from_iter((0..1000).map(|index| {
+        let added_values = create_content(None, None, &format!(r#"{{"k{}":[{index}]}}"#, index / 2)).metadata;
+        let removed_values = create_content(None, None, r#"{"null":[1]}"#).metadata;
+        create_operation("1", Change::Edit(Box::new(Edit { added_values, removed_values, ..Edit::default() })), None)
+    }));
+    assert_eq!(replica.write_at_version(FormatVersion::V5, None, &lines).unwrap().len(), lines.len());
+}
+
+#[test]
 fn each_refused_list_edit_of_a_large_string_counts_as_work() {
     let simulation = Simulation::new(1);
     let mut replica = Replica::new(&simulation, "a");
