@@ -124,6 +124,19 @@ pub(super) fn find_value_problem(value: &str) -> Option<&str> {
     }
 }
 
+/// Like [`find_value_problem`], for the `value` of `name: value`. That may be prose, with a final comma or an ellipsis.
+pub(super) fn find_spaced_value_problem(value: &str) -> Option<&str> {
+    let folded = fold_width(value);
+    let has_infix = |infix: &str, is_operand: fn(char) -> bool| {
+        folded
+            .split_once(infix)
+            .is_some_and(|(left, right)| left.ends_with(is_operand) && right.starts_with(is_operand))
+    };
+    let has_operator =
+        has_infix("..", char::is_alphanumeric) || has_infix(",", char::is_alphabetic) || folded.starts_with('\'');
+    find_value_problem(value).filter(|_| has_operator)
+}
+
 const COMPARISON: &str = "a comparison; write `name:value`, `name:>=3` or `NOT name:value`";
 pub(super) const RANGE: &str = "a range; write `name:(>=1 <=3)`";
 pub(super) const NEGATION: &str = "a sign that may negate; write `NOT` before the clause";

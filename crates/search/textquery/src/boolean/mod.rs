@@ -21,8 +21,9 @@ use raftsearch_model::limits::{MAX_FILTER_CONDITIONS, MAX_QUERY_DEPTH, MAX_QUERY
 use raftsearch_model::{Error, FieldWeights, Filter, Fuzziness, Operator, Result, Syntax, TextCondition, TextOptions};
 
 use self::lexing::{
-    AND, CLOSING_PARENTHESES, NEGATION, NOT, OPENING_PARENTHESES, OR, ends_conjunction, find_word_problem, get_word,
-    split_field, split_spaced_field, starts_negation, starts_with_lookalike_sign, strip_negation_sign, strip_operator,
+    AND, CLOSING_PARENTHESES, NEGATION, NOT, OPENING_PARENTHESES, OR, ends_conjunction, find_spaced_value_problem,
+    find_word_problem, get_word, split_field, split_spaced_field, starts_negation, starts_with_lookalike_sign,
+    strip_negation_sign, strip_operator,
 };
 use self::operands::{Operand, combine_filters};
 use crate::TextQuery;
@@ -130,6 +131,7 @@ impl<'a> Parser<'a> {
             let words = self.create_text(format!("\"{}\"", self.get_parsed_text(start)), !nesting.is_negated)?;
             return Ok(Operand::from_words(combine_filters(words.into_iter().chain([value]).collect(), Filter::Or)));
         }
+        self.refuse_operand(rest, get_word(rest), find_spaced_value_problem)?;
         let (value, value_end) = (self.parse_value(name, false).ok(), self.rest.len());
         self.refuse_range(self.get_parsed_text(rest))?;
         self.rest = start;

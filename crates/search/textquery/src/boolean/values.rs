@@ -70,14 +70,17 @@ impl Parser<'_> {
         Ok(())
     }
 
-    /// Fails if `TO` follows `value`, which was parsed last, and that is a number or a time, or the range ends a group.
+    /// Fails if `TO` or `..` follows `value`, which was parsed last, and that is a number or a time, or the range ends a
+    /// group or has brackets.
     pub(super) fn refuse_range(&self, value: &str) -> Result<()> {
         let next = self.rest.trim_start();
-        let Some(end) = strip_operator(next, &["TO"]).map(str::trim_start) else { return Ok(()) };
-        let after_end = &end[get_word(end).len()..];
+        let Some(end) = strip_operator(next, &["TO", "ＴＯ", ".. "]).map(str::trim_start) else { return Ok(()) };
+        let after_quotation = split_quotation(end, Syntax::Query).and_then(|(_, rest)| rest);
+        let after_end = after_quotation.unwrap_or_else(|| &end[get_word(end).len()..]);
         let ends_group = after_end.len() < end.len() && after_end.trim_start().starts_with(CLOSING_PARENTHESES);
-        if ends_group || value == "*" || value.contains(|next: char| next.is_ascii_digit()) {
-            return Err(self.create_error(next, &format!("`TO` is {RANGE}, or quote it if it is text")));
+        let is_bound = value == "*" || value.starts_with(['[', '{']) || value.contains(|it: char| it.is_ascii_digit());
+        if ends_group || is_bound {
+            return Err(self.create_error(next, &format!("`{}` is {RANGE}, or quote it if it is text", get_word(next))));
         }
         Ok(())
     }
