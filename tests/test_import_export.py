@@ -45,6 +45,12 @@ class Importer:
     def resume_import(self, **options):
         return self.run_import("--checkpoint", "checkpoint", "--batch-size", 1, **options)
 
+    def set_send_time(self, first_row_index, send_time):
+        """Change when the checkpoint says that an unfinished batch was first sent."""
+        checkpoint = json.loads((self.directory / "checkpoint").read_text())
+        (checkpoint["append_times"] | checkpoint["send_times"])[str(first_row_index)]["secs_since_epoch"] = send_time
+        (self.directory / "checkpoint").write_text(json.dumps(checkpoint))
+
     def read_texts(self):
         documents = self.cluster.scroll_documents(self.path, tenant="acme")
         return [document["text"] for document in documents.values()]
@@ -156,9 +162,7 @@ def test_expired_batch_repeats_no_row_that_would_undo_a_later_versioned_one(impo
     )
     assert resume_import().returncode == 1
     importer.proxy.forward_request(importer.held_request)
-    checkpoint = json.loads((importer.directory / "checkpoint").read_text())
-    checkpoint["send_times"]["0"]["secs_since_epoch"] -= 3600
-    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    importer.set_send_time(0, int(time.time()) - 3600)
     importer.held_request = None
     assert resume_import().returncode == 1
     result = resume_import()
@@ -177,9 +181,7 @@ def test_expired_batch_repeats_no_patch_that_would_undo_a_later_row(cluster, imp
     )
     assert importer.run_import("--checkpoint", "checkpoint").returncode == 1
     importer.proxy.forward_request(importer.held_request)
-    checkpoint = json.loads((importer.directory / "checkpoint").read_text())
-    checkpoint["append_times" if is_append else "send_times"]["0"]["secs_since_epoch"] -= 3600
-    (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    importer.set_send_time(0, int(time.time()) - 3600)
     result = importer.run_import("--checkpoint", "checkpoint")
     document = cluster.send_checked(1, "GET", f"{importer.path}/documents/1?tenant=acme")
     assert document["metadata"] == {"status": "closed"}
@@ -204,8 +206,8 @@ def test_batch_is_not_repeated_whole_if_its_key_expires_behind_an_earlier_batch(
     importer.proxy.forward_request(importer.held_request)
     checkpoint, expiry_time = json.loads((importer.directory / "checkpoint").read_text()), int(time.time()) + 5
     checkpoint["counts"]["imported"] = 0
-    checkpoint["send_times"]["2"]["secs_since_epoch"] = expiry_time - 600
     (importer.directory / "checkpoint").write_text(json.dumps(checkpoint))
+    importer.set_send_time(2, expiry_time - 600)
     importer.proxy.handle = delay_first_row
     result = resume_import()
     assert importer.read_texts() == ["first", "interrupt"]
@@ -213,6 +215,34 @@ def test_batch_is_not_repeated_whole_if_its_key_expires_behind_an_earlier_batch(
         result = resume_import()
     assert importer.read_texts() == ["first", "interrupt"]
     assert result.returncode == 1 and "could undo a later row" in result.stderr
+
+
+def test_applied_batch_with_a_versioned_last_row_is_not_split_under_a_lowered_limit(importer):
+    def limit_body(request, forward):
+        return ProxyResponse(413) if len(request.body) > 1500 else forward(request)
+
+    last_text = "interrupt".ljust(1000, ".")
+    importer.write_rows({"id": 1, "text": "a" * 1000}, {"id": 1, "text": last_text, "external_version": 5})
+    assert importer.run_import("--checkpoint", "checkpoint").returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    importer.proxy.handle = limit_body
+    result = importer.run_import("--checkpoint", "checkpoint")
+    assert importer.read_texts() == [last_text]
+    assert "may have applied this row" in result.stderr
+
+
+def test_rows_that_an_expired_batch_may_have_applied_do_not_stop_the_import(importer):
+    options = ("--checkpoint", "checkpoint", "--batch-size", 4, "--max-rejects", 1)
+    rows = [{"id": id, "text": "interrupt", "external_version": 5} for id in range(10)]
+    importer.write_rows(*rows)
+    assert importer.run_import(*options).returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    importer.set_send_time(0, int(time.time()) - 3600)
+    result = importer.run_import(*options)
+    assert importer.read_texts() == ["interrupt"] * 10
+    assert result.stdout.startswith("6 rows imported, 0 skipped, 4 rejected"), result.stdout
+    assert (importer.directory / "rejected-rows.jsonl").read_text().count("may have applied this row") == 4
+    assert not (importer.directory / "checkpoint").exists()
 
 
 def test_last_duplicate_wins_without_overwriting(importer):

@@ -28,15 +28,20 @@ pub struct Batch {
     pub rows: Vec<Row>,
     /// With `--no-overwrite`, how many rows are left out because a later one has their key.
     pub superseded_count: u64,
+    /// How many of `rows` have a defect only because the batch is expired.
+    pub unrepeatable_count: u64,
     /// One bulk line for each row without a defect.
     pub body: Vec<u8>,
     /// The hashes of the lines' document keys.
     pub key_hashes: HashSet<u128>,
     /// For each line, the hash of its document's key if it is a put.
     pub put_key_hashes: Vec<Option<u64>>,
-    pub has_append: bool,
+    /// Whether applying its lines twice changes the result: it has an `append`, or a row that would undo a later one.
+    pub is_unrepeatable: bool,
     /// Whether its keys had expired when it was formed, so that it lacks the rows that must not apply twice.
     pub is_expired: bool,
+    /// The keys of the lines without a version, and whether one of those is a patch.
+    unconditional_keys: HashMap<u128, bool>,
     /// The size of `rows`, or of their lines where those are longer.
     byte_count: usize,
 }
@@ -63,12 +68,18 @@ impl Batch {
             }
             Ok(line) if self.is_expired && (line.has_append || undoes_later_row(&line)) => {
                 self.body.truncate(start);
+                self.unrepeatable_count += 1;
                 row.defect = Some(if line.has_append { EXPIRED_APPEND } else { EXPIRED_PREDECESSOR }.to_owned());
             }
             Ok(line) => {
                 self.key_hashes.insert(line.key_hash);
                 self.put_key_hashes.push(line.is_put.then_some(line.key_hash as u64));
-                self.has_append |= line.has_append;
+                let has_patch = self.unconditional_keys.get(&line.key_hash).copied();
+                self.is_unrepeatable |=
+                    line.has_append || has_patch.is_some_and(|it| line.is_conditional || it && line.requires_absence);
+                if !line.is_conditional {
+                    *self.unconditional_keys.entry(line.key_hash).or_default() |= line.is_patch;
+                }
             }
             Err(error) => row.defect = Some(format!("{error:#}")),
         }

@@ -23,6 +23,9 @@ pub struct Counts {
     pub imported: u64,
     pub skipped: u64,
     pub rejected: u64,
+    /// The rejected rows that an interrupted import may have applied. They are no sign of a wrong file or option.
+    #[serde(default)]
+    pub possibly_applied: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -39,7 +42,7 @@ pub struct Checkpoint {
     /// The newest position of each shard, if it was written at cluster version 3 and so names no leadership.
     #[serde(default)]
     pub hashed_tokens: BTreeMap<ShardId, HashedToken>,
-    /// When each unfinished batch with appends was first sent, by the index of its first row.
+    /// When each unfinished batch that is not repeatable was first sent, by the index of its first row.
     pub append_times: BTreeMap<u64, SystemTime>,
     /// The same for the other unfinished batches. The time is a part of their keys, and is replaced once those have expired.
     #[serde(default)]
@@ -47,7 +50,7 @@ pub struct Checkpoint {
     /// The unfinished batches whose time in `send_times` has been replaced.
     #[serde(default)]
     pub resent_batches: BTreeSet<u64>,
-    /// The requests of the batches with appends, and the split ones of all unfinished batches, by idempotency key.
+    /// The requests of the unrepeatable batches, and the split ones of all unfinished batches, by idempotency key.
     #[serde(default)]
     pub append_parts: BTreeMap<u64, BTreeMap<String, PartState>>,
 }

@@ -45,7 +45,7 @@ pub struct Report {
 #[derive(Clone, Copy)]
 pub struct BatchOrigin {
     pub first_row_index: u64,
-    pub has_append: bool,
+    pub is_unrepeatable: bool,
     /// Whether an interrupted import may have used the keys.
     pub is_repetition: bool,
     pub first_send_time: SystemTime,
@@ -82,26 +82,26 @@ impl Report {
     }
 
     /// Records that `batch` is about to be sent. A node may commit a request in several entries, whose keys expire one by
-    /// one, so an expired batch without appends gets new keys. One that expires after it was formed keeps them, and fails.
+    /// one, so an expired batch that is repeatable gets new keys. One that expires after it was formed keeps them, and fails.
     pub fn begin_batch(&mut self, batch: &Batch) -> Result<BatchOrigin> {
         let Checkpoint { append_times, send_times, resent_batches, .. } = &mut self.checkpoint;
         if batch.is_expired && send_times.get(&batch.first_row_index).is_some_and(|&time| has_key_expired(time)) {
             send_times.remove(&batch.first_row_index);
             resent_batches.insert(batch.first_row_index);
         }
-        let times = if batch.has_append { append_times } else { send_times };
+        let times = if batch.is_unrepeatable { append_times } else { send_times };
         let origin = BatchOrigin {
             first_row_index: batch.first_row_index,
-            has_append: batch.has_append,
+            is_unrepeatable: batch.is_unrepeatable,
             is_repetition: times.contains_key(&batch.first_row_index),
             first_send_time: *times.entry(batch.first_row_index).or_insert_with(SystemTime::now),
         };
         self.save_progress(self.checkpoint.counts, "").map(|()| origin)
     }
 
-    /// Records the `state` of the request `key`. Unless its batch has appends, only a split counts.
+    /// Records the `state` of the request `key`. Unless its batch is unrepeatable, only a split counts.
     pub fn record_part(&mut self, origin: BatchOrigin, key: &str, state: PartState) -> Result<()> {
-        if state == PartState::Sent && !origin.has_append {
+        if state == PartState::Sent && !origin.is_unrepeatable {
             return Ok(());
         }
         self.checkpoint.append_parts.entry(origin.first_row_index).or_default().insert(key.to_owned(), state);
@@ -118,6 +118,7 @@ impl Report {
         self.put_key_hashes.extend(imported_lines.filter_map(|(key_hash, _)| *key_hash));
         let (mut counts, mut outcomes, mut rejections) = (self.checkpoint.counts, outcomes.into_iter(), String::new());
         counts.skipped += batch.superseded_count;
+        counts.possibly_applied += batch.unrepeatable_count;
         for row in &batch.rows {
             let reason = match &row.defect {
                 Some(defect) => defect.clone(),
@@ -130,6 +131,11 @@ impl Report {
                         counts.skipped += 1;
                         continue;
                     }
+                    Err(error) if batch.is_expired && error.code == ErrorCode::VersionConflict => {
+                        counts.possibly_applied += 1;
+                        let cause = describe_row_error(row, ClientError::Api(error))?;
+                        format!("the interrupted import may have applied this row: {cause}")
+                    }
                     Err(error) => describe_row_error(row, ClientError::Api(error))?,
                 },
             };
@@ -141,7 +147,10 @@ impl Report {
         }
         self.save_progress(counts, &rejections)?;
         let limit = self.arguments.max_rejects;
-        ensure!(counts.rejected <= limit, "more rows were rejected than --max-rejects {limit} allows");
+        ensure!(
+            counts.rejected - counts.possibly_applied <= limit,
+            "more rows were rejected than --max-rejects {limit} allows"
+        );
         Ok(())
     }
 
@@ -180,7 +189,7 @@ impl Report {
     /// Prints the counts, and fails if `result` is an error or a row was rejected.
     pub fn finish(&mut self, result: Result<()>) -> Result<()> {
         self.progress_bar.finish_and_clear();
-        let Counts { imported, skipped, rejected } = self.checkpoint.counts;
+        let Counts { imported, skipped, rejected, .. } = self.checkpoint.counts;
         let elapsed = self.progress_bar.elapsed();
         let mut summary =
             format!("{imported} rows imported, {skipped} skipped, {rejected} rejected in {elapsed:.1?}\n");

@@ -68,8 +68,8 @@ pub async fn upload_batches(
 }
 
 /// Writes `lines` in order, and halves a part whose size a proxy refuses. `report` records the parts, so that a resumed
-/// import sends the same ones under the same idempotency keys. Only a lowered limit splits them further, if they have no
-/// appends. Each key covers the earlier parts and their versions, so that all parts after a repeated one apply again.
+/// import sends the same ones under the same idempotency keys. Only a lowered limit splits them further, if they are
+/// repeatable. Each key covers the earlier parts and their versions, so that all parts after a repeated one apply again.
 async fn write_lines(
     collection: Collection,
     lines: Bytes,
@@ -79,8 +79,8 @@ async fn write_lines(
 ) -> Result<(Outcomes, Duration)> {
     let (mut outcomes, start) = (Vec::new(), Instant::now());
     let import_id = report.lock().checkpoint.import_id;
-    let BatchOrigin { first_row_index, has_append, is_repetition, first_send_time } = origin;
-    let seed = if has_append { 0 } else { first_send_time.duration_since(UNIX_EPOCH)?.as_nanos() as u64 };
+    let BatchOrigin { first_row_index, is_unrepeatable, is_repetition, first_send_time } = origin;
+    let seed = if is_unrepeatable { 0 } else { first_send_time.duration_since(UNIX_EPOCH)?.as_nanos() as u64 };
     let (mut parts, mut previous_hash) = (vec![lines], seed);
     while let Some(part) = parts.pop().filter(|part| !part.is_empty()) {
         let middle = memrchr(b'\n', &part[..part.len() / 2]).or_else(|| memchr(b'\n', &part[..part.len() - 1]));
@@ -96,7 +96,7 @@ async fn write_lines(
             let (encoding, lines) = (collection.get_vector_encoding(), part.clone());
             let body = tokio::task::spawn_blocking(move || encode_vectors(&lines, encoding)).await?.into();
             // The client counts a key's age only from its own first attempt.
-            let reuses_key = if has_append { earlier_state.is_some() } else { is_repetition };
+            let reuses_key = if is_unrepeatable { earlier_state.is_some() } else { is_repetition };
             let key_age = first_send_time.elapsed().ok().filter(|_| reuses_key);
             let timeout =
                 key_age.map_or(Some(Duration::MAX), |age| KEY_RETENTION.checked_sub(age)).context(EXPIRED_KEY)?;
@@ -119,8 +119,8 @@ async fn write_lines(
                     if errors.any(|error| ClientError::Api(error).is_transient()) {
                         parts.clear();
                     }
-                    // A part whose key has expired gets new versions. One with appends is never sent that late.
-                    let results = part_outcomes.iter().flatten().filter(|_| !has_append);
+                    // A part whose key has expired gets new versions. An unrepeatable one is never sent that late.
+                    let results = part_outcomes.iter().flatten().filter(|_| !is_unrepeatable);
                     previous_hash =
                         results.fold(hash, |seed, result| xxh3_64_with_seed(&result.token.index.to_le_bytes(), seed));
                     outcomes.extend(part_outcomes);
