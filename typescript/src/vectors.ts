@@ -18,7 +18,8 @@ export function encodeVector(vector: unknown): unknown {
   for (let index = 0; index < vector.length; index++) {
     const component: unknown = vector[index];
     if (typeof component !== "number" || !Number.isFinite(Math.fround(component))) return vector;
-    view.setFloat32(4 * index, component, true);
+    // JSON writes -0 as 0, and a repeated write must be equal in both encodings.
+    view.setFloat32(4 * index, component === 0 ? 0 : component, true);
   }
   return `f32:${Buffer.from(view.buffer).toString("base64")}`;
 }

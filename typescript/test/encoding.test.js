@@ -17,6 +17,12 @@ test("encodes a vector in base64 only on request", () => {
   assert.equal(encodeJson({ vector: [1] }, true), '{"vector":"f32:AACAPw=="}');
 });
 
+test("encodes a negative zero as the same number in arrays and in base64", () => {
+  for (const usesBase64 of [false, true]) {
+    assert.equal(encodeJson({ vector: [1, -0] }, usesBase64), encodeJson({ vector: [1, 0] }, usesBase64));
+  }
+});
+
 test("keeps large integers exact", () => {
   const body = { metadata: { large: [2n ** 53n + 1n], small: 2 ** 53 - 1, text: ":12345678901234567890" } };
   assert.deepEqual(decodeJson(encodeJson(body)), body);
