@@ -212,6 +212,20 @@ def test_reindex_that_another_replaced_is_reported_as_cancelled() -> None:
         get_client(open_collection([{"aliases": {}}, {"tokens": ["pin"]}, *script], 0)[0]).reindex("tickets", shards=8)
 
 
+def test_get_many_divides_a_request_whose_documents_exceed_the_response_limit() -> None:
+    def respond(request: httpx.Request) -> httpx.Response:
+        ids = json.loads(request.content)["ids"]
+        if len(ids) > 3 or "oversized" in ids:
+            return httpx.Response(413, json={"error": {"code": "too_large", "message": "scripted"}})
+        return httpx.Response(200, json={"documents": [{"id": id, "version": 1} for id in ids]})
+
+    collection, ids = open_collection([], 0)[0], [str(id) for id in range(11)]
+    collection._pool = Pool(1, transport=httpx.MockTransport(respond))
+    assert [document and document.id for document in collection.get_many(ids)] == ids
+    with pytest.raises(ApiError, match="scripted"):
+        collection.get_many(["1", "oversized"])
+
+
 def test_repeated_search_sends_only_resolved_tokens() -> None:
     def respond(request: httpx.Request) -> httpx.Response:
         if request.url.path.endswith("resolve_tokens"):

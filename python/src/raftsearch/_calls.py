@@ -434,12 +434,17 @@ class CollectionCalls:
     def _get_many(self, ids: Iterable[Identifier], *, tenant: Identifier | None = None) -> Call[list[Document | None]]:
         """Return the document of each of `ids`, in order, or None where it does not exist."""
         check_list("ids", ids)
-        all_ids, documents = [format_identifier("id", id) for id in ids], []
-        for start in range(0, len(all_ids), _MAX_IDS_PER_REQUEST):
-            body = encode_json(
-                {"tenant": tenant, "ids": all_ids[start : start + _MAX_IDS_PER_REQUEST], **self._request_base64()}
-            )
-            documents += (yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, body))["documents"]
+        all_ids = [format_identifier("id", id) for id in ids]
+        documents: list[Any] = []
+        batch_size = _MAX_IDS_PER_REQUEST
+        while batch := all_ids[len(documents) : len(documents) + batch_size]:
+            body = encode_json({"tenant": tenant, "ids": batch, **self._request_base64()})
+            try:
+                documents += (yield from self._send("POST", "mget", _DEFAULT_TIMEOUT_MS, body))["documents"]
+            except ApiError as error:
+                if error.code != "too_large" or len(batch) == 1:
+                    raise
+                batch_size = len(batch) // 2
         return [document and parse_result(Document, document) for document in documents]
 
     def _count(self, text: str | None = None, **selection: Unpack[CountOptions]) -> Call[int]:
