@@ -134,7 +134,7 @@ impl Coordinator {
         let mut resolved = SearchRequest { use_synonyms: routes.find_synonyms(request).is_some(), ..request.clone() };
         resolved.text_options.field_weights.get_or_insert_with(|| routes.settings.field_weights.clone());
         let call = ForwardCall { collection, request: resolved, clock, slot: slot.0 };
-        let mut forwarded = pin!(self.call_owner(owner, call, deadline));
+        let mut forwarded = pin!(self.call_owner(owner, routes, call, deadline));
         let half_time = now + (deadline - now) / 2;
         let mut outcome =
             self.runtime.timeout_at(half_time.min(now + hedge_delay.get_estimate()), &mut forwarded).await;
@@ -201,7 +201,14 @@ impl Coordinator {
             || self.health.try_acquire_hedges(self.count_asked_nodes(routes, request, now))
     }
 
-    async fn call_owner(&self, owner: NodeId, call: ForwardCall, deadline: Instant) -> Option<Result<SearchResponse>> {
+    /// Returns `None` without a reply, or if the owner has searched the children of a split that `routes` lack.
+    async fn call_owner(
+        &self,
+        owner: NodeId,
+        routes: &CollectionRoutes,
+        call: ForwardCall,
+        deadline: Instant,
+    ) -> Option<Result<SearchResponse>> {
         let synonym_index = call.request.use_synonyms.then(|| self.cluster.get_synonym_index());
         let (call, version) = (Box::new(call), self.get_cluster_version());
         // An owner that has not learned of `version` would follow other rules.
@@ -209,7 +216,8 @@ impl Coordinator {
         let response = self.cluster.call(owner, request, deadline).await;
         let Ok(Response::Forward(reply)) = response else { return None };
         self.slots.advance_clock(reply.clock, self.runtime.now());
-        Some(reply.result)
+        let mut positions = reply.result.iter().flat_map(|response| response.positions.iter().flatten());
+        positions.all(|&(shard, _)| (shard as usize) < routes.shard_map.get_id_limit()).then_some(reply.result)
     }
 }
 

@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{Consistency, SearchRequest};
-use raftsearch_node::{SlotMode, Tuning};
+use raftsearch_model::{Consistency, DeletionRequest, Filter, SearchRequest};
+use raftsearch_node::{Node, RequestScope, SlotMode, Tuning};
 use raftsearch_simulation::{LinkConditions, Simulation};
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
@@ -64,6 +64,33 @@ fn owner_that_is_paused_dead_or_cut_off_from_the_replicas_fails_no_search() {
             network.heal();
         });
     }
+}
+
+#[test]
+fn retry_of_a_mass_deletion_succeeds_if_the_owner_learns_of_a_split_first() {
+    const TIMEOUT: Duration = Duration::from_secs(20);
+    run_scenario_on(0..3, create_cluster(6, 3, SlotMode::Always), (2, 3), async |harness| {
+        let members = harness.cluster.list_members();
+        let delete_all = async |index: u64| {
+            harness.sleep_millis(index).await;
+            let selection =
+                SearchRequest { filter: Some(Filter::And(Vec::new())), timeout: TIMEOUT, ..Default::default() };
+            let request = DeletionRequest { selection, is_dry_run: false };
+            let scope = RequestScope { request_id: Some([1; 16]), api_key_id: None };
+            let delete = async |node: Node| node.with_scope(scope).delete_by_query("main", request).await;
+            members[index as usize % members.len()].call(TIMEOUT, delete).await.unwrap().map(|it| it.deleted_count)
+        };
+        assert_eq!(delete_all(0).await, Ok(0));
+        harness.load_tickets().await;
+        harness.cluster.simulation.get_network().set_conditions(create_link(2000));
+        let split = async {
+            harness.sleep_millis(20).await;
+            harness.split_shard(0, TIMEOUT).await.unwrap();
+        };
+        let (results, ()) = futures::join!(join_all((0..200).map(delete_all)), split);
+        assert!(results.iter().all(|result| *result == Ok(0)), "{:?}", results.iter().find(|it| **it != Ok(0)));
+        harness.assert_tickets(0..TICKET_COUNT).await;
+    });
 }
 
 #[test]
