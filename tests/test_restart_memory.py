@@ -90,6 +90,23 @@ def test_start_stays_within_a_lowered_memory_limit():
         assert cluster.read_memory_mib(1, "VmHWM") < 512
 
 
+def test_replicas_from_snapshots_open_within_the_memory_limit():
+    generator = random.Random(1)
+    with Cluster(environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
+        collection = cluster.create_collection(shards=24)
+        cluster.stop_node(3, signal.SIGTERM)
+        for start in range(0, 4000, 200):
+            lines = [{"id": id, "text": generator.randbytes(6000).hex(" ", 4)} for id in range(start, start + 200)]
+            cluster.write_bulk(collection, lines)
+        for shard in range(24):
+            wait_until(lambda it=shard: cluster.send(1, "POST", f"{collection}/shards/{it}/split").status in (200, 404))
+        cluster.environments[3] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
+        cluster.start_node(3)
+        wait_until(lambda: cluster.send(3, "GET", "/ready").status == 200 or cluster.get_exit_codes(), 180)
+        cluster.wait_until_green(timeout=180)
+        assert cluster.read_memory_mib(3, "VmHWM") < 256
+
+
 def read_required_limit_mib(cluster):
     """Start node 1 alone with 256 MiB, check that it exits within them, and return the limit that it names."""
     for node in cluster.nodes:

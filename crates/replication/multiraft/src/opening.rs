@@ -113,7 +113,10 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
     let mut byte_count = log_bytes;
     for name in checkpoint.get_files().iter().filter(|name| shared.factory.is_loaded_file(name)) {
         let (disk, path) = (runtime.disk.clone(), shared.get_group_directory(group).join(name));
-        let length = runtime.run_blocking(Pool::Disk, move || disk.open_file(&path)?.get_length()).await;
+        // The files of a snapshot are moved only when their replica opens.
+        let received_path = shared.get_incoming_directory(group).join(name);
+        let read_length = move || disk.open_file(&path).or_else(|_| disk.open_file(&received_path))?.get_length();
+        let length = runtime.run_blocking(Pool::Disk, read_length).await;
         // Opening reports a damaged file.
         byte_count += STATE_FACTOR * length.unwrap_or(0);
     }
