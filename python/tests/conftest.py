@@ -25,21 +25,22 @@ class LocalCluster:
     process_ids: list[int]
 
 
-def find_free_ports(count: int) -> int:
-    """Return the first of `count` consecutive free ports below the ephemeral range."""
+def reserve_ports(count: int) -> socket.socket:
+    """Return a listener before `count` free ports. While it is open, no other worker chooses them."""
     while True:
-        first = random.randrange(10_000, 32_000)
+        first = random.randrange(10_000, 16_300, 100)
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(first, first + count):
+            for port in range(first + 1, first + 1 + count):
                 stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return first
+            return socket.create_server(("127.0.0.1", first))
 
 
 def run_cluster(directory: Path) -> Iterator[LocalCluster]:
-    port = find_free_ports(2 * NODE_COUNT)
+    reservation = reserve_ports(2 * NODE_COUNT)
+    port = reservation.getsockname()[1] + 1
     options = [f"--nodes={NODE_COUNT}", f"--data-dir={directory}", f"--http-port={port}"]
     command = [str(BINARY), "local-cluster", *options, f"--peer-port={port + NODE_COUNT}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with reservation, subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout
             _header, *rows, last_line = [process.stdout.readline().split() for _ in range(NODE_COUNT + 2)]
