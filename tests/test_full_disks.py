@@ -212,7 +212,9 @@ def test_purge_succeeds_beside_an_emptied_replica_with_a_long_log():
         write_large_documents(cluster, collection, range(300))
         cluster.send_checked(1, "POST", f"{collection}/purge?timeout_ms=50000")
         write_large_documents(cluster, collection, range(300, 440))
-        wait_until(lambda: cluster.read_metric(3, "raftsearch_wal_size_bytes") > 32 << 20)
+        # From about 19 MiB, the log leaves no headroom to write it again. The node stores entries for another 2 s.
+        wait_until(lambda: cluster.read_metric(3, "raftsearch_disk_full"))
+        assert cluster.read_metric(3, "raftsearch_wal_size_bytes") > 16 << 20
         assert cluster.send(1, "POST", f"{other_collection}/purge?timeout_ms=50000").status == 200
 
 

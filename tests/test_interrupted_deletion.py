@@ -8,6 +8,7 @@ from raftsearch import Client
 
 from support.cluster import Cluster
 from support.proxy import Proxy
+from support.system import wait_until
 
 MATCH_COUNT = 100_000
 # The most deletes that can be in flight when an attempt ends.
@@ -103,6 +104,6 @@ def test_repeated_deletion_by_text_continues_its_scan():
         first = cluster.send(1, "POST", path, request)
         assert first.status == 503 and "repeat the request" in str(first.body), first
         cluster.write_bulk(collection, [{"id": 0, "text": "jo@example.com arrives behind the scan"}])
-        responses = (cluster.send(1, "POST", path, request) for _ in range(19))
-        assert any(response.status == 200 for response in responses), cluster.send(1, "POST", path, request)
+        # No attempt has the time for a whole scan. How many it takes depends on the node's share of a core.
+        wait_until(lambda: cluster.send(1, "POST", path, request).status == 200, 180)
         assert [cluster.send(1, "GET", f"{collection}/documents/{id}").status for id in (0, "last")] == [404, 404]

@@ -102,19 +102,27 @@ def read_required_limit_mib(cluster):
 
 
 def test_start_fits_the_memory_limit_that_its_refusal_names():
-    generator, metric = random.Random(1), 'raftsearch_memory_reserved_bytes{use="memtables"}'
+    def list_applied_indexes():
+        """Return those of node 1. A replica that has not opened has 0."""
+        shards = cluster.read_json(f"{collection}/shards").get("shards", [])
+        return [replica["applied_index"] for shard in shards for replica in shard["replicas"] if replica["node"] == 1]
+
+    def has_loaded_memtables():
+        # Without a majority, the last entries may not be known as committed.
+        indexes = list_applied_indexes()
+        return all(indexes) and sum(indexes) > 0.8 * entry_count
+
+    generator = random.Random(1)
     with Cluster(2, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
         collection = cluster.create_collection(shards=64)
         for start in range(0, 4000, 200):
             lines = [{"id": id, "text": generator.randbytes(6000).hex(" ", 4)} for id in range(start, start + 200)]
             cluster.write_bulk(collection, lines)
-        memtable_bytes = cluster.read_metric(1, metric)
+        entry_count = sum(wait_until(list_applied_indexes))
         limit_mib = read_required_limit_mib(cluster)
         cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": f"{limit_mib}MiB"}
         cluster.start_node(1)
-        wait_until(lambda: cluster.send(1, "GET", "/metrics").status == 200)
-        # Without a majority, the last entries may not be known as committed.
-        wait_until(lambda: cluster.read_metric(1, metric) > 0.8 * memtable_bytes, 120)
+        wait_until(has_loaded_memtables, 180)
         assert not poll_until(cluster.get_exit_codes, 5)
         assert cluster.read_memory_mib(1, "VmHWM") < limit_mib
 

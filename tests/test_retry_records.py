@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import Cluster
+from support.disks import read_file_statuses
 from support.requests import encode_lines
 from support.system import run_checked_command, wait_until
 
@@ -102,7 +103,7 @@ def test_dropped_collection_of_an_alias_keeps_only_its_keys_across_a_restart():
         cluster.send_checked(1, "POST", f"{collection}/purge")
 
         def list_segments():
-            return list(cluster.get_data_directory(1).rglob("*.segment"))
+            return read_file_statuses(cluster.get_data_directory(1), "**/*.segment")
 
         assert list_segments()
         cluster.send_checked(1, "DELETE", collection)

@@ -1,6 +1,5 @@
 """A split leaves no parent that holds space or memory, or that counts as a shard."""
 
-import contextlib
 import glob
 import itertools
 import os
@@ -12,7 +11,7 @@ import pytest
 from support.attachments import delete_groups, fill_with_attachments, load_attachments, put_attachments
 from support.clocks import FAKETIME_PATTERN, advance_log_time
 from support.cluster import Cluster
-from support.disks import MemoryVolume, copy_directory
+from support.disks import MemoryVolume, copy_directory, read_file_statuses
 from support.missed_splits import can_read_documents, run_cluster_after_missed_split
 from support.requests import encode_lines
 from support.shard_operations import (
@@ -117,7 +116,8 @@ def test_node_without_space_deletes_the_quarantined_files_of_a_parent():
         cluster.volumes[3].resize(shutil.disk_usage(directory).used + (32 << 20))
         cluster.start_node(3)
         wait_until(lambda: "quarantin" in cluster.read_log(3))
-        assert poll_until(lambda: not list(directory.glob("quarantine-*/**/*.segment")), 20), cluster.get_health()
+        pattern = "quarantine-*/**/*.segment"
+        assert poll_until(lambda: not read_file_statuses(directory, pattern), 20), cluster.get_health()
 
 
 def test_joined_node_receives_a_live_shard_after_splits():
@@ -172,9 +172,7 @@ def test_node_that_missed_many_splits_stores_each_shared_segment_once():
             wait_until(lambda shard=shard: send_split(cluster, collection, shard).status == 200)
         cluster.start_node(3)
         cluster.wait_until_green()
-        files = {}
-        for path in cluster.get_data_directory(3).glob("data/groups/*/*.segment"):
-            with contextlib.suppress(FileNotFoundError):
-                files[path.stat().st_ino] = path.name
+        statuses = read_file_statuses(cluster.get_data_directory(3), "data/groups/*/*.segment")
+        files = {status.st_ino: path.name for path, status in statuses.items()}
         # A fetch that begins just as another one ends may miss its file.
         assert len(files) <= 1.4 * len(set(files.values())), files

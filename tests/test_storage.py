@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault
+from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault, read_file_statuses
 from support.requests import encode_lines
-from support.shard_operations import count_documents
+from support.shard_operations import count_documents, purge_collection
 from support.system import poll_until, require_programs, require_root, wait_until
 
 # strace cannot inject errors in bursts. This library fails the last BURST_LENGTH of every 40 reads.
@@ -78,7 +78,15 @@ def test_only_replica_repairs_the_last_block_of_each_file_after_a_stop(version):
     with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": str(version)}) as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": str(id), "text": "refund"} for id in range(20_000)])
-        cluster.send_checked(1, "POST", f"{collection}/purge")
+        # The memtable of a bulk load becomes a segment once its shard is idle, but that of a single write stays.
+        notes = cluster.create_collection("notes")
+        cluster.send_checked(1, "PUT", f"{notes}/documents/1", {"text": LARGE_TEXT})
+
+        def checkpoint_segments():
+            purge_collection(cluster, collection)
+            return read_file_statuses(cluster.get_data_directory(1), "data/groups/*/*.segment")
+
+        wait_until(checkpoint_segments)
         cluster.stop_node(1, signal.SIGTERM)
         paths = [
             path
@@ -95,9 +103,10 @@ def test_only_replica_repairs_the_last_block_of_each_file_after_a_stop(version):
             response = cluster.send(1, "GET", "/metrics")
             return response.status == 200 and cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total")
 
-        wait_until(lambda: count_damaged_replicas() or count_documents(cluster, collection))
+        wait_until(lambda: count_damaged_replicas() or all(count_documents(cluster, it) for it in (collection, notes)))
         assert not count_damaged_replicas()
         assert cluster.send_checked(1, "POST", f"{collection}/count", {"text": "refund"})["count"] == 20_000
+        assert cluster.send_checked(1, "GET", f"{notes}/documents/1")["text"] == LARGE_TEXT
         cluster.send_checked(1, "GET", f"{collection}/shards?digest=true")
         assert cluster.read_metric(1, "raftsearch_parity_repairs_total") > 0
         assert cluster.read_metric(1, "raftsearch_raft_damaged_replicas_total") == 0
@@ -115,7 +124,7 @@ def test_lower_replica_count_gives_upgraded_segments_a_directory_copy():
         cluster.send_checked(1, "PATCH", collection, {"replicas": 1})
 
         def has_only_directory_copies():
-            paths = [path for node in cluster.nodes for path in cluster.get_data_directory(node).rglob("*.segment")]
+            paths = read_file_statuses(cluster.directory, "**/*.segment")
             with contextlib.suppress(FileNotFoundError):
                 return paths and all(b"directory_copy" in path.read_bytes()[-4096:] for path in paths)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import glob
 import os
 import random
 import shutil
@@ -119,6 +120,15 @@ def copy_stopped_directory(cluster, source, destination):
 def flip_byte(path, offset):
     with open(path, "r+b") as file:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+
+
+def read_file_statuses(directory, pattern):
+    """Return the `stat` of each match by path. Unlike `Path.glob`, it skips what a node removes meanwhile."""
+    statuses = {}
+    for path in (directory / name for name in glob.glob(pattern, root_dir=directory, recursive=True)):
+        with contextlib.suppress(FileNotFoundError):
+            statuses[path] = path.stat()
+    return statuses
 
 
 def find_files_containing(directory, marker):
