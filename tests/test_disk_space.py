@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import shutil
+import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -17,15 +18,15 @@ from support.attachments import (
     shrink_until_full,
 )
 from support.cluster import Cluster
-from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, write_large_documents
+from support.disks import LARGE_TEXT, MemoryVolume, fill_volume, read_file_statuses, write_large_documents
 from support.requests import encode_json
 from support.shard_operations import purge_collection
 from support.system import poll_until, wait_until
 
 
 def measure_segment_mib(cluster):
-    paths = cluster.get_data_directory(1).glob("data/groups/*/*.segment")
-    return sum(path.stat().st_size for path in paths) >> 20
+    statuses = read_file_statuses(cluster.get_data_directory(1), "data/groups/*/*.segment")
+    return sum(status.st_size for status in statuses.values()) >> 20
 
 
 def test_deleting_a_few_large_documents_frees_a_full_disk():
@@ -146,7 +147,14 @@ def test_deletions_free_a_full_disk_whose_documents_are_in_no_segment():
     with Cluster(1, volumes={1: volume}) as cluster:
         collection = cluster.create_collection()
         write_large_documents(cluster, collection, range(60))
+        # No checkpoint is due after this one. A running one could release the reserve to the other program.
+        purge_collection(cluster, collection)
+        assert not list(cluster.get_data_directory(1).glob("data/groups/*/*.segment"))
         wait_until(lambda: (cluster.get_data_directory(1) / "data/reserve").stat().st_size >= 4 << 20)
+        # A node that saw its disk half filled would still build the segment.
+        cluster.signal_node(1, signal.SIGSTOP)
+        fill_volume(volume)
+        cluster.signal_node(1, signal.SIGCONT)
         # The other program also takes the space of the log segments that the node releases.
         poll_until(lambda: fill_volume(volume), 3)
         # The remaining 2.5 MB fit into the reserve, but the estimate of their segment does not.

@@ -322,6 +322,7 @@ impl BuildJob {
             // While other jobs free space, the budget's rate limit divides it among the tenants.
             state.lock().is_disk_full |= !is_large && lacks_space && !options.disk_budget.is_freeing_space();
             if options.disk_budget.get_status().level >= SpaceLevel::Full {
+                state.lock().request_smaller_checkpoint();
                 // A step that frees space with less of it goes first.
                 self.required_inputs = find_smallest_rewrite(all_inputs).filter(|inputs| *inputs != step.inputs);
                 if self.required_inputs.is_some() {

@@ -163,6 +163,14 @@ impl State {
         self.iterate_input_counts().map(|(snapshot, counts)| self.estimate_state_bytes(snapshot, counts)).sum()
     }
 
+    /// Requests a checkpoint if its state file would be at least a quarter smaller than the last one. That is so once a
+    /// purge has sealed deleted rows, and it may be the only way to free the space for their build.
+    pub(super) fn request_smaller_checkpoint(&self) {
+        if self.sum_state_bytes() < self.sum_saved_memtable_bytes() / 4 * 3 {
+            self.checkpoint_request.store(true, Relaxed);
+        }
+    }
+
     /// Returns the bytes of the present memtables that the last checkpoint has stored.
     pub(super) fn sum_saved_memtable_bytes(&self) -> u64 {
         self.snapshots.iter().filter(|snapshot| snapshot.as_memtable().is_some()).map(Snapshot::get_saved_bytes).sum()
