@@ -2,7 +2,7 @@
 
 **Found by** a model that looked for tests that fail now and then, and wrote none of the code.
 
-**How it showed.** `test_deletions_free_a_full_disk_whose_documents_are_in_no_segment` failed in 9 of 55 runs on overloaded cores. Another program had filled the disk, and 50 of 60 documents were deleted.
+**How it showed.** `test_deletions_free_a_full_disk_whose_documents_are_in_no_segment` failed in 9 of 60 runs on overloaded cores. Another program had filled the disk, and 50 of 60 documents were deleted.
 The state file kept its 15 MB for the 15 s of the test, although one of 2.5 MB fitted into the reserve.
 
 **Cause.** [A state file omits purged rows](small-disk-stays-full.md#another-program-fills-the-disk), but nothing asked for the checkpoint that writes it. The test passed only if an earlier checkpoint had failed for lack of space,
