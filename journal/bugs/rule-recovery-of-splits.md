@@ -44,6 +44,5 @@ Its check of a forced recovery returned success as soon as the report mentioned 
 
 ## What remains
 
-- A retry from before a reindex applies again if a recovery has emptied its old shard. The new shards cannot tell it from a first attempt, so only a refusal of all keyed writes to that range
-  for 15 minutes would stop it, or a reindex that copies the keys. Neither was built. `retry_from_before_a_switch_does_not_apply_after_its_old_shard_is_lost` is expected to fail.
+- A retry from before a reindex applied again if a recovery had emptied its old shard. That was [fixed later](retry-after-recovery-of-replaced-shard.md).
 - A superseded replica is still deleted first if its successor does not fit beside it. The new epoch has a verified copy by then, so it is not the last one.

@@ -22,15 +22,15 @@ use bytes::Bytes;
 use futures::future::{join_all, select};
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::compute_index_offset;
-use raftsearch_model::{FormatVersion, NodeId};
-use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle};
+use raftsearch_model::{FormatVersion, LogIndex, NodeId};
+use raftsearch_multiraft::{EpochStart, ForcedRecoveryError, GroupId, ReplicaHandle, Target};
 use raftsearch_protocol::recovery::{
     Call, Inventory, Participant, Progress, RecoveryRecord, ReplicaInventory, Reply, StoredPlan,
 };
 use raftsearch_protocol::services::RECOVERY_SERVICE;
 use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_runtime::{Instant, SpaceLevel};
-use raftsearch_shard::{inherit_checkpoint, reactivate_checkpoint, retire_checkpoint};
+use raftsearch_shard::{inherit_checkpoint, reactivate_checkpoint, retire_checkpoint, retire_reindexed_checkpoint};
 use raftsearch_transport::Lane;
 
 pub use self::execution::recover_groups;
@@ -120,10 +120,12 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
         }
         Call::RecoverRetired { group, epoch, new_replica } => {
             let start = EpochStart { convert_state: |state, _| Some(retire_checkpoint(state)), ..epoch.into() };
-            match new_replica {
-                Some((descriptor, target)) => multiraft.recreate_group(group, start, descriptor, target).await,
-                None => multiraft.force_recovery(group, start).await,
-            }
+            recover_or_recreate(service, group, start, new_replica).await
+        }
+        Call::RecoverReindexed { group, epoch, new_replica } => {
+            let start =
+                EpochStart { convert_state: |state, _| Some(retire_reindexed_checkpoint(state)), ..epoch.into() };
+            recover_or_recreate(service, group, start, new_replica).await
         }
         Call::Revive { group, source, epoch, descriptor, target } => {
             let mut start = create_epoch_start(epoch, Some(&descriptor));
@@ -137,6 +139,18 @@ async fn handle_call(service: &RecoveryService, call: Call) -> Reply {
         }
     };
     Reply::Recovered(result.map_err(|error| error.to_string()))
+}
+
+async fn recover_or_recreate(
+    service: &RecoveryService,
+    group: GroupId,
+    start: EpochStart,
+    new_replica: Option<(Bytes, Target)>,
+) -> Result<LogIndex, ForcedRecoveryError> {
+    match new_replica {
+        Some((descriptor, target)) => service.member.multiraft.recreate_group(group, start, descriptor, target).await,
+        None => service.member.multiraft.force_recovery(group, start).await,
+    }
 }
 
 async fn store_record(service: &RecoveryService, record: &RecoveryRecord, plan: &StoredPlan) -> Reply {

@@ -239,9 +239,13 @@ fn preserve_retirement(state: &ClusterState, call: &mut Call) {
         Call::Recreate { group, epoch, descriptor, target } => (group, epoch, Some((descriptor, target))),
         _ => return,
     };
-    let generations = state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+    let list_generations = || state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
+    let is_reindexed = |it: &Collection| it.iter_live_groups().any(|(live_group, _)| live_group == group);
+    if state.version >= FormatVersion::V5 && list_generations().any(is_reindexed) {
+        return *call = Call::RecoverReindexed { group, epoch, new_replica };
+    }
     let generations =
-        generations.chain(state.collections.values().map(AsRef::as_ref).filter(|it| state.is_retained(it)));
+        list_generations().chain(state.collections.values().map(AsRef::as_ref).filter(|it| state.is_retained(it)));
     let is_parent =
         |it: &Collection| it.shard_map.find_group_shard(group.0).is_some_and(|shard| !it.shard_map.has_shard(shard));
     if state.collections.values().any(|it| is_parent(it))

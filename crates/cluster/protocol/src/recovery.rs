@@ -243,6 +243,15 @@ pub enum Call {
         /// The step.
         call: Box<Call>,
     },
+    /// Like [`Call::RecoverRetired`], for a shard that answers the retries from before a reindex. It needs version 5.
+    RecoverReindexed {
+        /// The group.
+        group: GroupId,
+        /// The new recovery epoch.
+        epoch: u64,
+        /// The descriptor and the target of a [`Call::Recreate`], if no replica is kept.
+        new_replica: Option<(Bytes, Target)>,
+    },
 }
 
 /// The response to a [`Call`].

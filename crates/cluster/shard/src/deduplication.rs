@@ -21,6 +21,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
 pub(crate) struct DeduplicationTables {
     pub attempts: AttemptTable,
     pub idempotency: KeyTable,
+    /// Whether `idempotency` may lack the keys of writes that a reindex has copied. Only a retired shard has it set.
+    pub has_lost_keys: bool,
 }
 
 /// What a retired or dropped shard answers to a write.
@@ -53,7 +55,12 @@ impl DeduplicationTables {
             AttemptState::Applied(output) => (Some(output), false),
             AttemptState::Abandoned => (Some(Output::Abandoned.encode()), false),
             AttemptState::New => {
-                (write.find_earlier_results(&self.idempotency)?.into_output().map(|output| output.encode()), true)
+                let earlier = write.find_earlier_results(&self.idempotency)?;
+                if self.has_lost_keys && write.idempotency.is_some() && earlier.find_final_output(&[]).is_none() {
+                    (Some(Output::KeysLost.encode()), false)
+                } else {
+                    (earlier.into_output().map(|output| output.encode()), true)
+                }
             }
         };
         let is_from_earlier_request = is_keyed && output.is_some() && !write.is_lookup();

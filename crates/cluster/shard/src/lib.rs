@@ -53,5 +53,5 @@ pub use retries::WriteOrigin;
 pub use split::{SplitPlan, SplitRecord};
 pub use state_machine::{
     MIN_RECLAIMED_BYTES, ShardReader, ShardStateMachine, estimate_replica_bytes, inherit_checkpoint,
-    is_split_checkpoint, reactivate_checkpoint, retire_checkpoint,
+    is_split_checkpoint, reactivate_checkpoint, retire_checkpoint, retire_reindexed_checkpoint,
 };

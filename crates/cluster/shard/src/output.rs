@@ -42,6 +42,8 @@ pub(crate) enum Output {
     Lines(Vec<Option<LineResult>>),
     /// The record of a [`crate::IdempotencyScope::Repetition`] has expired before its entry was applied.
     KeyExpired,
+    /// A retired shard cannot tell whether it has applied a write with this idempotency key. It needs version 5.
+    KeysLost,
 }
 
 /// The entry that has evaluated a bulk line, and the outcome.
@@ -107,6 +109,12 @@ pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
         Ok(Output::KeyExpired) => {
             (ErrorCode::OutcomeUnknown, "the result of an earlier request with this `Idempotency-Key` has just expired")
         }
+        Ok(Output::KeysLost) => (
+            ErrorCode::NoQuorum,
+            "a forced recovery has lost the idempotency keys from before a reindex, so a write with an `Idempotency-Key` \
+             cannot be told from a retry until the old shards are deleted, about 15 minutes after the recovery; this \
+             attempt was not applied, and a write without that header is accepted",
+        ),
         Ok(Output::Malformed) => (ErrorCode::InvalidRequest, "the write is malformed or does not fit the collection"),
         Err(_) => (ErrorCode::OutcomeUnknown, "the shard's result could not be decoded"),
     };

@@ -21,7 +21,9 @@ use raftsearch_routing::KeyLayout;
 use raftsearch_runtime::{BoxFuture, CpuMeter, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub use self::conversions::{inherit_checkpoint, is_split_checkpoint, reactivate_checkpoint, retire_checkpoint};
+pub use self::conversions::{
+    inherit_checkpoint, is_split_checkpoint, reactivate_checkpoint, retire_checkpoint, retire_reindexed_checkpoint,
+};
 use crate::attempts::{AttemptState, AttemptTable};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id, get_stamp_bytes};
@@ -293,13 +295,17 @@ struct StoredHistories {
     /// It may be present from version 5 on.
     #[serde(deserialize_with = "deserialize_last_field")]
     deletion_overflow: Option<DeletionOverflow>,
+    /// See [`DeduplicationTables::has_lost_keys`]. It may be present from cluster version 5 on.
+    #[serde(deserialize_with = "deserialize_last_field")]
+    lost_keys: Option<()>,
 }
 
 impl Serialize for StoredHistories {
     /// Omits the absent fields at the end, which earlier versions lack.
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { version_3, current, split, deletion_overflow } = self;
+        let Self { version_3, current, split, deletion_overflow, lost_keys } = self;
         match (current, split, deletion_overflow) {
+            _ if lost_keys.is_some() => (version_3, current, split, deletion_overflow, lost_keys).serialize(serializer),
             (None, None, None) => version_3.serialize(serializer),
             (_, None, None) => (version_3, current).serialize(serializer),
             (_, _, None) => (version_3, current, split).serialize(serializer),
@@ -407,6 +413,7 @@ impl ShardStateMachine {
             tables: Mutex::new(DeduplicationTables {
                 attempts: manifest.attempts,
                 idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
+                has_lost_keys: histories.lost_keys.is_some(),
             }),
             has_key_memory: AtomicBool::new(false),
             cpu_meter,
@@ -850,6 +857,7 @@ impl StateMachine for ShardStateMachine {
                 .lock()
                 .copy_overflow()
                 .filter(|_| format_version >= FormatVersion::V5),
+            lost_keys: self.reader.tables.lock().has_lost_keys.then_some(()),
         };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,

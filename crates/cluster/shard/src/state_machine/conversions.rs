@@ -41,10 +41,26 @@ pub fn retire_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
     decoded.encode()
 }
 
+/// Like [`retire_checkpoint`], for a shard whose documents a reindex has copied. A state from before the retirement may lack
+/// the idempotency keys of copied writes, which the result records. It needs cluster version 5.
+pub fn retire_reindexed_checkpoint(checkpoint: Option<Checkpoint>) -> Checkpoint {
+    let mut decoded = checkpoint.and_then(|it| DecodedCheckpoint::decode(&it, FormatVersion::V2)).unwrap_or_default();
+    if decoded.extension.reindex.fence != Fence::Retired {
+        if decoded.version < FormatVersion::V3 {
+            // Earlier versions store no `StoredHistories`.
+            decoded = DecodedCheckpoint { version: FormatVersion::V5, ..DecodedCheckpoint::default() };
+            decoded.extension.front_offset = Some(0);
+        }
+        decoded.extension.reindex.advance_fence(Fence::Retired);
+        decoded.histories.lost_keys = Some(());
+    }
+    decoded.encode()
+}
+
 /// Returns the `checkpoint` of a retired shard as that of one that serves.
 pub fn reactivate_checkpoint(checkpoint: Checkpoint) -> Checkpoint {
     let Some(mut decoded) = DecodedCheckpoint::decode(&checkpoint, FormatVersion::V2) else { return checkpoint };
-    decoded.extension.reindex.fence = Fence::default();
+    (decoded.extension.reindex.fence, decoded.histories.lost_keys) = (Fence::default(), None);
     decoded.encode()
 }
 

@@ -6,6 +6,7 @@ mod external_versions;
 mod feed;
 mod reopening;
 mod repetitions;
+mod retirement;
 mod splits;
 
 use std::path::Path;

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionRequest, Consistency, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest, Token,
-    WriteOptions, get_epoch,
+    CollectionRequest, Consistency, Error, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest,
+    Token, WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
@@ -66,9 +66,13 @@ async fn retry_call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 's
 
 /// Runs `scenario` with the tokens of 60 tickets in a collection of 1 shard.
 fn run_recovery_scenario(replicas: u32, scenario: impl AsyncFn(&Cluster, Vec<Token>)) {
+    run_tuned_recovery_scenario(replicas, &Tuning::create_for_simulation(), scenario);
+}
+
+fn run_tuned_recovery_scenario(replicas: u32, tuning: &Tuning, scenario: impl AsyncFn(&Cluster, Vec<Token>)) {
     initialize_logging();
     for seed in 0..3 {
-        let cluster = Cluster::new(Simulation::new(seed), 3, 0, Tuning::create_for_simulation());
+        let cluster = Cluster::new(Simulation::new(seed), 3, 0, tuning.clone());
         cluster.run(async {
             let create = |node: Node| async move {
                 let request =
@@ -217,7 +221,6 @@ fn retired_shards_without_a_surviving_successor_are_kept_or_emptied_on_request()
 }
 
 #[test]
-#[should_panic(expected = "the retry has applied again")]
 fn retry_from_before_a_switch_does_not_apply_after_its_old_shard_is_lost() {
     run_recovery_scenario(1, async |cluster, _| {
         let [lost, survivor, _] = list_replica_roles(cluster);
@@ -237,6 +240,43 @@ fn retry_from_before_a_switch_does_not_apply_after_its_old_shard_is_lost() {
             assert!(!retry.is_ok_and(|retry| retry.token.index > edit_index), "the retry has applied again");
         }
     });
+}
+
+/// Puts ticket 0 with `idempotency_key`, and returns its version.
+async fn put_keyed_ticket(member: &SimulatedNode, idempotency_key: &str) -> Result<u64> {
+    let options = WriteOptions { idempotency_key: Some(idempotency_key.into()), ..WriteOptions::default() };
+    let write = async |node: Node| node.write(COLLECTION, create_put(0, "open"), options).await;
+    Ok(member.call(TIMEOUT, write).await.unwrap()?.token.index)
+}
+
+#[test]
+fn recovered_old_shard_refuses_keyed_writes_only_if_it_may_lack_keys_and_only_until_it_is_deleted() {
+    const RETENTION: Duration = Duration::from_secs(120);
+    let tuning = Tuning { retired_shard_retention: RETENTION, ..Tuning::create_for_simulation() };
+    for replicas in [1, 3] {
+        run_tuned_recovery_scenario(replicas, &tuning, async |cluster, _| {
+            let [lost, survivor, third] = list_replica_roles(cluster);
+            let version = put_keyed_ticket(&survivor, "first").await.unwrap();
+            finish_reindex(cluster, &survivor, 3).await;
+            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            let lost_nodes = if replicas == 1 { vec![lost.id] } else { vec![lost.id, third.id] };
+            recover_from_loss(cluster, &survivor, &lost_nodes).await;
+            for _ in 0..2 {
+                write_tickets(cluster).await;
+                let results = [put_keyed_ticket(&survivor, "first").await, put_keyed_ticket(&survivor, "new").await];
+                let is_refusal = |error: &Error| error.message.contains("has lost the idempotency keys");
+                match replicas {
+                    1 => assert!(results.iter().all(|result| result.as_ref().is_err_and(is_refusal)), "{results:?}"),
+                    _ => assert!(results[0] == Ok(version) && results[1].is_ok(), "{results:?}"),
+                }
+                cluster.simulation.sleep(Duration::from_secs(15)).await;
+                cluster.list_members().iter().for_each(|member| member.host.cut_power());
+                cluster.simulation.sleep(Duration::from_secs(15)).await;
+            }
+            cluster.simulation.sleep(RETENTION).await;
+            put_keyed_ticket(&survivor, "late").await.unwrap();
+        });
+    }
 }
 
 /// Returns the node of the only replica, and the two other nodes.
