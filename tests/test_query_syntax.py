@@ -107,6 +107,25 @@ def test_forms_have_their_usual_meaning(cluster):
     assert find_ids(cluster, collection, "status:open card AND in at", prefix=True) == "ab"
 
 
+def test_numeric_bound_of_ids_is_applied(cluster):
+    collection = cluster.create_collection(shards=2)
+    lines = [{"id": id} for id in (3, 7, 10, "007", "-2", "5.5", "T-7", "12e4", "inf", 2**53 + 1)]
+    cluster.write_bulk(collection, [*lines, {"id": 9, "metadata": {"id": 1}}, {"id": 1, "metadata": {"id": 6}}])
+    cases = {
+        "id:>5": {"7", "10", "007", "5.5", "1", str(2**53 + 1)},
+        "id:(>=3 <=7)": {"3", "7", "007", "5.5", "1"},
+        "id:<2.5": {"-2", "9"},
+        "_id:<2": {"-2", "1"},
+        f"id:>{2**53}": {str(2**53 + 1)},
+        "NOT id:>5": {"3", "-2", "T-7", "12e4", "inf", "9"},
+    }
+    for _ in ("memtables", "segments"):
+        for text, expected_ids in cases.items():
+            hits = send_query(cluster, collection, text).require_success()["hits"]
+            assert {hit["id"] for hit in hits} == expected_ids, text
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+
+
 def test_other_operators_are_refused(cluster):
     collection = load_tickets(cluster)
     operators = "priority>=3;priority > 3;status!=open;status=open;lost | stolen;lost|stolen;+status:open +card;card^2"

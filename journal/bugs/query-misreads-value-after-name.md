@@ -13,4 +13,7 @@
 **Cost.** None measured.
 
 **What its tester found.** `balance: 0 TO 5`, `sku:(a TO c)` and `status:NOT -closed` still matched nothing, and are a 400 now.
-`id:>5` stays open (`test_numeric_bound_of_ids_is_applied_or_refused`): it is right for a metadata key `id`, and no filter compares a document's id as a number.
+`id:>5` tested only a metadata key `id`, because no filter compared a document's id as a number.
+
+**Later fix.** From cluster version 5 on, such a bound also compares the ids that are decimal numbers, where a document has no such key. A 400 would have broken the searches of those who have one.
+An id with an exponent does not count, because `12e4` is more often hexadecimal. `test_numeric_bound_of_ids_is_applied` failed before. Like a quoted bound, it reads the id of every document that lacks the key.

@@ -26,7 +26,8 @@ pub enum Filter {
         /// The test of the value.
         predicate: Predicate,
     },
-    /// The document's id satisfies the predicate. Ids compare bytewise.
+    /// The document's id satisfies the predicate. Ids compare bytewise. From version 5 on, a bound that is a number
+    /// compares with the ids that spell one. Only the `query` syntax has such a bound.
     Id(Predicate),
     /// The value of `key` is a list, and one of its elements alone satisfies `filter`.
     ElementMatch {

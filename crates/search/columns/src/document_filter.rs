@@ -3,12 +3,12 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use raftsearch_model::{Filter, FormatVersion, Metadata, Predicate};
+use raftsearch_model::{Filter, FormatVersion, Metadata, Predicate, Scalar};
 use raftsearch_runtime::should_stop;
 use serde_json::value::RawValue;
 
 use crate::filter::{Node, ValueSet, compile_condition, compile_necessary_condition};
-use crate::value::{ColumnKey, Tag, encode_text};
+use crate::value::{ColumnKey, Tag, encode_scalar, encode_text};
 use crate::{CompiledFilter, ParsedRow};
 
 const PARSE_COST_NS_PER_BYTE: usize = 10;
@@ -34,7 +34,11 @@ pub enum DocumentFilter {
 
 /// A set of ids.
 #[derive(Clone, Debug)]
-pub struct IdFilter(ValueSet);
+pub struct IdFilter {
+    values: ValueSet,
+    /// Whether `values` has the numbers that the ids spell.
+    is_numeric: bool,
+}
 
 /// Columns do not tell the elements of a list apart, so this condition reads the metadata's JSON.
 #[derive(Clone, Debug)]
@@ -87,7 +91,7 @@ impl DocumentFilter {
             Filter::Condition { key, predicate } => from_node(compile_condition(key, predicate, version)),
             Filter::Versioned(version, filter) => Self::new(filter, *version),
             Filter::Restriction(filter) => Self::new(filter, version),
-            Filter::Id(predicate) => Self::Id(IdFilter::new(predicate)),
+            Filter::Id(predicate) => Self::Id(IdFilter::new(predicate, version)),
             Filter::Text(condition) => Self::Text(condition.encoded_query.clone()),
             Filter::ElementMatch { key, filter: element_filter } => Self::Element(ElementFilter {
                 necessary_condition: CompiledFilter::new(compile_necessary_condition(filter, version)),
@@ -126,27 +130,44 @@ impl DocumentFilter {
 }
 
 impl IdFilter {
-    fn new(predicate: &Predicate) -> Self {
+    fn new(predicate: &Predicate, version: FormatVersion) -> Self {
+        if let [bound @ (Scalar::Integer(_) | Scalar::Float(_))] = predicate.get_operands()
+            && !matches!(predicate, Predicate::In(_))
+            && version >= FormatVersion::V5
+        {
+            return Self { values: ValueSet::from_comparison(predicate, encode_scalar(bound)), is_numeric: true };
+        }
         let ids = predicate.get_operands().iter().filter_map(|operand| operand.as_str());
         let mut ids = ids.map(|id| encode_text(Tag::String, id));
-        Self(match predicate {
+        let values = match predicate {
             Predicate::Exists => ValueSet::build_prefix_range(Tag::String, "").into(),
             Predicate::Prefix(prefix) => ValueSet::build_prefix_range(Tag::String, prefix).into(),
             Predicate::In(_) => ValueSet::from_points(ids),
             _ => ids.next().map_or(ValueSet::Points(Vec::new()), |bound| ValueSet::from_comparison(predicate, bound)),
-        })
+        };
+        Self { values, is_numeric: false }
     }
 
     /// Returns whether the set has `id`.
     pub fn contains(&self, id: &str) -> bool {
-        self.0.contains(&encode_text(Tag::String, id))
+        if self.is_numeric {
+            return parse_id_number(id).is_some_and(|number| self.values.contains(&encode_scalar(&number)));
+        }
+        self.values.contains(&encode_text(Tag::String, id))
     }
 
     /// Returns the ids, unless the set is a range.
     pub fn list_ids(&self) -> Option<impl ExactSizeIterator<Item = &str>> {
-        let ValueSet::Points(points) = &self.0 else { return None };
+        let ValueSet::Points(points) = &self.values else { return None };
         Some(points.iter().map(|point| str::from_utf8(&point[1..]).expect("it encodes a string")))
     }
+}
+
+/// Returns the decimal number that `id` spells. An exponent does not count, because a hexadecimal id such as `12e4` has one.
+fn parse_id_number(id: &str) -> Option<Scalar> {
+    let is_decimal = id.bytes().all(|byte| byte.is_ascii_digit() || matches!(byte, b'-' | b'.'));
+    let parse_float = || id.parse().ok().filter(|number: &f64| number.is_finite()).map(Scalar::Float);
+    is_decimal.then(|| id.parse().ok().map(Scalar::Integer).or_else(parse_float))?
 }
 
 impl ElementFilter {

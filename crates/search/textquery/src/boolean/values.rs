@@ -156,7 +156,8 @@ fn create_comparisons(key: &str, create_predicate: CreatePredicate, value: &str)
     };
     let mut year_keys = BTreeSet::new();
     on_strings.read_bounds_as_years(&mut year_keys);
-    [create_condition(number)].into_iter().chain((!year_keys.is_empty()).then_some(on_strings)).collect()
+    let on_id = create_id_condition(key, create_predicate(number.clone()));
+    [create_condition(number)].into_iter().chain((!year_keys.is_empty()).then_some(on_strings)).chain(on_id).collect()
 }
 
 fn parse_number(value: &str) -> Option<Scalar> {
