@@ -85,6 +85,40 @@ def test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare(key_fo
         assert search_documents(cluster, collection, text="30-day", **options)[0]["score"] < 4
 
 
+@pytest.mark.parametrize("analyzer", ["standard", "english", "multilingual"])
+def test_key_with_a_name_in_an_unspaced_script_is_an_identifier_if_it_is_rare(analyzer):
+    queries = {
+        "주문-{}": "where is my order 주문-7",
+        "송장번호-{}": "송장번호-7을 찾아주세요",
+        "배송번호-{}": "배송번호-7",
+        "订单-{}": "我的订单-7在哪里",
+        "オーダー#{}": "where is オーダー#7",
+        "ใบสั่ง-{}": "where is my order ใบสั่ง-7",
+    }
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection(analyzer=analyzer, shards=2)
+        keys = [key_format.format(number) for key_format in queries for number in range(30)]
+        lines = [{"id": key, "text": f"{key} 체험-30", "vector": [0, 1]} for key in keys]
+        lines += [{"id": index, "text": "where is my order 7 주문 订单", "vector": [1, 0]} for index in range(30)]
+        cluster.write_bulk(collection, lines)
+        options = {"vector": [1, 0], "rank_window": 20}
+        for key_format, text in queries.items():
+            for variant in [{}, {"operator": "and"}, {"syntax": "simple", "highlight": {}}, {"fuzziness": "auto"}]:
+                hits = search_documents(cluster, collection, text=text, **options, **variant)
+                assert [hit["id"] for hit in hits if hit["score"] >= 4] == [key_format.format(7)], (text, variant)
+        for text in ["체험-30", "order -주문-7"]:
+            assert search_documents(cluster, collection, text=text, syntax="simple", **options)[0]["score"] < 4
+
+
+def test_rare_identifier_ranks_its_document_first():
+    with Cluster(1) as cluster:
+        collection = cluster.create_collection()
+        lines = [{"id": str(index), "text": "where is my order", "vector": [1, 0]} for index in range(20)]
+        cluster.write_bulk(collection, [*lines, {"id": "expected", "text": "주문-7", "vector": [0, 1]}])
+        hits = search_documents(cluster, collection, text="where is my order 주문-7", vector=[1, 0])
+        assert hits[0]["id"] == "expected"
+
+
 def test_key_is_an_identifier_before_a_possessive_and_after_a_label():
     key_formats = ["IT-{}", "SUP-{}", "2024-{:04}"]
     with Cluster(1) as cluster:

@@ -8,8 +8,9 @@
 
 **Fix.** A word with a dot and a digit is an identifier if it is rare. Only the query changes, so no index needs a new analyzer version.
 
-**Open.** `주문-7` has no term of its own in the index. It would take a new analyzer version, and so a reindex of every collection. That was not built.
+**Later fix.** `주문-7` has no term of its own in the index, and the first guess was that it needs a new analyzer version. A hybrid query now gets a pattern for the phrase of its words instead, as a synonym does,
+whose frequency tells whether it is rare. So `주문 7` in a document counts too, and the pattern adds to the keyword score. Such a search reads the positions of those words; its time was not measured.
 
-**Tests.** `test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare`, whose case `12.{}` failed before. `test_rare_identifier_ranks_its_document_first` is the expected failure for `주문-7`.
+**Tests.** `test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare`, whose case `12.{}` failed before. `test_rare_identifier_ranks_its_document_first` and `test_key_with_a_name_in_an_unspaced_script_is_an_identifier_if_it_is_rare` failed before the later fix.
 
 **Cost.** A rare price in a hybrid query now gets the bonus too. nDCG was not measured again.

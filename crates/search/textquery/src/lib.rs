@@ -20,6 +20,7 @@ mod spellings;
 mod synonyms;
 mod syntax;
 mod tokens;
+mod unspaced_keys;
 
 use raftsearch_model::FieldWeights;
 use raftsearch_runtime::should_stop;
@@ -32,6 +33,7 @@ pub use highlight::Highlighter;
 pub use pattern::{PrefixRange, TermMatcher, TermPattern, TermSignature};
 pub use selection::{FieldProbe, StoredDocument, TextSelection, Verdict};
 pub use synonyms::{SynonymGroup, SynonymMap};
+pub use unspaced_keys::has_unspaced_key;
 
 /// Weighted frequencies are integers in which one occurrence of weight 1 counts this much.
 const WEIGHT_UNIT: u32 = 100;
@@ -73,7 +75,7 @@ pub struct TextQuery {
     pub clauses: Vec<Clause>,
     /// The weights that differ from 1.
     pub field_weights: FieldWeights,
-    /// The patterns that stand for words with their synonyms, or for a `name:word` as text.
+    /// The patterns that stand for words with their synonyms, for a `name:word` as text, or for a key such as `주문-7`.
     pub synonyms: Vec<SynonymGroup>,
     /// The fields of weight 0 that do not count toward lengths either.
     pub hidden_fields: Vec<String>,

@@ -7,7 +7,7 @@ use raftsearch_index::{Extension, KeywordQuery, Query, SortQuery, Statistics, Ve
 use raftsearch_model::limits::{MAX_EXPANDED_WORDS, MAX_QUERY_TERMS, check_limit};
 use raftsearch_model::{FieldWeights, FormatVersion, Result, SearchRequest, TextOptions};
 use raftsearch_runtime::should_stop;
-use raftsearch_textquery::{ConditionCompiler, Role, SynonymMap, TextQuery};
+use raftsearch_textquery::{ConditionCompiler, Role, SynonymMap, TextQuery, has_unspaced_key};
 
 use super::rules::{TimeResolver, check_sort};
 use super::text_conditions::CompiledFilters;
@@ -72,7 +72,9 @@ pub(super) fn parse_text(
     }
     let Some(text) = &request.text else { return Ok(ParsedText { filters, ..ParsedText::default() }) };
     let has_no_matches = is_ranking_disabled(request, request.fusion_weights.keyword);
+    let has_keys = request.is_hybrid() && !has_no_matches && has_unspaced_key(analyzer, text);
     let needs_parsing = has_no_matches
+        || has_keys
         || needs_summary(request)
         || request.highlight.is_some()
         || request.ranks_chunks()
@@ -90,14 +92,18 @@ pub(super) fn parse_text(
     if let Some(query) = query.as_mut().filter(|_| has_no_matches) {
         query.disable_keyword_matches();
     }
+    let mut identifiers = Vec::new();
+    // A sort gives identifiers no bonus, but they still waive required words.
+    let uses_identifiers = !request.is_sorted() || query.as_ref().is_some_and(|query| query.has_role(Role::Required));
+    if let Some(query) = query.as_mut().filter(|_| has_keys && uses_identifiers) {
+        let keys = query.add_unspaced_keys(analyzer, text).into_iter();
+        identifiers.extend(keys.map(|term| Identifier { term, weight: 1, requires_rarity: true }));
+    }
     let terms: Vec<_> = match &query {
         Some(query) => query.patterns.iter().map(|pattern| pattern.term.clone()).collect(),
         None => analyzer.analyze_query(text),
     };
     check_limit("the count of distinct terms in `text`", terms.len(), MAX_QUERY_TERMS)?;
-    let mut identifiers = Vec::new();
-    // A sort gives identifiers no bonus, but they still waive required words.
-    let uses_identifiers = !request.is_sorted() || query.as_ref().is_some_and(|query| query.has_role(Role::Required));
     if request.is_hybrid() && uses_identifiers && request.fusion_weights.keyword > 0.0 {
         let is_literal = |index: usize| {
             query.as_ref().is_none_or(|query| query.is_scored[index] && !query.patterns[index].is_expanded())
