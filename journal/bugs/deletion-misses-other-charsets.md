@@ -25,5 +25,12 @@ Now Latin-1 replaces only invalid bytes, a body is decoded from its first digit 
 | A file name in the sections of RFC 2231 | Nothing joined them |
 | `charset=&quot;koi8-r&quot;`, `charset=cp932`, and a declaration inside Base64 | They were not read as declarations |
 
-**Open,** by the tester of that fix. Base64 that decodes to fewer than 7 bytes counts as chance, so a body or a token that is only a short name is missed (`a_base64_body_that_is_only_a_short_name_makes_a_document_undecided`).
-So is an encoded HTML e-mail whose source is itself wrapped in `<pre>` or `<br>`, which has no test.
+**What the tester of that fix found.** These forms were not listed either. Each test failed before its fix.
+
+| Form | Cause | Fix | Test |
+|---|---|---|---|
+| A body or a token in Base64 that is only a short name | Under 12 digits or 7 bytes counted as chance | A shorter word counts if its unused bits are 0 and it decodes to only letters, digits and the punctuation of names | `a_short_name_in_base64_makes_a_document_undecided` |
+| An encoded HTML e-mail whose source is wrapped in `<pre>` or `<br>` | HTML was read only after the other encodings | HTML with an escaped tag, or a tag after `=`, is also read before them | `a_name_in_an_encoded_html_mail_that_is_pasted_into_html_makes_a_document_undecided` |
+| A soft line break before the `>` of a tag | That sign was removed as the quotation mark of a reply | It stays after a short open tag on an unquoted line | The same |
+
+Such HTML has up to twice as many forms. The CPU time was not measured. A short word without a capital or a digit after its first letter counts only if it decodes to ASCII.

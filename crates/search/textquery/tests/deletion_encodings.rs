@@ -84,6 +84,7 @@ fn an_address_in_wrapped_or_nested_encodings_makes_a_document_undecided() {
         STANDARD.encode(r#"{"sub": "jo.smith\u0040example.com"}"#),
         "> /u?email=3Djo.smith%4=\n> 0example.com".into(),
         r"jo.smith\\u0040example.com".into(),
+        "> jo.smith<sp=\n> an>=40</span>example.com".into(),
     ] {
         assert_eq!(classify_document(&selection, "1", &text, json!({})), Verdict::Undecided, "{text}");
         assert_eq!(classify_document(&selection, "1", "", json!({"raw": text})), Verdict::Undecided, "{text}");
@@ -176,13 +177,49 @@ fn a_key_makes_a_document_undecided_for_a_selecting_word_only_as_a_flag() {
     assert_eq!(verdicts, [Verdict::Spared, Verdict::Undecided]);
 }
 
-/// An open bug: fewer decoded bytes than an address has count as chance.
 #[test]
-#[should_panic(expected = "the name is not listed")]
 fn a_base64_body_that_is_only_a_short_name_makes_a_document_undecided() {
     let text = format!("charset=koi8-r\n\n{}", STANDARD.encode(b"\xf0\xa3\xd4\xd2"));
     let verdict = classify_document(&parse_selection("Пётр").unwrap(), "1", &text, json!({}));
     assert_eq!(verdict, Verdict::Undecided, "the name is not listed");
+}
+
+#[test]
+fn a_short_name_in_base64_makes_a_document_undecided() {
+    for name in ["Li", "Ann", "Jim", "jim", "John", "José", "王明", "Jo Wu", "Müller", "Jo Smith"] {
+        let (selection, token) = (parse_selection(&format!("\"{name}\"")).unwrap(), STANDARD.encode(name));
+        for text in [
+            token.clone(),
+            format!("Content-Transfer-Encoding: base64\r\n\r\n{token}\r\n--boundary--"),
+            format!("https://shop.example/?user={}&page=2", token.replace('=', "%3D")),
+            format!("https://shop.example/users/{}", token.trim_end_matches('=')),
+            STANDARD.encode(format!("{{\"user\": \"{token}\"}}")),
+        ] {
+            assert_eq!(classify_document(&selection, "1", &text, json!({})), Verdict::Undecided, "{name} in {text}");
+        }
+        let text = "ASAP: my iPhone 15 from 2024 shows HTML error E404 for order 12345678, McDonald said";
+        assert_eq!(classify_document(&selection, "1", text, json!({})), Verdict::Spared, "{name}");
+    }
+}
+
+#[test]
+fn a_name_in_an_encoded_html_mail_that_is_pasted_into_html_makes_a_document_undecided() {
+    let selection = parse_selection("\"José Müller\"").unwrap();
+    for body in ["<p>Hi <b>Jos=C3=A9</b> M=C3=BCller</p>", "<p>Hi Jos&eacute;&nbsp;M&uuml;ller</p>"] {
+        // A soft line break never divides an escape.
+        for offset in (0..body.len()).filter(|&offset| !body[offset.saturating_sub(2)..offset].contains('=')) {
+            let source = format!("{}=\n{}", &body[..offset], &body[offset..]);
+            let source = source.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+            for text in [
+                format!("<pre>{source}</pre>"),
+                source.replace('\n', "<br>"),
+                source.replace('\n', "<br />\n"),
+                format!("<div>{}</div>", source.replace('\n', "</div><div>")),
+            ] {
+                assert_eq!(classify_document(&selection, "1", &text, json!({})), Verdict::Undecided, "{text}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -10,12 +10,12 @@ use std::hash::{DefaultHasher, Hasher};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
 use encoding_rs::{BIG5, EUC_KR, Encoding, GBK, ISO_2022_JP, SHIFT_JIS, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
-use raftsearch_analyzer::list_readings;
+use raftsearch_analyzer::{CharacterClass, list_readings};
 use raftsearch_runtime::should_stop;
 
 /// A link in the parameter of a redirect is encoded once more for each redirect.
 const MAX_PERCENT_DEPTH: usize = 4;
-/// The Base64 length of the shortest addresses. Shorter runs are ordinary words.
+/// The Base64 length of the shortest addresses. A shorter run counts only if all of it is a name.
 const MIN_BASE64_LENGTH: usize = 12;
 /// A run of this length may be a whole line, which continues after any indentation or quotation mark.
 const MIN_BASE64_LINE_LENGTH: usize = 40;
@@ -23,6 +23,8 @@ const MIN_BASE64_LINE_LENGTH: usize = 40;
 const MIN_DECODED_BYTES: usize = 7;
 /// The longest encoded word of a mail header that is decoded. RFC 2047 allows 75 bytes, but senders exceed that.
 const MAX_ENCODED_WORD_BYTES: usize = 1000;
+/// The 76 bytes of a line of quoted-printable, and the quotation marks of many replies.
+const MAX_QUOTED_LINE_BYTES: usize = 128;
 /// How often Base64 is nested, as in the attachment of a forwarded e-mail.
 const MAX_BASE64_DEPTH: usize = 2;
 
@@ -56,9 +58,22 @@ pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -
         hasher.write(form.as_bytes());
         known_hashes.insert(hasher.finish()) && is_match(form)
     };
+    has_decoding_in_any_charset(text, &mut is_new_match)
+        || extract_pasted_source(text)
+            .is_some_and(|source| is_new_match(&source) || has_decoding_in_any_charset(&source, &mut is_new_match))
+}
+
+/// Returns the visible text of HTML that may show the source of an e-mail: it has an escaped tag, or a tag after the `=`
+/// that ends an encoded line.
+fn extract_pasted_source(text: &str) -> Option<Cow<'_, str>> {
+    let may_have_source = ["&lt;", "&#60;", "&#x3C;", "&#x3c;", "=<"].iter().any(|sign| text.contains(sign));
+    may_have_source.then(|| list_readings(text).pop().filter(|reading| reading != text))?
+}
+
+fn has_decoding_in_any_charset(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -> bool {
     let (mut charsets, mut index) = (vec![WINDOWS_1252], 0);
     while let Some(&charset) = charsets.get(index) {
-        if has_decoding_in_charset(text, charset, &mut charsets, &mut is_new_match) {
+        if has_decoding_in_charset(text, charset, &mut charsets, is_match) {
             return true;
         }
         index += 1;
@@ -112,12 +127,14 @@ fn has_decoding_in_charset(
         }
         let mut runs = String::new();
         decode_base64(&text, charset, &mut runs);
+        decode_short_base64(&short_text, charset, &mut runs);
         // Escapes and markup may interrupt a run.
         let unescaped = DECODERS.iter().fold(Cow::Borrowed(&*short_text), |form, &decoder| {
             decode_repeatedly(&form, charset, decoder).map_or(form, Cow::Owned)
         });
         if let Some(reading) = list_readings(&unescaped).pop().filter(|it| *it != short_text) {
             decode_base64(&reading, charset, &mut runs);
+            decode_short_base64(&reading, charset, &mut runs);
         }
         if runs.is_empty() {
             return false;
@@ -293,11 +310,20 @@ fn decode_mail(text: &str, charset: Charset) -> Option<String> {
         b'\r' | b'\n' => {
             let line = rest.trim_start_matches(['\r', '\n']);
             // A reply quotes each line.
-            Some(rest.len() - if line.starts_with('>') { line.trim_start_matches(['>', ' ']) } else { line }.len())
+            let is_quoted = line.starts_with('>') && !ends_in_tag(&text.as_bytes()[..text.len() - rest.len()]);
+            Some(rest.len() - if is_quoted { line.trim_start_matches(['>', ' ']) } else { line }.len())
         }
         b'?' => read_encoded_word(rest, bytes),
         _ => read_hexadecimal_byte(rest, bytes),
     })
+}
+
+/// Returns whether the last line of `bytes` is not quoted, and ends inside a short tag such as `<b` or `</span`.
+fn ends_in_tag(bytes: &[u8]) -> bool {
+    let tail = &bytes[bytes.len().saturating_sub(MAX_QUOTED_LINE_BYTES)..];
+    let line = tail.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+    let last_sign = line.iter().rfind(|byte| matches!(byte, b'<' | b'>' | b'@' | b'.'));
+    !line.trim_ascii_start().starts_with(b">") && last_sign == Some(&b'<')
 }
 
 /// Reads `?utf-8?B?am8=?=` or `?utf-8?Q?jo?=`, with the whitespace before another such word.
@@ -363,6 +389,39 @@ fn decode_base64(text: &str, charset: Charset, decoded: &mut String) {
             decode_legacy_body(&decode_digits(&list_digits(body.as_bytes())), charset, decoded);
         }
     }
+}
+
+/// Appends the names in the words of `text` that are too short for [`decode_base64`]. Such a word is Base64 only if its
+/// unused bits are 0 and it decodes to nothing but a name.
+fn decode_short_base64(text: &str, charset: Charset, decoded: &mut String) {
+    let words = text.as_bytes().split(|&byte| !is_in_run(byte) || byte.is_ascii_whitespace());
+    for word in words.take_while(|_| !should_stop(20)).filter(|word| word.len() < MIN_BASE64_LINE_LENGTH) {
+        // The word may be a path or a label with the Base64 at its end.
+        let suffix = word.rsplit(|byte| !byte.is_ascii_alphanumeric()).next().filter(|it| it.len() < word.len());
+        for run in [word].into_iter().chain(suffix).filter(|run| (3..MIN_BASE64_LENGTH).contains(&run.len())) {
+            // An ordinary word counts only as ASCII, because other charsets read letters into most bytes.
+            if run[1..].iter().all(u8::is_ascii_lowercase) && !decodes_to_ascii(run) {
+                continue;
+            }
+            let Ok(bytes) = STANDARD_NO_PAD.decode(list_digits(run)) else { continue };
+            let name = match charset == WINDOWS_1252 {
+                true => decode_bytes(bytes, charset),
+                false => charset.decode(&bytes).0.into_owned(),
+            };
+            if name.chars().all(may_be_in_name) {
+                decoded.extend([&name, " "]);
+            }
+        }
+    }
+}
+
+fn decodes_to_ascii(short_run: &[u8]) -> bool {
+    let mut bytes = [0; MIN_BASE64_LENGTH];
+    STANDARD_NO_PAD.decode_slice(short_run, &mut bytes).is_ok_and(|length| bytes[..length].is_ascii())
+}
+
+fn may_be_in_name(character: char) -> bool {
+    CharacterClass::new(character).is_word() || character.is_ascii_whitespace() || ".,'’-_@!".contains(character)
 }
 
 /// Returns the digits of `run` in the standard alphabet.
