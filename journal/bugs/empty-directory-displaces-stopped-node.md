@@ -32,7 +32,7 @@ metadata alone would have left the original connected to the peer that missed th
 **Cost.** A handshake and the identity files grow by one entry for each adopted node. After an adoption, each pair of nodes repeats its handshake.
 
 **What remains.** An adoption below version 5 has no sequence. And if the original, on its old disk, meets only peers that have missed the adoption, they record its start. That later
-proves the successor outdated, which quarantines its data. The peers must keep that evidence, because the original may have acknowledged writes.
+proves the successor outdated, which quarantines its data. The peers must keep that evidence, because the original may have acknowledged writes. It [can lose confirmed writes](original-displaces-adopted-successor.md).
 
 **A second find.** A refused process with a stopped member's id still took its place once a new node joined through it. The refused process had become a member and gave out
 the cluster's description. The new node knew no other address for that id, and relayed the registration, which overruled the other peers.
