@@ -17,3 +17,8 @@
 
 **What a later tester found.** A range with a quoted bound, as in `name:("alice" TO "mary")`, and a range, list or single quotes after a space, as in `priority: 1..3`, were still read as words. They are a 400 now.
 Prose such as `Re: refund, please` or `Re: [refund]` stays words. The new cases of `test_other_operators_are_refused` failed before.
+
+`id:>5` tested only a metadata key `id`, because no filter compared a document's id as a number.
+
+**Later fix.** From cluster version 5 on, such a bound also compares the ids that are decimal numbers, where a document has no such key. A 400 would have broken the searches of those who have one.
+An id with an exponent does not count, because `12e4` is more often hexadecimal. `test_numeric_bound_of_ids_is_applied` failed before. Like a quoted bound, it reads the id of every document that lacks the key.
